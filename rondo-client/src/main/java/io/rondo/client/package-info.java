@@ -1,0 +1,2 @@
+/** Request IDs, hedging and timeout resolution over the Apache Java driver. */
+package io.rondo.client;

@@ -1,0 +1,2 @@
+/** CQL grammar, types, schema, planning and deterministic evaluation. */
+package io.rondo.cql;

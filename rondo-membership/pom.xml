@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.rondo</groupId>
+    <artifactId>rondo</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>rondo-membership</artifactId>
+  <description>Cluster metadata, gossip, the cluster clock and range moves, without I/O.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.rondo</groupId>
+      <artifactId>rondo-protocol</artifactId>
+    </dependency>
+  </dependencies>
+</project>

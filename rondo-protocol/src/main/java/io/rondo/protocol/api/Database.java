@@ -1,0 +1,16 @@
+package io.rondo.protocol.api;
+
+import io.rondo.protocol.row.Span;
+import java.util.List;
+
+/**
+ * Linearizable access to the rows of the whole cluster. Each callback runs exactly once, possibly before the call
+ * returns.
+ */
+public interface Database {
+    /** Commits {@code command}, and passes on the result of its execution. */
+    void submit(Command command, Callback<byte[]> callback);
+
+    /** Reads {@code spans} atomically. They lie in one token, or there is a single span, which lies in one range. */
+    void read(List<Span> spans, Callback<ReadResult> callback);
+}

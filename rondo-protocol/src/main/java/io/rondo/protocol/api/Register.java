@@ -1,0 +1,27 @@
+package io.rondo.protocol.api;
+
+import java.util.function.Consumer;
+
+/**
+ * A versioned value in the metadata partition, such as the schema. Every node caches it durably, and gossip spreads
+ * new versions. Implementations are thread-safe; callbacks and listeners may run on any thread.
+ */
+public interface Register {
+    /** Version 0, with no bytes, is the value before the first write. */
+    record Value(long version, byte[] bytes) {}
+
+    /** The newest value that this node knows. Never waits. */
+    Value getCached();
+
+    /** Calls {@code listener} each time the cached value advances. */
+    void addListener(Consumer<Value> listener);
+
+    /** Reads the current value linearizably, and advances the cache before the callback. */
+    void refresh(Callback<Value> callback);
+
+    /**
+     * Writes {@code bytes} as version {@code expectedVersion + 1} if the current version is {@code expectedVersion}.
+     * In both cases the cache advances before the callback.
+     */
+    void compareAndSet(long expectedVersion, byte[] bytes, Callback<Boolean> callback);
+}

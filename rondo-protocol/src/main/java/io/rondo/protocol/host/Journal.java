@@ -1,0 +1,52 @@
+package io.rondo.protocol.host;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One engine's write-ahead log. A position is a byte offset in that log: positive, increasing, and valid until the
+ * process ends. A crash keeps a prefix of the log that includes every synced record. After an I/O error the synced
+ * position never advances again.
+ */
+public interface Journal {
+    /** Serializes a record. */
+    @FunctionalInterface
+    interface RecordWriter {
+        void writeTo(ByteBuf buffer);
+    }
+
+    /** Receives a record. The buffer is valid only during the call. */
+    @FunctionalInterface
+    interface RecordReader {
+        void readRecord(long position, ByteBuf record);
+    }
+
+    /** Passes every retained record to {@code reader} in order. Called once, before any append. */
+    void replay(RecordReader reader);
+
+    /** Buffers a record and returns its position. */
+    long append(RecordWriter writer);
+
+    /** The position of the next record. */
+    long getEndPosition();
+
+    /** Starts to make every appended record durable. The host polls the engine whenever the synced position rises. */
+    void requestSync();
+
+    /** Every record below this position is durable. */
+    long getSyncedPosition();
+
+    /**
+     * Reads records that are synced and not released, without blocking the event loop. The result holds the records at
+     * a non-empty prefix of {@code positions}, and ends with the record that reaches {@code byteLimit}. A later
+     * {@link #release} does not affect the read.
+     */
+    void read(long[] positions, int byteLimit, Consumer<List<byte[]>> callback);
+
+    /**
+     * Declares that the engine needs no record below {@code position}. The journal deletes such records, oldest first,
+     * once the row store has flushed the writes made with their positions.
+     */
+    void release(long position);
+}

@@ -1,0 +1,12 @@
+package io.rondo.protocol.host;
+
+import io.rondo.protocol.message.Message;
+
+/** Delivers messages to engines, those of this node included. It may lose, duplicate, delay and reorder them. */
+public interface Network {
+    /** The destination loops are those that {@code MessageRouter} selects at the receiving node. */
+    int ROUTED = -1;
+
+    /** Sends {@code message}, which is immutable. Never calls back into the engine. */
+    void send(int nodeId, int loopIndex, Message message);
+}

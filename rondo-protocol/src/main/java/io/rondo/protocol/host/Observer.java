@@ -1,0 +1,30 @@
+package io.rondo.protocol.host;
+
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Effect;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnId;
+import java.util.List;
+
+/** Receives an engine's events, for metrics and for the simulator's invariant checks. */
+public interface Observer {
+    default void onEvent(Event event, int count) {}
+
+    /** This engine proposes a transaction. */
+    default void onProposed(TxnId id, long[] tokens, int commandCount) {}
+
+    /** This engine derived a decision from votes or acceptances. {@code dependencies} has one entry for each token. */
+    default void onCommitted(TxnId id, Timestamp timestamp, long[] tokens, List<Dependencies> dependencies) {}
+
+    /** This engine decided that a transaction never commits. */
+    default void onInvalidated(TxnId id) {}
+
+    /** This engine executed a transaction. */
+    default void onExecuted(TxnId id, List<Effect> effects, List<byte[]> results) {}
+
+    /** This replica applied a transaction to one token. Not called for journal replay or catch-up. */
+    default void onApplied(TxnId id, Timestamp timestamp, Effect effect) {}
+
+    /** This replica has applied every transaction of {@code range} below either bound that will ever commit. */
+    default void onComplete(int range, long completeMicros, int drainedEpoch) {}
+}

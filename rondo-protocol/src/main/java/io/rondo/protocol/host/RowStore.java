@@ -1,0 +1,25 @@
+package io.rondo.protocol.host;
+
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The rows of one engine's tokens. It has no log of its own: the engine repeats writes when it replays the journal. */
+public interface RowStore {
+    /**
+     * Applies {@code writes} atomically and without blocking. Reads see them at once. They must not reach the disk until
+     * the journal has synced the record at {@code journalPosition}, which never decreases between calls.
+     */
+    void write(long journalPosition, List<Write> writes);
+
+    /**
+     * Reads one page for each span, all at one instant between this call and the callback. Never blocks on the disk.
+     * The callback may run before the call returns.
+     */
+    void read(List<Span> spans, Consumer<List<Page>> callback);
+
+    /** Whether unwritten data is over its memory limit. The engine then refuses new writes and pauses catch-up. */
+    boolean isBacklogged();
+}

@@ -1,0 +1,4 @@
+package io.rondo.protocol.message;
+
+/** An immutable message between two engines. */
+public interface Message {}

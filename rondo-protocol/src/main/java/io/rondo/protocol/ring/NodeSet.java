@@ -1,0 +1,65 @@
+package io.rondo.protocol.ring;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable, ordered set of node IDs, which are positive and never reused. */
+public final class NodeSet {
+    private final int[] nodeIds;
+
+    private NodeSet(int[] nodeIds) {
+        this.nodeIds = nodeIds;
+    }
+
+    public static NodeSet of(int... nodeIds) {
+        return new NodeSet(IntStream.of(nodeIds).distinct().sorted().toArray());
+    }
+
+    public int size() {
+        return nodeIds.length;
+    }
+
+    public int get(int index) {
+        return nodeIds[index];
+    }
+
+    /** The index of {@code nodeId}, or -1. */
+    public int indexOf(int nodeId) {
+        for (int index = 0; index < nodeIds.length; index++) {
+            if (nodeIds[index] == nodeId) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    public boolean contains(int nodeId) {
+        return indexOf(nodeId) >= 0;
+    }
+
+    public IntStream stream() {
+        return IntStream.of(nodeIds);
+    }
+
+    public NodeSet union(NodeSet other) {
+        return equals(other)
+                ? this
+                : of(IntStream.concat(stream(), other.stream()).toArray());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof NodeSet set && Arrays.equals(nodeIds, set.nodeIds);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(nodeIds);
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.toString(nodeIds);
+    }
+}

@@ -1,0 +1,11 @@
+package io.rondo.protocol.ring;
+
+/**
+ * The durable progress of one replica, on which range moves wait.
+ *
+ * @param hasRows whether the replica has finished a copy of the range and needs at most the journal of a peer
+ * @param isCurrent whether the replica serves reads from its own rows
+ * @param drainedEpoch every transaction of an older epoch is applied here or can never commit. The replica has drained a
+ *     {@link Placement} when this is at least the placement's epoch.
+ */
+public record RangeStatus(int range, boolean hasRows, boolean isCurrent, int drainedEpoch) {}

@@ -1,0 +1,2 @@
+/** Token ranges and the nodes that replicate them. */
+package io.rondo.protocol.ring;

@@ -1,0 +1,45 @@
+package io.rondo.protocol.row;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Comparator;
+
+/** Row keys. A key starts with its token, encoded so that unsigned byte order is token order. */
+public final class Keys {
+    public static final int TOKEN_LENGTH = Long.BYTES;
+    public static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
+
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private Keys() {}
+
+    /** A key of {@code token} followed by {@code suffixLength} zero bytes. The suffix must not start with 0xFF. */
+    public static byte[] allocate(long token, int suffixLength) {
+        byte[] key = new byte[TOKEN_LENGTH + suffixLength];
+        LONG.set(key, 0, token ^ Long.MIN_VALUE);
+        return key;
+    }
+
+    public static long getToken(byte[] key) {
+        return (long) LONG.get(key, 0) ^ Long.MIN_VALUE;
+    }
+
+    /** The inclusive lower bound of the keys of {@code token}. */
+    public static byte[] getTokenStart(long token) {
+        return allocate(token, 0);
+    }
+
+    /** The exclusive upper bound of the keys of {@code token}. */
+    public static byte[] getTokenEnd(long token) {
+        byte[] key = allocate(token, 1);
+        key[TOKEN_LENGTH] = (byte) 0xFF;
+        return key;
+    }
+
+    /** The lowest key above {@code key}. */
+    public static byte[] getSuccessor(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
+    }
+}

@@ -1,0 +1,4 @@
+package io.rondo.protocol.row;
+
+/** A key and its value. Nobody modifies either array. */
+public record Row(byte[] key, byte[] value) {}

@@ -1,0 +1,56 @@
+package io.rondo.protocol.row;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key or key interval to read. A read stops after {@code rowLimit} rows, or after the row with which keys and values
+ * reach {@code byteLimit}.
+ *
+ * @param start the inclusive lower bound
+ * @param end the exclusive upper bound, or null to read the key {@code start} alone
+ */
+public record Span(byte[] start, byte @Nullable [] end, boolean isReversed, int rowLimit, int byteLimit) {
+    public static final int UNLIMITED = Integer.MAX_VALUE;
+
+    public static Span ofKey(byte[] key) {
+        return new Span(key, null, false, UNLIMITED, UNLIMITED);
+    }
+
+    public static Span ofInterval(byte[] start, byte[] end) {
+        return new Span(start, end, false, UNLIMITED, UNLIMITED);
+    }
+
+    public long getFirstToken() {
+        return Keys.getToken(start);
+    }
+
+    public long getLastToken() {
+        return Keys.getToken(end == null ? start : end);
+    }
+
+    public boolean hasLimit() {
+        return rowLimit != UNLIMITED || byteLimit != UNLIMITED;
+    }
+
+    /** Reads this span from {@code rows}, which are ordered by {@link Keys#ORDER}. */
+    public Page readFrom(NavigableMap<byte[], byte[]> rows) {
+        if (end != null && Keys.ORDER.compare(start, end) >= 0) {
+            return Page.EMPTY;
+        }
+        NavigableMap<byte[], byte[]> interval = rows.subMap(start, true, end == null ? start : end, end == null);
+        List<Row> result = new ArrayList<>();
+        long byteCount = 0;
+        for (Map.Entry<byte[], byte[]> entry : (isReversed ? interval.descendingMap() : interval).entrySet()) {
+            result.add(new Row(entry.getKey(), entry.getValue()));
+            byteCount += entry.getKey().length + entry.getValue().length;
+            if (result.size() >= rowLimit || byteCount >= byteLimit) {
+                return new Page(result, true);
+            }
+        }
+        return new Page(result, false);
+    }
+}

@@ -1,0 +1,40 @@
+package io.rondo.protocol.txn;
+
+/**
+ * Identifies one attempt to commit a transaction.
+ *
+ * @param micros the proposed timestamp {@code t0}
+ * @param origin the coordinator's node ID and incarnation, and the topology epoch; never 0
+ * @param sequence unique in the incarnation, and increasing in the journal order of each event loop
+ */
+public record TxnId(long micros, long origin, long sequence) {
+    public static final int MAX_NODE_ID = (1 << 19) - 1;
+    public static final int MAX_INCARNATION = (1 << 20) - 1;
+    public static final int MAX_EPOCH = (1 << 24) - 1;
+
+    public static TxnId create(long micros, int nodeId, int incarnation, int epoch, long sequence) {
+        return new TxnId(micros, (long) nodeId << 44 | (long) incarnation << 24 | epoch, sequence);
+    }
+
+    public int getNodeId() {
+        return (int) (origin >>> 44);
+    }
+
+    public int getIncarnation() {
+        return (int) (origin >>> 24) & MAX_INCARNATION;
+    }
+
+    public int getEpoch() {
+        return (int) origin & MAX_EPOCH;
+    }
+
+    /** The timestamp of this transaction if it commits at {@code commitMicros}. */
+    public Timestamp toTimestamp(long commitMicros) {
+        return new Timestamp(commitMicros, origin, sequence);
+    }
+
+    @Override
+    public String toString() {
+        return "n" + getNodeId() + "." + getIncarnation() + "#" + sequence + "@" + micros + "e" + getEpoch();
+    }
+}

@@ -1,0 +1,2 @@
+/** The immutable values that describe a transaction. */
+package io.rondo.protocol.txn;

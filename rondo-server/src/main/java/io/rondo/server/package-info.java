@@ -1,0 +1,2 @@
+/** Event loops, client and peer transport, metrics and wiring. */
+package io.rondo.server;

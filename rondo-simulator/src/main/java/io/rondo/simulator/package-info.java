@@ -1,0 +1,2 @@
+/** Seeded simulation of the production protocol, journal and membership code. */
+package io.rondo.simulator;

@@ -1,0 +1,2 @@
+/** The journal and the row store. */
+package io.rondo.storage;

@@ -1,0 +1,2 @@
+/** History recorder, checkers and fault scenarios for real processes. */
+package io.rondo.verify;
