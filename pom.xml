@@ -24,6 +24,8 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <!-- bin/rondo builds elsewhere, so that it never disturbs a test run. -->
+    <output.directory>target</output.directory>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:DoNotCallSuggester:OFF</errorprone.arguments>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
@@ -196,6 +198,7 @@
   </dependencies>
 
   <build>
+    <directory>${output.directory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>

@@ -1,0 +1,49 @@
+package io.rondo.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/rondo}. */
+@Command(
+        name = "rondo",
+        description = "A leaderless wide-column store with one-round-trip compare-and-set.",
+        version = "rondo 0.1.0",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        scope = ScopeType.INHERIT,
+        usageHelpAutoWidth = true,
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class RondoCommand {
+    private RondoCommand() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    /** A parser for one invocation. Tests and commands use it to run another command in this process. */
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new RondoCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler(RondoCommand::reportFailure);
+    }
+
+    /** Prints one line for a failure of the input or the environment, and a stack trace for a defect. */
+    private static int reportFailure(Exception exception, CommandLine command, ParseResult parseResult)
+            throws Exception {
+        String message = switch (exception) {
+            case CommandException failure -> failure.getMessage();
+            case IOException failure -> failure.toString();
+            case UncheckedIOException failure -> failure.getMessage();
+            default -> throw exception;
+        };
+        command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+}
