@@ -1,0 +1,53 @@
+package io.rondo.cql.syntax;
+
+import java.util.List;
+import java.util.Map;
+
+/** A statement that changes the schema. */
+public sealed interface SchemaStatement extends Statement {
+    /** Whether the statement has IF EXISTS or IF NOT EXISTS. */
+    boolean isConditional();
+
+    record CreateKeyspace(String keyspace, boolean isConditional, Map<String, Expression> options)
+            implements SchemaStatement {}
+
+    record AlterKeyspace(String keyspace, boolean isConditional, Map<String, Expression> options)
+            implements SchemaStatement {}
+
+    record DropKeyspace(String keyspace, boolean isConditional) implements SchemaStatement {}
+
+    /** A column of a table, or a field of a user-defined type. */
+    record Definition(String name, TypeName type, boolean isStatic) {}
+
+    record CreateTable(
+            QualifiedName table,
+            boolean isConditional,
+            List<Definition> columns,
+            List<String> partitionKey,
+            List<String> clusteringKey,
+            List<DataStatement.Ordering> clusteringOrder,
+            Map<String, Expression> options)
+            implements SchemaStatement {}
+
+    record AlterTable(QualifiedName table, boolean isConditional, Alteration alteration) implements SchemaStatement {}
+
+    record DropTable(QualifiedName table, boolean isConditional) implements SchemaStatement {}
+
+    record CreateType(QualifiedName type, boolean isConditional, List<Definition> fields) implements SchemaStatement {}
+
+    record AlterType(QualifiedName type, boolean isConditional, Alteration alteration) implements SchemaStatement {}
+
+    record DropType(QualifiedName type, boolean isConditional) implements SchemaStatement {}
+
+    /** The change that ALTER TABLE or ALTER TYPE makes. */
+    sealed interface Alteration {
+        record Add(List<Definition> definitions, boolean isConditional) implements Alteration {}
+
+        record Drop(List<String> names, boolean isConditional) implements Alteration {}
+
+        /** @param newNames by old name, in statement order */
+        record Rename(Map<String, String> newNames, boolean isConditional) implements Alteration {}
+
+        record SetOptions(Map<String, Expression> options) implements Alteration {}
+    }
+}

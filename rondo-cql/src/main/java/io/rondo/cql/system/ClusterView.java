@@ -1,0 +1,50 @@
+package io.rondo.cql.system;
+
+import io.rondo.protocol.ring.Ranges;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+
+/** What clients may know about the cluster. The server implements it. Thread-safe, and no method blocks. */
+public interface ClusterView {
+    /**
+     * A node as drivers see it.
+     *
+     * @param clientAddress where it serves CQL
+     * @param tokens the last token of each of its virtual nodes
+     * @param schemaVersion the newest version of the schema register that the node is known to have. Drivers wait
+     *     after DDL until it is the same on all nodes that they can reach.
+     */
+    record Node(
+            UUID hostId,
+            InetSocketAddress clientAddress,
+            InetSocketAddress peerAddress,
+            String datacenter,
+            String zone,
+            List<Long> tokens,
+            long schemaVersion) {}
+
+    enum Change {
+        ADDED,
+        REMOVED,
+        /** Its tokens changed. */
+        MOVED,
+        UP,
+        DOWN
+    }
+
+    String getClusterName();
+
+    int getReplicationFactor();
+
+    Ranges getRanges();
+
+    Node getLocalNode();
+
+    /** Every node but the local one. */
+    List<Node> getPeers();
+
+    /** Calls {@code listener} with a peer's client address, on any thread, after {@link #getPeers} shows the change. */
+    void addListener(BiConsumer<Change, InetSocketAddress> listener);
+}
