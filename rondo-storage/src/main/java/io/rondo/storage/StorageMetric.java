@@ -1,0 +1,32 @@
+package io.rondo.storage;
+
+/** What {@link Storage#getMetric} reports. */
+public enum StorageMetric {
+    JOURNAL_SYNCS(true, "Group commits of the journal."),
+    JOURNAL_SYNC_MICROS(true, "Time spent in writing and syncing the journal."),
+    JOURNAL_WRITTEN_BYTES(true, "Bytes written to the journal."),
+    JOURNAL_DISK_BYTES(false, "Size of the journal's segments, spare ones included."),
+    ROW_CACHE_READS(true, "Spans read from the row cache."),
+    ROW_MEMORY_READS(true, "Spans read on an event loop from write buffers or the block cache."),
+    ROW_FILE_READS(true, "Spans passed to a reader thread."),
+    ROW_BACKLOG_BYTES(false, "Size of the writes that event loops hold in memory."),
+    ROW_DISK_BYTES(false, "Size of the row store's table files."),
+    ROW_PENDING_COMPACTION_BYTES(false, "Estimated size of the data that compaction has yet to rewrite.");
+
+    private final boolean isCounter;
+    private final String description;
+
+    StorageMetric(boolean isCounter, String description) {
+        this.isCounter = isCounter;
+        this.description = description;
+    }
+
+    /** Whether the value is a total since the process started. Otherwise it is a gauge. */
+    public boolean isCounter() {
+        return isCounter;
+    }
+
+    public String getDescription() {
+        return description;
+    }
+}
