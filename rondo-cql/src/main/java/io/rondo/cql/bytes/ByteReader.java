@@ -1,0 +1,106 @@
+package io.rondo.cql.bytes;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The inverse of {@link ByteWriter}. A read past the end throws {@link IndexOutOfBoundsException}. */
+public final class ByteReader {
+    private final byte[] buffer;
+    private int offset;
+
+    public ByteReader(byte[] buffer) {
+        this(buffer, 0);
+    }
+
+    public ByteReader(byte[] buffer, int offset) {
+        this.buffer = buffer;
+        this.offset = offset;
+    }
+
+    public int getOffset() {
+        return offset;
+    }
+
+    public int getRemaining() {
+        return buffer.length - offset;
+    }
+
+    /** Reads an unsigned byte. */
+    public int readByte() {
+        return buffer[offset++] & 0xFF;
+    }
+
+    public boolean readBoolean() {
+        return readByte() != 0;
+    }
+
+    /** Reads a two's complement number of {@code byteCount} bytes. */
+    public long readFixed(int byteCount) {
+        long value = buffer[offset++];
+        for (int index = 1; index < byteCount; index++) {
+            value = value << Byte.SIZE | readByte();
+        }
+        return value;
+    }
+
+    public long readLong() {
+        return readFixed(Long.BYTES);
+    }
+
+    public long readVarlong() {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            int next = readByte();
+            value |= (long) (next & 0x7F) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+    }
+
+    public int readVarint() {
+        return (int) readVarlong();
+    }
+
+    public byte[] readRaw(int byteCount) {
+        int start = offset;
+        skip(byteCount);
+        return Arrays.copyOfRange(buffer, start, offset);
+    }
+
+    public byte[] readBytes() {
+        return readRaw(readVarint());
+    }
+
+    public byte @Nullable [] readNullableBytes() {
+        int lengthPlusOne = readVarint();
+        return lengthPlusOne == 0 ? null : readRaw(lengthPlusOne - 1);
+    }
+
+    public <T> List<T> readList(Function<ByteReader, T> elementReader) {
+        int size = readVarint();
+        Objects.checkFromIndexSize(offset, size, buffer.length);
+        List<T> elements = new ArrayList<>(size);
+        for (int index = 0; index < size; index++) {
+            elements.add(elementReader.apply(this));
+        }
+        return elements;
+    }
+
+    public void skip(int byteCount) {
+        Objects.checkFromIndexSize(offset, byteCount, buffer.length);
+        offset += byteCount;
+    }
+
+    /** A reader of the complement of the remaining bytes: the inverse of {@link ByteWriter#invertFrom}. */
+    public ByteReader invertRemaining() {
+        ByteWriter inverted =
+                new ByteWriter(getRemaining()).writeRaw(Arrays.copyOfRange(buffer, offset, buffer.length));
+        inverted.invertFrom(0);
+        return new ByteReader(inverted.toArray());
+    }
+}
