@@ -1,0 +1,2 @@
+/** The estimate of cluster time. */
+package io.rondo.membership.clock;

@@ -1,0 +1,25 @@
+package io.rondo.membership.host;
+
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+
+/** Called on the membership thread. */
+public interface MembershipListener {
+    /**
+     * The node is a member and the cluster clock is trustworthy, so the host starts its engines on {@code state}. Called
+     * once. Membership uses the database and the range statuses only afterwards.
+     */
+    void onReady(ClusterState state, int nodeId, int incarnation);
+
+    /** A newer state is durable, so the host passes its topology to every engine. Only called after {@link #onReady}. */
+    void onStateChange(ClusterState state);
+
+    /** Another node came up or went down. Every node starts as down. */
+    void onLivenessChange(Node node, boolean isUp);
+
+    /** This node has been deleted from the directory. It holds no range, and the host stops it. */
+    void onRemoved();
+
+    /** A condition that the operator should see, such as a wrong clock or a refused join. */
+    void onWarning(String message);
+}

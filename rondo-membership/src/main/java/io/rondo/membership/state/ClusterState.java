@@ -1,0 +1,66 @@
+package io.rondo.membership.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.Topology;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The immutable value of the cluster register. Its version is the topology epoch.
+ *
+ * @param nextNodeId above every node ID that was ever assigned
+ * @param nodes ordered by ID. A {@link NodeState#REMOVING} node may share its address with its replacement.
+ */
+public record ClusterState(
+        UUID clusterId, int replicationFactor, int nextNodeId, List<Node> nodes, Topology topology, Plan plan) {
+
+    public int getEpoch() {
+        return topology.epoch();
+    }
+
+    public @Nullable Node findNode(int nodeId) {
+        int low = 0;
+        int high = nodes.size() - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            Node node = nodes.get(middle);
+            if (node.id() == nodeId) {
+                return node;
+            } else if (node.id() < nodeId) {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return null;
+    }
+
+    public @Nullable Node findNode(UUID hostId) {
+        return nodes.stream()
+                .filter(node -> node.hostId().equals(hostId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The newest node at {@code address}. */
+    public @Nullable Node findNode(Address address) {
+        return nodes.reversed().stream()
+                .filter(node -> node.getAddress().equals(address))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public Node getNode(int nodeId) {
+        return requireNonNull(findNode(nodeId), () -> "node " + nodeId + " is not in epoch " + getEpoch());
+    }
+
+    /** The replicas that serve {@code range}: the source set of a move until its joint phase has ended. */
+    public NodeSet getReplicas(int range) {
+        Placement placement = topology.getPlacement(range);
+        return placement.phase() == Placement.Phase.CLEANUP ? placement.target() : placement.source();
+    }
+}

@@ -1,0 +1,28 @@
+package io.rondo.membership.state;
+
+import java.util.UUID;
+
+/**
+ * An entry of the node directory.
+ *
+ * @param id positive and never reused
+ * @param hostId identifies the node's data directory
+ */
+public record Node(int id, UUID hostId, NodeDescriptor descriptor, NodeState state) {
+    public Address getAddress() {
+        return descriptor.address();
+    }
+
+    public String getZone() {
+        return descriptor.zone();
+    }
+
+    public Node withState(NodeState newState) {
+        return new Node(id, hostId, descriptor, newState);
+    }
+
+    @Override
+    public String toString() {
+        return "node " + id + " (" + getAddress() + ")";
+    }
+}

@@ -1,0 +1,19 @@
+package io.rondo.membership.state;
+
+/** The stage of a node's membership. A node that has left is deleted from the directory. */
+public enum NodeState {
+    /** Registered. It gets no ranges yet, so that nodes that start together are planned together. */
+    PENDING,
+    /** Receiving ranges. */
+    JOINING,
+    ACTIVE,
+    /** Alive, and handing over its ranges. */
+    LEAVING,
+    /** Presumed dead. Its ranges are being rebuilt from the other replicas. */
+    REMOVING;
+
+    /** Whether the node is to own ranges once all moves have finished. */
+    public boolean isOwner() {
+        return this != LEAVING && this != REMOVING;
+    }
+}
