@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that reads or writes rows. */
 public sealed interface DataStatement extends Statement {
-    /** @param selectors empty for {@code *} */
+    /** {@code selectors} is empty for {@code *}. */
     record Select(
             QualifiedName table,
             boolean isJson,
@@ -19,7 +19,7 @@ public sealed interface DataStatement extends Statement {
             boolean allowsFiltering)
             implements DataStatement {}
 
-    /** @param text the expression as typed */
+    /** {@code text} is the expression as typed. */
     record Selector(Expression expression, @Nullable String alias, String text) {}
 
     record Ordering(String column, boolean isDescending) {}
@@ -30,8 +30,8 @@ public sealed interface DataStatement extends Statement {
     }
 
     /** The IF clause of a write. Only {@link Kind#COLUMNS} has relations. */
-    record Condition(Kind kind, List<Relation> relations) {
-        public static final Condition NONE = new Condition(Kind.NONE, List.of());
+    record Condition(Condition.Kind kind, List<Relation> relations) {
+        public static final Condition NONE = new Condition(Condition.Kind.NONE, List.of());
 
         public enum Kind {
             NONE,
@@ -55,7 +55,7 @@ public sealed interface DataStatement extends Statement {
     record Insert(QualifiedName table, List<String> columns, List<Expression> values, Using using, Condition condition)
             implements Modification {}
 
-    /** @param isDefaultUnset whether omitted columns keep their values instead of becoming null */
+    /** With {@code isDefaultUnset}, omitted columns keep their values instead of becoming null. */
     record InsertJson(QualifiedName table, Expression json, boolean isDefaultUnset, Using using, Condition condition)
             implements Modification {}
 
@@ -63,11 +63,11 @@ public sealed interface DataStatement extends Statement {
             QualifiedName table, List<Assignment> assignments, List<Relation> where, Using using, Condition condition)
             implements Modification {}
 
-    /** @param targets the columns, elements and fields to delete; empty to delete rows */
+    /** {@code targets} are the columns, elements and fields to delete. With none, rows are deleted. */
     record Delete(QualifiedName table, List<Expression> targets, List<Relation> where, Using using, Condition condition)
             implements Modification {}
 
-    record Batch(Kind kind, Using using, List<Modification> statements) implements DataStatement {
+    record Batch(Batch.Kind kind, Using using, List<Modification> statements) implements DataStatement {
         /** In the order of the native protocol's batch types. */
         public enum Kind {
             LOGGED,

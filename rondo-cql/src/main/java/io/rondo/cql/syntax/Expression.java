@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** A term, a selector, or one side of a relation or assignment. */
 public sealed interface Expression {
     /**
+     * A constant.
+     *
      * @param text without quotes and escapes for a string, without {@code 0x} for a blob, in lower case for a boolean.
      *     Numbers and durations include their sign; a float may be {@code NaN}, {@code Infinity} or {@code -Infinity}.
      */
@@ -55,7 +57,7 @@ public sealed interface Expression {
     /** {@code (type) operand}. */
     record TypeHint(TypeName type, Expression operand) implements Expression {}
 
-    /** @param operator one of {@code + - * / %} */
+    /** {@code operator} is one of {@code + - * / %}. */
     record Arithmetic(Expression left, char operator, Expression right) implements Expression {}
 
     record Negation(Expression operand) implements Expression {}

@@ -45,7 +45,7 @@ public sealed interface SchemaStatement extends Statement {
 
         record Drop(List<String> names, boolean isConditional) implements Alteration {}
 
-        /** @param newNames by old name, in statement order */
+        /** {@code newNames} is keyed by old name, in statement order. */
         record Rename(Map<String, String> newNames, boolean isConditional) implements Alteration {}
 
         record SetOptions(Map<String, Expression> options) implements Alteration {}

@@ -9,7 +9,7 @@ public sealed interface Statement
 
     record Truncate(QualifiedName table) implements Statement {}
 
-    /** @param name the object; null for a list, and for the session's keyspace */
+    /** {@code name} is null for a list, and for the session's keyspace. */
     record Describe(Target target, @Nullable QualifiedName name) implements Statement {
         public enum Target {
             CLUSTER,
