@@ -37,8 +37,8 @@ public sealed interface CollectionType extends DataType permits ListType, SetTyp
             elements.add(reader.readRaw(length));
         }
         if (elements.size() != elementCount) {
-            throw invalid(
-                    "Invalid value of type %s: expected %d elements, got %d", this, elementCount, elements.size());
+            throw invalid("Invalid value of type %s: expected %d elements, got %d"
+                    .formatted(this, elementCount, elements.size()));
         }
         return elements;
     }
@@ -79,7 +79,7 @@ public sealed interface CollectionType extends DataType permits ListType, SetTyp
             }
             return sortAndPack(elements);
         } catch (IndexOutOfBoundsException e) {
-            throw invalid("Not enough bytes to read a value of type %s", this);
+            throw invalid("Not enough bytes to read a value of type %s".formatted(this));
         }
     }
 

@@ -89,7 +89,8 @@ public enum NativeType implements DataType {
     @Override
     public byte[] normalize(byte[] value) {
         if (fixedLength != 0 && value.length != fixedLength) {
-            throw invalid("Expected %d bytes for a value of type %s, got %d", fixedLength, this, value.length);
+            throw invalid(
+                    "Expected %d bytes for a value of type %s, got %d".formatted(fixedLength, this, value.length));
         }
         switch (this) {
             case ASCII -> check(isAscii(value), "it has a byte above 127");
@@ -118,7 +119,7 @@ public enum NativeType implements DataType {
 
     private void check(boolean isValid, String reason) {
         if (!isValid) {
-            throw invalid("Invalid value of type %s: %s", this, reason);
+            throw invalid("Invalid value of type %s: %s".formatted(this, reason));
         }
     }
 

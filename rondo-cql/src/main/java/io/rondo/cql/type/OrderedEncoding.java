@@ -93,7 +93,8 @@ public final class OrderedEncoding {
                 List<byte @Nullable []> fields = new ArrayList<>();
                 for (int marker = reader.readByte(); marker != END; marker = reader.readByte()) {
                     if (fields.size() == struct.fieldTypes().size()) {
-                        throw invalid("A key has a field of type %s that this node does not know yet; retry", struct);
+                        throw invalid("A key has a field of type %s that this node does not know yet; retry"
+                                .formatted(struct));
                     }
                     fields.add(marker == NULL ? null : readAscending(struct.getFieldType(fields.size()), reader));
                 }

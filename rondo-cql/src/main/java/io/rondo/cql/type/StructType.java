@@ -51,12 +51,11 @@ public sealed interface StructType extends DataType permits TupleType, UserType 
         try {
             fields = unpack(value);
         } catch (IndexOutOfBoundsException e) {
-            throw invalid("Not enough bytes to read a value of type %s", this);
+            throw invalid("Not enough bytes to read a value of type %s".formatted(this));
         }
         if (fields.size() > fieldTypes().size()) {
-            throw invalid(
-                    "Invalid value of type %s: expected %d fields, got %d",
-                    this, fieldTypes().size(), fields.size());
+            throw invalid("Invalid value of type %s: expected %d fields, got %d"
+                    .formatted(this, fieldTypes().size(), fields.size()));
         }
         boolean isChanged = false;
         for (int index = 0; index < fields.size(); index++) {

@@ -42,7 +42,7 @@ public record UserType(
     public int getFieldIndex(String fieldName) {
         int index = fieldNames.indexOf(fieldName);
         if (index < 0) {
-            throw invalid("Unknown field '%s' in value of user defined type %s", fieldName, name);
+            throw invalid("Unknown field '%s' in value of user defined type %s".formatted(fieldName, name));
         }
         return index;
     }
