@@ -1,0 +1,183 @@
+package io.rondo.client;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverTimeoutException;
+import com.datastax.oss.driver.api.core.NoNodeAvailableException;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.Statement;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import io.netty.util.Timeout;
+import io.netty.util.Timer;
+import io.netty.util.TimerTask;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one statement that is safe to repeat until a node answers, the error is permanent or the timeout expires.
+ *
+ * <p>Attempts go out in rounds over the selected nodes. The next node is tried as soon as an attempt fails, or when the
+ * hedge delay passes without an answer. Rounds are separated by exponential backoff. A node has at most one attempt in
+ * flight.
+ */
+final class HedgedRequest {
+    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** The state that all requests of one client share. */
+    record Context(
+            CqlSession session, NodeSelector nodeSelector, HedgeDelay hedgeDelay, Timer timer, Duration timeout) {}
+
+    private final Context context;
+    private final Statement<?> statement;
+    private final long deadlineNanos;
+    private final CompletableFuture<AsyncResultSet> result = new CompletableFuture<>();
+
+    // Guarded by this. The lock is never held while calling the driver or completing the result.
+    private final List<Node> pendingNodes = new ArrayList<>(3);
+    private Iterator<Node> round;
+    private long backoffNanos = MIN_BACKOFF_NANOS;
+    private @Nullable Timeout nextAttempt;
+    private @Nullable Throwable lastError;
+    private boolean hasUnansweredAttempt;
+    private boolean finished;
+
+    HedgedRequest(Context context, Statement<?> statement) {
+        this.context = context;
+        // Otherwise the driver retries by itself and reports an unanswered attempt like one that was never sent.
+        this.statement = statement.setIdempotent(false);
+        this.deadlineNanos = System.nanoTime() + context.timeout().toNanos();
+        this.round = context.nodeSelector().selectNodes(statement).iterator();
+    }
+
+    CompletableFuture<AsyncResultSet> start() {
+        sendNextAttempt();
+        return result;
+    }
+
+    /** After the result has failed: whether some attempt may have taken effect, or may still do so. */
+    synchronized boolean mayHaveApplied() {
+        return hasUnansweredAttempt || !pendingNodes.isEmpty();
+    }
+
+    private void sendNextAttempt() {
+        long startNanos = System.nanoTime();
+        if (startNanos - deadlineNanos >= 0) {
+            fail(getTimeoutError());
+            return;
+        }
+        try {
+            Node node = claimNextNode();
+            if (node != null) {
+                context.session().executeAsync(statement.setNode(node)).whenComplete((resultSet, error) -> {
+                    if (error == null) {
+                        handleResult(node, resultSet, System.nanoTime() - startNanos);
+                    } else {
+                        handleError(node, Errors.unwrap(error));
+                    }
+                });
+            }
+        } catch (RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    /** Schedules the following attempt and returns the node for this one, or null at the end of a round. */
+    private synchronized @Nullable Node claimNextNode() {
+        if (finished) {
+            return null;
+        }
+        while (round.hasNext()) {
+            Node node = round.next();
+            if (!pendingNodes.contains(node)) {
+                scheduleNextAttempt(context.hedgeDelay().getDelayNanos());
+                pendingNodes.add(node);
+                return node;
+            }
+        }
+        round = context.nodeSelector().selectNodes(statement).iterator();
+        scheduleNextAttempt(ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos));
+        backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+        return null;
+    }
+
+    private synchronized void scheduleNextAttempt(long delayNanos) {
+        cancelNextAttempt();
+        long cappedDelayNanos = Math.min(delayNanos, deadlineNanos - System.nanoTime());
+        nextAttempt = context.timer().newTimeout(new Retry(), cappedDelayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private synchronized void cancelNextAttempt() {
+        if (nextAttempt != null) {
+            nextAttempt.cancel();
+        }
+    }
+
+    private void handleResult(Node node, AsyncResultSet resultSet, long latencyNanos) {
+        context.nodeSelector().clearSuspicion(node);
+        synchronized (this) {
+            if (!finish()) {
+                return;
+            }
+            // Nodes that were asked earlier and have not answered are slower than this one by the hedge delay.
+            for (int index = 0; !pendingNodes.get(index).equals(node); index++) {
+                context.nodeSelector().suspectNode(pendingNodes.get(index));
+            }
+        }
+        context.hedgeDelay().recordLatency(latencyNanos);
+        result.complete(resultSet);
+    }
+
+    private void handleError(Node node, Throwable error) {
+        synchronized (this) {
+            pendingNodes.remove(node);
+            hasUnansweredAttempt |= Errors.mayHaveApplied(error);
+            lastError = error;
+        }
+        if (Errors.isRetryable(error)) {
+            context.nodeSelector().suspectNode(node);
+            sendNextAttempt();
+        } else {
+            fail(error);
+        }
+    }
+
+    private synchronized Throwable getTimeoutError() {
+        if (!pendingNodes.isEmpty()) {
+            return new DriverTimeoutException("No answer from " + pendingNodes + " within " + context.timeout());
+        }
+        return lastError != null ? lastError : new NoNodeAvailableException();
+    }
+
+    private void fail(Throwable error) {
+        if (finish()) {
+            result.completeExceptionally(error);
+        }
+    }
+
+    /** Stops further attempts. Returns true to the one caller that must complete the result. */
+    private synchronized boolean finish() {
+        boolean wasRunning = !finished;
+        finished = true;
+        cancelNextAttempt();
+        return wasRunning;
+    }
+
+    /** The timer task for the next attempt. */
+    final class Retry implements TimerTask {
+        @Override
+        public void run(Timeout timeout) {
+            sendNextAttempt();
+        }
+
+        /** Fails the request, because the timer has stopped and will not run this task. */
+        void abandon() {
+            fail(new IllegalStateException("The client was closed while the request was in flight"));
+        }
+    }
+}

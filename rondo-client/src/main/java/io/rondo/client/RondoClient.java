@@ -1,0 +1,187 @@
+package io.rondo.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.cql.Statement;
+import com.datastax.oss.driver.api.core.metadata.token.Token;
+import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
+import com.datastax.oss.driver.internal.core.util.concurrent.BlockingOperation;
+import com.datastax.oss.driver.internal.core.util.concurrent.CompletableFutures;
+import io.netty.util.HashedWheelTimer;
+import io.netty.util.Timeout;
+import io.netty.util.Timer;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Exactly-once writes and hedged reads over a session of the Apache Java driver. While a majority of the replicas is
+ * reachable, every call ends with a definite answer, and a dead or paused node costs one hedge delay.
+ *
+ * <p>Thread-safe; create one for each session. Stages complete on I/O or timer threads, so callbacks must not block.
+ */
+public final class RondoClient implements AutoCloseable {
+    private static final String STATUS_QUERY = "SELECT status FROM system.transactions WHERE id = ?";
+    private static final long TIMER_TICK_MILLIS = 2;
+    private static final long MAINTENANCE_INTERVAL_SECONDS = 30;
+
+    private final HedgedRequest.Context context;
+    private final ClusterClock clock;
+    private final RequestIds requestIds;
+
+    private RondoClient(CqlSession session, ClusterClock clock, ClientOptions options) {
+        // The driver's timer ticks every 100 ms by default, which is too coarse for hedging.
+        Timer timer = new HashedWheelTimer(
+                new DefaultThreadFactory("rondo-client-timer", true), TIMER_TICK_MILLIS, TimeUnit.MILLISECONDS);
+        this.context = new HedgedRequest.Context(
+                session, new NodeSelector(session), new HedgeDelay(options.minHedgeDelay()), timer, options.timeout());
+        this.clock = clock;
+        this.requestIds = new RequestIds(clock::getTimeMillis);
+    }
+
+    public static RondoClient create(CqlSession session) {
+        return create(session, ClientOptions.DEFAULT);
+    }
+
+    /** Creates a client, blocking until it has read the cluster's time. The caller keeps ownership of the session. */
+    public static RondoClient create(CqlSession session, ClientOptions options) {
+        ClusterClock clock = new ClusterClock(session);
+        if (!await(clock::synchronize)) {
+            throw new IllegalStateException("No node of session " + session.getName() + " answered the time query");
+        }
+        RondoClient client = new RondoClient(session, clock, options);
+        client.scheduleMaintenance();
+        return client;
+    }
+
+    /**
+     * Assigns a transaction ID to {@code statement} without sending anything.
+     *
+     * @param statement a bound statement or a batch of them; any other statement needs {@code setRoutingKey} with the
+     *     key of a partition that it touches
+     */
+    public Write newWrite(Statement<?> statement) {
+        Token token = context.nodeSelector().findToken(statement);
+        if (!(token instanceof Murmur3Token murmur3Token)) {
+            throw new IllegalArgumentException("statement has no routing key, which the transaction ID needs: "
+                    + "prepare it with a marker for each partition key column, or call setRoutingKey");
+        }
+        return new Write(new TransactionId(murmur3Token.getValue(), requestIds.generateId()), statement);
+    }
+
+    /**
+     * Sends {@code write} until its outcome is known.
+     *
+     * @throws UnknownOutcomeException if it may have been applied; any other exception means that this call did not
+     *     apply it
+     */
+    public WriteResult write(Write write) {
+        return await(() -> writeAsync(write));
+    }
+
+    /** The asynchronous form of {@link #write}. */
+    public CompletionStage<WriteResult> writeAsync(Write write) {
+        HedgedRequest request = new HedgedRequest(
+                context, RequestIds.attachId(write.statement(), write.id().requestId()));
+        return request.start()
+                .thenApply(result -> new WriteResult(result.wasApplied(), addRows(new ArrayList<>(), result)))
+                .exceptionallyCompose(error ->
+                        request.mayHaveApplied() ? resolveOutcome(write, Errors.unwrap(error)) : failedFuture(error));
+    }
+
+    /** Returns all rows of a {@code SELECT}, hedging each page. A write passed here could be applied twice. */
+    public List<Row> read(Statement<?> statement) {
+        return await(() -> readAsync(statement));
+    }
+
+    /** The asynchronous form of {@link #read}. */
+    public CompletionStage<List<Row>> readAsync(Statement<?> statement) {
+        return readRemainingPages(statement, new ArrayList<>());
+    }
+
+    /** Reads one page of a {@code SELECT}. To hedge the next page too, pass the statement with its paging state. */
+    public CompletionStage<AsyncResultSet> readPageAsync(Statement<?> statement) {
+        return new HedgedRequest(context, statement).start();
+    }
+
+    /** Returns the final status of a write. A write that has not been evaluated yet is aborted by this call. */
+    public TransactionStatus getStatus(TransactionId id) {
+        return await(() -> getStatusAsync(id));
+    }
+
+    /** The asynchronous form of {@link #getStatus}. */
+    public CompletionStage<TransactionStatus> getStatusAsync(TransactionId id) {
+        SimpleStatement query = SimpleStatement.newInstance(STATUS_QUERY, id.toString());
+        return readPageAsync(query).thenApply(result -> {
+            Row row = requireNonNull(result.one());
+            return TransactionStatus.valueOf(requireNonNull(row.getString(0)));
+        });
+    }
+
+    /** Fails the requests in flight and stops the client's timer. The session stays open. */
+    @Override
+    public void close() {
+        for (Timeout timeout : context.timer().stop()) {
+            if (timeout.task() instanceof HedgedRequest.Retry retry) {
+                retry.abandon();
+            }
+        }
+    }
+
+    private CompletionStage<WriteResult> resolveOutcome(Write write, Throwable writeError) {
+        return getStatusAsync(write.id())
+                .exceptionallyCompose(
+                        error -> failedFuture(new UnknownOutcomeException(write.id(), Errors.unwrap(error))))
+                .thenCompose(status -> switch (status) {
+                    case APPLIED -> completedFuture(new WriteResult(true, List.of()));
+                    // A rejection such as an arithmetic overflow also has this status, and is the better answer.
+                    case NOT_APPLIED ->
+                        Errors.isRetryable(writeError) || Errors.mayHaveApplied(writeError)
+                                ? completedFuture(new WriteResult(false, List.of()))
+                                : failedFuture(writeError);
+                    case ABORTED -> failedFuture(new TransactionAbortedException(write.id(), writeError));
+                });
+    }
+
+    private CompletionStage<List<Row>> readRemainingPages(Statement<?> statement, List<Row> rows) {
+        return readPageAsync(statement).thenCompose(page -> {
+            addRows(rows, page);
+            ByteBuffer pagingState = page.getExecutionInfo().getPagingState();
+            return pagingState == null
+                    ? completedFuture(rows)
+                    : readRemainingPages(statement.setPagingState(pagingState), rows);
+        });
+    }
+
+    private void scheduleMaintenance() {
+        context.timer().newTimeout(timeout -> runMaintenance(), MAINTENANCE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private void runMaintenance() {
+        context.nodeSelector().forgetRemovedNodes();
+        // If no node answers, the previous offset stays in use until the next run.
+        clock.synchronize();
+        scheduleMaintenance();
+    }
+
+    private static List<Row> addRows(List<Row> rows, AsyncResultSet page) {
+        page.currentPage().forEach(rows::add);
+        return rows;
+    }
+
+    /** Blocks as the driver's synchronous methods do: never on a driver thread, and with the driver's exceptions. */
+    private static <T> T await(Supplier<CompletionStage<T>> action) {
+        BlockingOperation.checkNotDriverThread();
+        return CompletableFutures.getUninterruptibly(action.get());
+    }
+}

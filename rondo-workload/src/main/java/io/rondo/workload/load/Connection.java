@@ -1,0 +1,125 @@
+package io.rondo.workload.load;
+
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Statement;
+import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.metadata.TokenMap;
+import com.datastax.oss.driver.internal.core.context.InternalDriverContext;
+import io.netty.channel.EventLoop;
+import io.rondo.client.RequestIds;
+import io.rondo.client.RondoClient;
+import io.rondo.workload.load.ConnectionOptions.ClientMode;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One driver session with a single I/O thread. Operations are created, sent and checked on that thread, so a request
+ * needs no hand-off between threads.
+ */
+public final class Connection implements AutoCloseable {
+    private final CqlSession session;
+    private final ConnectionOptions options;
+    private final RequestIds requestIds = new RequestIds(System::currentTimeMillis);
+    private final @Nullable RondoClient client;
+
+    Connection(CqlSession session, ConnectionOptions options) {
+        this.session = session;
+        this.options = options;
+        this.client = options.clientMode() == ClientMode.RONDO_CLIENT ? RondoClient.create(session) : null;
+    }
+
+    /** Opens a session with the driver's default routing, retry, pooling and coalescing settings. */
+    static CompletionStage<CqlSession> openSession(ConnectionOptions options) {
+        DriverConfigLoader config = DriverConfigLoader.programmaticBuilder()
+                // Rondo ignores the level and speaks only v4; Cassandra needs the first to pass the checks.
+                .withString(DefaultDriverOption.REQUEST_CONSISTENCY, "QUORUM")
+                .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
+                .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, options.requestTimeout())
+                .withInt(DefaultDriverOption.NETTY_IO_SIZE, 1)
+                .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
+                .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0)
+                .withBoolean(DefaultDriverOption.NETTY_DAEMON, true)
+                .withInt(DefaultDriverOption.SESSION_LEAK_THRESHOLD, 0)
+                .withBoolean(DefaultDriverOption.REQUEST_LOG_WARNINGS, false)
+                .build();
+        return CqlSession.builder()
+                .addContactPoints(options.contactPoints())
+                .withLocalDatacenter(options.datacenter())
+                .withConfigLoader(config)
+                .withNodeDistanceEvaluator((node, _) -> options.coordinators().isEmpty()
+                                || options.coordinators().contains(getAddress(node))
+                        ? null
+                        : NodeDistance.IGNORED)
+                .buildAsync();
+    }
+
+    static InetAddress getAddress(Node node) {
+        return ((InetSocketAddress) node.getEndPoint().resolve()).getAddress();
+    }
+
+    /** Prepares {@code cql}, blocking the caller. */
+    public PreparedStatement prepare(String cql) {
+        return session.prepare(cql);
+    }
+
+    CqlSession getSession() {
+        return session;
+    }
+
+    EventLoop getEventLoop() {
+        return ((InternalDriverContext) session.getContext())
+                .getNettyOptions()
+                .ioEventLoopGroup()
+                .next();
+    }
+
+    CompletionStage<Response> send(Operation operation) {
+        OperationType type = operation.type();
+        boolean isRead = type.access() == OperationType.Access.READ;
+        Statement<?> statement =
+                options.nonReplicaRouting() ? routeToNonReplica(operation.statement()) : operation.statement();
+        if (client != null) {
+            return isRead
+                    ? client.readPageAsync(statement).thenApply(result -> Response.from(type, result))
+                    : client.writeAsync(client.newWrite(statement))
+                            .thenApply(result -> new Response(result.applied(), result.rows(), null));
+        }
+        if (!isRead && options.clientMode() == ClientMode.REQUEST_IDS) {
+            statement = RequestIds.attachId(statement, requestIds.generateId());
+        }
+        return session.executeAsync(statement).thenApply(result -> Response.from(type, result));
+    }
+
+    private Statement<?> routeToNonReplica(Statement<?> statement) {
+        TokenMap tokenMap = session.getMetadata().getTokenMap().orElseThrow();
+        Set<Node> replicas = tokenMap.getReplicas(
+                requireNonNull(statement.getRoutingKeyspace()), requireNonNull(statement.getRoutingKey()));
+        List<Node> candidates = session.getMetadata().getNodes().values().stream()
+                .filter(node -> node.getDistance() == NodeDistance.LOCAL && !replicas.contains(node))
+                .toList();
+        if (candidates.isEmpty()) {
+            throw new IllegalArgumentException("Non-replica routing needs a coordinator that is not a replica, but all "
+                    + "usable nodes are among the " + replicas.size() + " replicas of a partition");
+        }
+        return statement.setNode(candidates.get(ThreadLocalRandom.current().nextInt(candidates.size())));
+    }
+
+    @Override
+    public void close() {
+        if (client != null) {
+            client.close();
+        }
+        session.close();
+    }
+}

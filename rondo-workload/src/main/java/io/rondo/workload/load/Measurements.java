@@ -1,0 +1,159 @@
+package io.rondo.workload.load;
+
+import io.rondo.workload.report.BenchReport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
+
+/**
+ * What one worker has measured. Only the worker's thread records; {@link #sampleSecond} may run concurrently, and the
+ * other queries run after the worker has finished.
+ *
+ * <p>A request's latency and error count if it was due in the measured interval, however late it completes. It counts
+ * toward throughput if it succeeded within that interval.
+ */
+final class Measurements {
+    private static final int SIGNIFICANT_DIGITS = 3;
+
+    private static final class TypeTotals {
+        final Histogram latencyMicros = newHistogram();
+        long successCount;
+        long errorCount;
+        long appliedCount;
+    }
+
+    private final Schedule schedule;
+    private final StallDetector stallDetector;
+    private final Map<OperationType, TypeTotals> totalsByType = new HashMap<>();
+    private final Map<String, Long> errorCounts = new HashMap<>();
+    private final Histogram sendLagMicros = newHistogram();
+    private final SingleWriterRecorder recentMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
+    private final SingleWriterRecorder recentConditionalMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
+    private final AtomicLong recentErrorCount = new AtomicLong();
+
+    Measurements(Schedule schedule, StallDetector stallDetector) {
+        this.schedule = schedule;
+        this.stallDetector = stallDetector;
+    }
+
+    void recordSendLag(long dueNanos, long nowNanos) {
+        if (schedule.isMeasured(dueNanos)) {
+            sendLagMicros.recordValue(toMicros(nowNanos - dueNanos));
+        }
+    }
+
+    void recordSuccess(OperationType type, long dueNanos, long nowNanos, boolean applied) {
+        TypeTotals totals = recordLatency(type, dueNanos, nowNanos);
+        if (schedule.isMeasured(nowNanos)) {
+            totals.successCount++;
+            totals.appliedCount += applied ? 1 : 0;
+            stallDetector.recordSuccess(nowNanos);
+        }
+    }
+
+    void recordError(OperationType type, long dueNanos, long nowNanos, String kind) {
+        TypeTotals totals = recordLatency(type, dueNanos, nowNanos);
+        recentErrorCount.incrementAndGet();
+        if (schedule.isMeasured(dueNanos)) {
+            totals.errorCount++;
+            errorCounts.merge(kind, 1L, Long::sum);
+        }
+    }
+
+    private TypeTotals recordLatency(OperationType type, long dueNanos, long nowNanos) {
+        long micros = toMicros(nowNanos - dueNanos);
+        recentMicros.recordValue(micros);
+        if (type.access() == OperationType.Access.CONDITIONAL_WRITE) {
+            recentConditionalMicros.recordValue(micros);
+        }
+        TypeTotals totals = totalsByType.computeIfAbsent(type, _ -> new TypeTotals());
+        if (schedule.isMeasured(dueNanos)) {
+            totals.latencyMicros.recordValue(micros);
+        }
+        return totals;
+    }
+
+    /** Summarizes the requests that completed since the previous call. */
+    static BenchReport.Second sampleSecond(int index, List<Measurements> workers) {
+        Histogram all = newHistogram();
+        Histogram conditional = newHistogram();
+        long errorCount = 0;
+        for (Measurements worker : workers) {
+            errorCount += worker.recentErrorCount.getAndSet(0);
+            all.add(worker.recentMicros.getIntervalHistogram());
+            conditional.add(worker.recentConditionalMicros.getIntervalHistogram());
+        }
+        return new BenchReport.Second(
+                index, all.getTotalCount() - errorCount, errorCount, summarize(all), summarize(conditional));
+    }
+
+    static List<BenchReport.OperationSummary> summarizeTypes(List<Measurements> workers, double seconds) {
+        Map<OperationType, TypeTotals> merged =
+                new TreeMap<>(Comparator.comparing(OperationType::access).thenComparing(OperationType::name));
+        workers.forEach(worker -> worker.totalsByType.forEach(
+                (type, totals) -> addTotals(merged.computeIfAbsent(type, _ -> new TypeTotals()), totals)));
+        List<BenchReport.OperationSummary> summaries = new ArrayList<>();
+        merged.forEach((type, totals) -> summaries.add(
+                summarize(type.name(), totals, type.access() == OperationType.Access.CONDITIONAL_WRITE, seconds)));
+        return summaries;
+    }
+
+    static BenchReport.OperationSummary summarizeTotal(List<Measurements> workers, double seconds) {
+        TypeTotals merged = new TypeTotals();
+        workers.forEach(worker -> worker.totalsByType.values().forEach(totals -> addTotals(merged, totals)));
+        return summarize("total", merged, false, seconds);
+    }
+
+    static Map<String, Long> countErrors(List<Measurements> workers) {
+        Map<String, Long> merged = new TreeMap<>();
+        workers.forEach(worker -> worker.errorCounts.forEach((kind, count) -> merged.merge(kind, count, Long::sum)));
+        return merged;
+    }
+
+    static BenchReport.Latency summarizeSendLag(List<Measurements> workers) {
+        Histogram merged = newHistogram();
+        workers.forEach(worker -> merged.add(worker.sendLagMicros));
+        return summarize(merged);
+    }
+
+    private static void addTotals(TypeTotals sum, TypeTotals addend) {
+        sum.latencyMicros.add(addend.latencyMicros);
+        sum.successCount += addend.successCount;
+        sum.errorCount += addend.errorCount;
+        sum.appliedCount += addend.appliedCount;
+    }
+
+    private static BenchReport.OperationSummary summarize(
+            String name, TypeTotals totals, boolean isConditional, double seconds) {
+        return new BenchReport.OperationSummary(
+                name,
+                totals.successCount,
+                totals.errorCount,
+                seconds > 0 ? totals.successCount / seconds : 0,
+                isConditional ? totals.appliedCount : null,
+                summarize(totals.latencyMicros));
+    }
+
+    private static BenchReport.Latency summarize(Histogram micros) {
+        return new BenchReport.Latency(
+                micros.getValueAtPercentile(50) / 1e3,
+                micros.getValueAtPercentile(99) / 1e3,
+                micros.getValueAtPercentile(99.9) / 1e3,
+                micros.getMaxValue() / 1e3);
+    }
+
+    private static Histogram newHistogram() {
+        return new Histogram(SIGNIFICANT_DIGITS);
+    }
+
+    private static long toMicros(long nanos) {
+        return TimeUnit.NANOSECONDS.toMicros(Math.max(0, nanos));
+    }
+}
