@@ -1,5 +1,6 @@
 package io.rondo.cli;
 
+import io.rondo.cli.bench.BenchCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
@@ -17,6 +18,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         usageHelpAutoWidth = true,
         subcommands = {
+            BenchCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class RondoCommand {

@@ -7,6 +7,16 @@ import org.jspecify.annotations.Nullable;
 public interface Workload {
     String getName();
 
+    /** Returns whether the server refuses this workload's writes unless they have request IDs. */
+    default boolean needsRequestIds() {
+        return false;
+    }
+
+    /** Returns the number of closed-loop clients to use if the user names none. */
+    default int getDefaultConcurrency() {
+        return 256;
+    }
+
     /** Creates the schema and loads the data. */
     void setUp(Cluster cluster);
 
