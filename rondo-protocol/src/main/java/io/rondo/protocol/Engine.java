@@ -4,11 +4,68 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.barrier.BarrierRounds;
+import io.rondo.protocol.barrier.Checkpointer;
+import io.rondo.protocol.barrier.Completion;
+import io.rondo.protocol.barrier.Watermarks;
+import io.rondo.protocol.catchup.CatchUp;
+import io.rondo.protocol.catchup.CatchUpSource;
+import io.rondo.protocol.coordinator.Batcher;
+import io.rondo.protocol.coordinator.Coordinator;
+import io.rondo.protocol.execution.Executor;
+import io.rondo.protocol.execution.OutcomeReplicator;
+import io.rondo.protocol.execution.RowSource;
+import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Host;
+import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Barrier;
+import io.rondo.protocol.message.BarrierReply;
+import io.rondo.protocol.message.BarrierResult;
+import io.rondo.protocol.message.CatchUpChunk;
+import io.rondo.protocol.message.CatchUpRefusal;
+import io.rondo.protocol.message.CatchUpRequest;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Fetch;
+import io.rondo.protocol.message.ForwardedRead;
+import io.rondo.protocol.message.ForwardedResult;
+import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.NewerEpoch;
+import io.rondo.protocol.message.NoticeStored;
+import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.message.Ping;
+import io.rondo.protocol.message.Pong;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Probe;
+import io.rondo.protocol.message.ProbeReply;
+import io.rondo.protocol.message.Progress;
+import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.ReadRefusal;
+import io.rondo.protocol.message.ReadRows;
+import io.rondo.protocol.message.Recover;
+import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.RestartNotice;
+import io.rondo.protocol.message.Rows;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.read.Reader;
+import io.rondo.protocol.recovery.Resolver;
+import io.rondo.protocol.replica.Acceptor;
+import io.rondo.protocol.replica.DecisionSource;
+import io.rondo.protocol.replica.Learner;
+import io.rondo.protocol.replica.RestartHandshake;
+import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.row.Span;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import java.util.ArrayDeque;
 import java.util.List;
 
 /**
@@ -18,18 +75,99 @@ import java.util.List;
  * <p>Any engine accepts any request, but the fast place for one is the loop that owns its first token, at a replica.
  */
 public final class Engine implements Database {
-    public Engine(Host host, Settings settings, Topology topology) {}
+    private static final int MAX_PARKED_MESSAGES = 16_384;
+    private static final int TICKS_PER_BARRIER_INTERVAL = 50;
+
+    /** A message that names an epoch which this engine does not know yet. */
+    private record Parked(Address sender, Message message) {}
+
+    private final Context context;
+    private final ReplicaState state;
+    private final RestartHandshake handshake;
+    private final Watermarks watermarks;
+    private final DecisionSource decisions;
+    private final Acceptor acceptor;
+    private final Learner learner;
+    private final RowSource rowSource;
+    private final OutcomeReplicator replicator;
+    private final Executor executor;
+    private final Resolver resolver;
+    private final Coordinator coordinator;
+    private final Batcher batcher;
+    private final Reader reader;
+    private final BarrierRounds barriers;
+    private final Completion completion;
+    private final CatchUpSource catchUpSource;
+    private final CatchUp catchUp;
+    private final Checkpointer checkpointer;
+    private final ArrayDeque<Parked> parked = new ArrayDeque<>();
+    private Scheduler.Timer tick = Scheduler.Timer.NONE;
+    private boolean isIdle = true;
+
+    public Engine(Host host, Settings settings, Topology topology) {
+        context = new Context(host, settings, topology, this::dispatch);
+        state = new ReplicaState(context);
+        handshake = new RestartHandshake(context, state);
+        watermarks = new Watermarks(context, state);
+        decisions = new DecisionSource(context, state);
+        acceptor = new Acceptor(context, state, handshake, decisions);
+        replicator = new OutcomeReplicator(context);
+        resolver = new Resolver(context, state, watermarks, replicator, this::executeForCoordinator);
+        Waits waits = new Waits(context, state, resolver);
+        learner = new Learner(context, state, waits);
+        rowSource = new RowSource(context, state, waits, decisions);
+        executor = new Executor(context, state, rowSource, replicator);
+        coordinator = new Coordinator(context, state, handshake, executor, resolver);
+        batcher = new Batcher(context, state, coordinator);
+        reader = new Reader(context, state, handshake, waits, watermarks);
+        barriers = new BarrierRounds(context, state, handshake, watermarks);
+        completion = new Completion(context, state, learner, watermarks, resolver);
+        catchUpSource = new CatchUpSource(context, state, decisions);
+        catchUp = new CatchUp(context, state, learner, watermarks);
+        checkpointer = new Checkpointer(context, state, catchUpSource);
+    }
 
     /** Replays the journal and starts the restart handshake. */
-    public void start() {}
+    public void start() {
+        state.replayJournal();
+        reconcileRanges();
+        state.getRanges().forEach(learner::advanceRange);
+    }
 
     /** Installs a newer topology, which the host has made durable. */
-    public void setTopology(Topology topology) {}
+    public void setTopology(Topology topology) {
+        if (topology.epoch() <= context.getRing().getEpoch()) {
+            return;
+        }
+        for (RangeState range : state.getRanges()) {
+            Placement placement = topology.getPlacement(range.getIndex());
+            if (!placement.equals(context.getRing().getPlacement(range.getIndex()))) {
+                watermarks.onPlacementChange(range.getIndex(), placement);
+                barriers.reschedule(range.getIndex());
+            }
+        }
+        context.getRing().setTopology(topology);
+        reconcileRanges();
+        reader.onTopologyChange();
+        List<Parked> waiting = List.copyOf(parked);
+        parked.clear();
+        waiting.forEach(element -> dispatch(element.sender(), element.message()));
+    }
 
-    public void receive(int senderNodeId, int senderLoopIndex, Message message) {}
+    public void receive(int senderNodeId, int senderLoopIndex, Message message) {
+        if (message instanceof Message.Reply) {
+            context.getPeers().onReply(senderNodeId);
+        }
+        if (isIdle && !(message instanceof Ping || message instanceof Pong)) {
+            scheduleTick(false);
+        }
+        dispatch(new Address(senderNodeId, senderLoopIndex), message);
+    }
 
     /** A hint that the connection to {@code nodeId} was refused or reset. */
-    public void onPeerUnreachable(int nodeId) {}
+    public void onPeerUnreachable(int nodeId) {
+        context.getPeers().onUnreachable(nodeId);
+    }
 
     /**
      * Runs due timers, releases what waited for the journal, and requests the next sync.
@@ -37,27 +175,205 @@ public final class Engine implements Database {
      * @return the monotonic time of the next timer, when the host must poll again
      */
     public long poll() {
-        throw new UnsupportedOperationException();
+        context.getOutbox().releaseSynced();
+        do {
+            context.getScheduler().runDueTasks();
+        } while (context.getOutbox().releaseSynced());
+        context.getOutbox().requestSync();
+        return context.getScheduler().getNextDeadlineMicros();
     }
 
     @Override
-    public void submit(Command command, Callback<byte[]> callback) {}
+    public void submit(Command command, Callback<byte[]> callback) {
+        if (isIdle) {
+            scheduleTick(false);
+        }
+        batcher.submit(command, callback);
+    }
 
     @Override
-    public void read(List<Span> spans, Callback<ReadResult> callback) {}
+    public void read(List<Span> spans, Callback<ReadResult> callback) {
+        reader.read(spans, callback);
+    }
 
     /** The status of every range that this loop holds. */
     public List<RangeStatus> getRangeStatuses() {
-        throw new UnsupportedOperationException();
+        return state.getRanges().stream().map(state::getStatus).toList();
     }
 
     /** Whether the restart handshake is complete for every range that this loop replicates. */
     public boolean isReady() {
-        throw new UnsupportedOperationException();
+        return handshake.isReadyEverywhere();
     }
 
     /** The number of transactions in memory. */
     public int getTransactionCount() {
-        throw new UnsupportedOperationException();
+        return state.getTxnCount();
+    }
+
+    private void dispatch(Address sender, Message message) {
+        if (message.epoch() > context.getRing().getEpoch()) {
+            context.requestEpoch(sender.nodeId(), message.epoch());
+            if (parked.size() == MAX_PARKED_MESSAGES) {
+                parked.remove();
+            }
+            parked.add(new Parked(sender, message));
+        } else if (message instanceof Message.Reply reply) {
+            dispatchReply(sender, reply);
+        } else {
+            dispatchRequest(sender, message);
+        }
+    }
+
+    private void dispatchRequest(Address sender, Message message) {
+        switch (message) {
+            case Probe probe -> reader.onProbe(sender, probe);
+            case PreAccept preAccept -> {
+                acceptor.onPreAccept(sender, preAccept);
+                rowSource.onPreAccept(sender, preAccept);
+            }
+            case Apply apply -> {
+                learner.onApply(sender, apply);
+                executor.cancel(apply.id());
+                announceDecision(apply);
+            }
+            case Commit commit -> {
+                learner.onCommit(commit);
+                announceDecision(commit);
+                executor.onCommit(commit);
+            }
+            case Invalidate invalidate -> {
+                learner.onInvalidate(invalidate);
+                announceDecision(invalidate);
+            }
+            case Accept accept -> acceptor.onAccept(sender, accept);
+            case Recover recover -> acceptor.onRecover(sender, recover);
+            case ReadRows readRows -> rowSource.onReadRows(sender, readRows);
+            case ForwardedRead forwarded -> reader.onForwardedRead(sender, forwarded);
+            case Fetch fetch -> onFetch(sender, fetch);
+            case Ping ping ->
+                context.getOutbox()
+                        .runAfterPendingSync(() -> context.getOutbox().send(sender, new Pong(ping.sentMicros())));
+            case CatchUpRequest request -> catchUpSource.onRequest(sender, request);
+            case Message.ForRange forRange -> dispatchToRange(sender, forRange);
+            default -> throw new IllegalArgumentException("unexpected request " + message);
+        }
+    }
+
+    private void dispatchToRange(Address sender, Message.ForRange message) {
+        RangeState range = state.findRange(message.range());
+        if (range == null) {
+            context.getOutbox().send(sender, new NewerEpoch(context.getRing().getEpoch()));
+            return;
+        }
+        switch (message) {
+            case Barrier barrier -> barriers.onBarrier(sender, range, barrier);
+            case BarrierResult result -> {
+                barriers.reschedule(range.getIndex());
+                completion.onResult(range, result);
+            }
+            case Progress progress -> watermarks.onProgress(sender, range, progress);
+            case RestartNotice notice -> {
+                context.getPeers().onRestart(notice.notice());
+                handshake.onNotice(sender, range, notice.notice());
+                watermarks.reportTo(sender.nodeId(), range, false);
+            }
+            default -> throw new IllegalArgumentException("unexpected request " + message);
+        }
+    }
+
+    private void dispatchReply(Address sender, Message.Reply message) {
+        switch (message) {
+            case ProbeReply reply -> reader.onProbeReply(sender, reply);
+            case Vote vote -> coordinator.onVote(sender, vote);
+            case Accepted accepted -> {
+                coordinator.onAccepted(sender, accepted);
+                resolver.onAccepted(sender, accepted);
+            }
+            case Rows rows -> executor.onRows(rows);
+            case OutcomeStored stored -> replicator.onStored(sender, stored);
+            case Promise promise -> resolver.onPromise(sender, promise);
+            case Refusal refusal -> onRefusal(sender, refusal);
+            case ForwardedResult result -> reader.onForwardedResult(result);
+            case ReadRefusal refusal -> reader.onRefusal(sender, refusal);
+            case BarrierReply reply -> barriers.onReply(sender, reply);
+            case NoticeStored stored -> handshake.onNoticeStored(sender, stored);
+            case CatchUpChunk chunk -> catchUp.onChunk(chunk);
+            case CatchUpRefusal refusal -> catchUp.onRefusal(refusal);
+            case Pong pong -> context.getPeers().onPong(sender.nodeId(), pong);
+            case NewerEpoch newer -> context.requestEpoch(sender.nodeId(), newer.topologyEpoch());
+            default -> throw new IllegalArgumentException("unexpected reply " + message);
+        }
+    }
+
+    private void announceDecision(Message.ForTransaction decision) {
+        coordinator.onDecision(decision);
+        resolver.onDecision(decision);
+    }
+
+    /** The watermark goes along, in case what the sender lacks has been evicted. */
+    private void onFetch(Address sender, Fetch fetch) {
+        RangeState range = state.findRangeOfToken(fetch.token());
+        if (range != null) {
+            decisions.onFetch(sender, range, fetch);
+            watermarks.reportTo(sender.nodeId(), range, false);
+        }
+    }
+
+    private void onRefusal(Address sender, Refusal refusal) {
+        RangeState range = state.findRangeOfToken(refusal.token());
+        if (refusal.reason() == Refusal.Reason.STALE_EPOCH) {
+            context.requestEpoch(sender.nodeId(), (int) refusal.value());
+        } else if (refusal.reason() == Refusal.Reason.NO_RECORD && range != null) {
+            watermarks.adopt(range, refusal.value());
+        }
+        if (refusal.ballot().isZero()) {
+            coordinator.onRefusal(sender, refusal);
+        }
+        resolver.onRefusal(refusal);
+    }
+
+    private void executeForCoordinator(Commit commit) {
+        executor.execute(commit);
+    }
+
+    /** Creates the ranges that the topology gives to this engine, and drops those that it takes away. */
+    private void reconcileRanges() {
+        Host host = context.getHost();
+        for (int index = host.loopIndex();
+                index < context.getRing().getRanges().getCount();
+                index += host.loopCount()) {
+            Placement placement = context.getRing().getPlacement(index);
+            RangeState range = state.findRange(index);
+            if (range == null && placement.isHolder(host.nodeId())) {
+                state.createRange(index, placement);
+            } else if (range != null && !placement.isHolder(host.nodeId())) {
+                context.count(Event.RANGE_DROPPED);
+                state.dropRange(range);
+            }
+        }
+        handshake.start();
+        scheduleTick(false);
+    }
+
+    private void scheduleTick(boolean hasNoWork) {
+        long intervalMicros = context.getSettings().barrierIntervalMicros();
+        isIdle = hasNoWork;
+        tick.cancel();
+        tick = context.getScheduler()
+                .schedule(
+                        hasNoWork ? intervalMicros : intervalMicros / TICKS_PER_BARRIER_INTERVAL, this::runMaintenance);
+    }
+
+    private void runMaintenance() {
+        long nowMicros = context.getNowMicros();
+        boolean hasWork = completion.retry();
+        hasWork |= catchUp.startSessions();
+        for (RangeState range : state.getRanges()) {
+            hasWork |= barriers.startIfDue(range, nowMicros);
+            watermarks.remindIfDue(range, nowMicros);
+        }
+        checkpointer.checkpointIfDue();
+        scheduleTick(!hasWork);
     }
 }

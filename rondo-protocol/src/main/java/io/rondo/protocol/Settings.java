@@ -6,12 +6,13 @@ package io.rondo.protocol;
  * @param requestTimeoutMicros the deadline of a client request
  * @param minRetryMicros the lower bound of every adaptive timeout
  * @param barrierIntervalMicros the time between barriers on a busy range
- * @param maxLagMicros how far a replica may hold back the watermark
- * @param checkpointBytes the journal growth between checkpoints
- * @param historyBytes the journal length that is retained for replicas that lag
+ * @param maxLagMicros how long a replica may hold back the watermark
+ * @param checkpointBytes the growth of the node's journal between checkpoints
+ * @param historyBytes the length of the node's journal that is retained for replicas that lag
  * @param chunkBytes the size of a catch-up message
- * @param maxRequests the number of unanswered client requests above which new ones are refused
+ * @param maxRequests the number of unanswered writes, and of unanswered reads, above which new ones are refused
  * @param maxBatchCommands the number of commands in one transaction
+ * @param snapshotBytesPerSecond the rate at which the engine copies rows from its peers
  */
 public record Settings(
         long requestTimeoutMicros,
@@ -22,19 +23,21 @@ public record Settings(
         long historyBytes,
         int chunkBytes,
         int maxRequests,
-        int maxBatchCommands) {
+        int maxBatchCommands,
+        long snapshotBytesPerSecond) {
 
-    /** Production values for one of {@code loopCount} engines. */
+    /** Production values for one of {@code loopCount} engines. The deadline is below the drivers' default of 2 s. */
     public static Settings createDefault(int loopCount) {
         return new Settings(
                 1_500_000,
                 10_000,
                 1_000_000,
-                2_000_000,
-                (32L << 20) / loopCount,
-                (2L << 30) / loopCount,
+                1_500_000,
+                32L << 20,
+                2L << 30,
                 256 << 10,
-                16_384,
-                1024);
+                32_768,
+                1024,
+                (64L << 20) / loopCount);
     }
 }

@@ -7,5 +7,47 @@ public enum Event {
     /** Client commands answered after a slow-path commit or a retry. */
     COMMAND_SLOW,
     /** Client commands answered after a recovery decided their transaction. */
-    COMMAND_RECOVERED
+    COMMAND_RECOVERED,
+    /** Client commands queued again because their transaction was invalidated. */
+    COMMAND_RETRIED,
+    REQUEST_UNAVAILABLE,
+    REQUEST_OVERLOADED,
+    REQUEST_TIMED_OUT,
+    COMMIT_UNANIMOUS,
+    COMMIT_QUORUM,
+    COMMIT_SLOW,
+    /** A coordinator proposed to invalidate its own transaction. */
+    PROPOSAL_ABANDONED,
+    VOTE_FENCED,
+    RECOVERY_STARTED,
+    RECOVERY_FOUND_ACCEPTED,
+    RECOVERY_FOUND_YES_MAJORITY,
+    RECOVERY_FOUND_NO_FAST_PATH,
+    RECOVERY_FOUND_NO_DEFINITION,
+    RECOVERY_FOUND_DISOWNED,
+    RECOVERY_FOUND_NO_RECORD,
+    /** Transactions that a peer returned to a restarted coordinator. */
+    NOTICE_RETURNED,
+    /** An execution used rows that were read before the commit. */
+    ROWS_READ_EARLY,
+    /** An execution asked another engine for rows after the commit. */
+    ROWS_REQUESTED,
+    FETCH_SENT,
+    READ_LOCAL,
+    READ_FORWARDED,
+    READ_HEDGED,
+    BARRIER_COMPLETED,
+    /** Undecided transactions that a barrier proved invalid. */
+    BARRIER_RULED_OUT,
+    EPOCH_DRAINED,
+    /** The watermark passed a replica that lags. */
+    REPLICA_LEFT_OUT,
+    CATCH_UP_FROM_JOURNAL,
+    CATCH_UP_FROM_SNAPSHOT,
+    /** Bytes of rows received in snapshots. */
+    SNAPSHOT_BYTES,
+    CHECKPOINT,
+    /** Transactions written again so that old journal segments can be deleted. */
+    RECORD_RELOCATED,
+    RANGE_DROPPED
 }

@@ -31,6 +31,9 @@ public interface Journal {
     /** The position of the next record. */
     long getEndPosition();
 
+    /** The bytes that all engines of the node have appended, counted from any origin. */
+    long getNodeBytes();
+
     /** Starts to make every appended record durable. The host polls the engine whenever the synced position rises. */
     void requestSync();
 

@@ -1,19 +1,64 @@
 package io.rondo.protocol.message;
 
 import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.function.Function;
 
-/** The wire format of messages. */
+/** The wire format of messages: a type byte, then the fields. */
 public final class MessageCodec {
     public static final int VERSION = 1;
+
+    private record Type(Class<? extends Message> messageClass, Function<ByteBuf, Message> reader) {}
+
+    /** The index is the type byte, so new types go at the end. */
+    private static final List<Type> TYPES = List.of(
+            new Type(PreAccept.class, PreAccept::readFrom),
+            new Type(Vote.class, Vote::readFrom),
+            new Type(Accept.class, Accept::readFrom),
+            new Type(Accepted.class, Accepted::readFrom),
+            new Type(Recover.class, Recover::readFrom),
+            new Type(Promise.class, Promise::readFrom),
+            new Type(Refusal.class, Refusal::readFrom),
+            new Type(Commit.class, Commit::readFrom),
+            new Type(Invalidate.class, Invalidate::readFrom),
+            new Type(Apply.class, Apply::readFrom),
+            new Type(OutcomeStored.class, OutcomeStored::readFrom),
+            new Type(Fetch.class, Fetch::readFrom),
+            new Type(ReadRows.class, ReadRows::readFrom),
+            new Type(Rows.class, Rows::readFrom),
+            new Type(Probe.class, Probe::readFrom),
+            new Type(ProbeReply.class, ProbeReply::readFrom),
+            new Type(ForwardedRead.class, ForwardedRead::readFrom),
+            new Type(ForwardedResult.class, ForwardedResult::readFrom),
+            new Type(ReadRefusal.class, ReadRefusal::readFrom),
+            new Type(RestartNotice.class, RestartNotice::readFrom),
+            new Type(NoticeStored.class, NoticeStored::readFrom),
+            new Type(Barrier.class, Barrier::readFrom),
+            new Type(BarrierReply.class, BarrierReply::readFrom),
+            new Type(BarrierResult.class, BarrierResult::readFrom),
+            new Type(Progress.class, Progress::readFrom),
+            new Type(CatchUpRequest.class, CatchUpRequest::readFrom),
+            new Type(CatchUpChunk.class, CatchUpChunk::readFrom),
+            new Type(CatchUpRefusal.class, CatchUpRefusal::readFrom),
+            new Type(NewerEpoch.class, NewerEpoch::readFrom),
+            new Type(Ping.class, Ping::readFrom),
+            new Type(Pong.class, Pong::readFrom));
+
+    private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
+        @Override
+        protected Integer computeValue(Class<?> messageClass) {
+            return TYPES.stream().<Class<?>>map(Type::messageClass).toList().indexOf(messageClass);
+        }
+    };
 
     private MessageCodec() {}
 
     public static void encode(Message message, ByteBuf buffer) {
-        throw new UnsupportedOperationException();
+        message.writeTo(buffer.writeByte(TYPE_INDEXES.get(message.getClass())));
     }
 
     /** Reads one message. The result does not refer to {@code buffer}. */
     public static Message decode(ByteBuf buffer) {
-        throw new UnsupportedOperationException();
+        return TYPES.get(buffer.readUnsignedByte()).reader().apply(buffer);
     }
 }

@@ -6,6 +6,15 @@ import io.rondo.protocol.ring.Ranges;
 public record MessageRouter(Ranges ranges, int loopCount) {
     /** A bit set of loop indexes. */
     public long selectLoops(Message message) {
-        throw new UnsupportedOperationException();
+        if (message instanceof Message.ForTokens forTokens) {
+            long loops = 0;
+            for (long token : forTokens.tokens()) {
+                loops |= 1L << Ranges.getLoopIndex(ranges.getRange(token), loopCount);
+            }
+            return loops;
+        }
+        return message instanceof Message.ForRange forRange
+                ? 1L << Ranges.getLoopIndex(forRange.range(), loopCount)
+                : 1;
     }
 }

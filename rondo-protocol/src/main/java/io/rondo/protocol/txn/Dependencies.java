@@ -6,8 +6,8 @@ import java.util.List;
 /**
  * What must be ordered before a transaction or read on one token.
  *
- * @param frontier covers every transaction that commits at or below it: the higher of a replica's last applied
- *     transaction and its watermark
+ * @param frontier covers every transaction that commits at or below it: the highest of a replica's watermark, its last
+ *     applied transaction, and the committed transactions that it leaves out of {@code pending}
  * @param pending transactions that a replica has witnessed and not applied
  */
 public record Dependencies(Timestamp frontier, List<TxnId> pending) {

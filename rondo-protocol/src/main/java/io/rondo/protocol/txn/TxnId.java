@@ -1,5 +1,8 @@
 package io.rondo.protocol.txn;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Identifies one attempt to commit a transaction.
  *
@@ -13,7 +16,31 @@ public record TxnId(long micros, long origin, long sequence) {
     public static final int MAX_EPOCH = (1 << 24) - 1;
 
     public static TxnId create(long micros, int nodeId, int incarnation, int epoch, long sequence) {
-        return new TxnId(micros, (long) nodeId << 44 | (long) incarnation << 24 | epoch, sequence);
+        return new TxnId(micros, createOrigin(nodeId, incarnation, epoch), sequence);
+    }
+
+    public static long createOrigin(int nodeId, int incarnation, int epoch) {
+        return (long) nodeId << 44 | (long) incarnation << 24 | epoch;
+    }
+
+    /** The {@code count}th sequence of the event loop {@code loopIndex}. */
+    public static long createSequence(long count, int loopIndex) {
+        return count * Long.SIZE + loopIndex;
+    }
+
+    /** The event loop of the coordinator. */
+    public int getLoopIndex() {
+        return (int) (sequence % Long.SIZE);
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(HashCommon.mix(sequence ^ Long.rotateLeft(origin, 16)));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof TxnId id && sequence == id.sequence && origin == id.origin;
     }
 
     public int getNodeId() {

@@ -1,0 +1,176 @@
+package io.rondo.protocol.barrier;
+
+import io.rondo.protocol.message.Barrier;
+import io.rondo.protocol.message.BarrierReply;
+import io.rondo.protocol.message.BarrierResult;
+import io.rondo.protocol.replica.RestartHandshake;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.TxnId;
+import io.rondo.protocol.txn.TxnRef;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Starts barriers on ranges that have transactions in memory or an undrained epoch, and answers those of others. */
+public final class BarrierRounds {
+    private static final long NOT_DUE = Long.MAX_VALUE;
+    private static final int BUSY_ENTRY_COUNT = 8;
+
+    private static final class Schedule {
+        long dueMicros = NOT_DUE;
+        long previousHighestMicros;
+        long highestFenceMicros;
+
+        @Nullable
+        Round round;
+    }
+
+    private static final class Round {
+        final Barrier request;
+        final Shards shards;
+        final Set<TxnRef> witnessed = new LinkedHashSet<>();
+        long watermarkMicros;
+        long fenceMicros;
+        int repliedMask;
+
+        Round(Barrier request, Shards shards) {
+            this.request = request;
+            this.shards = shards;
+        }
+    }
+
+    private final Context context;
+    private final ReplicaState state;
+    private final RestartHandshake handshake;
+    private final Watermarks watermarks;
+    private final Schedule[] schedules;
+
+    public BarrierRounds(Context context, ReplicaState state, RestartHandshake handshake, Watermarks watermarks) {
+        this.context = context;
+        this.state = state;
+        this.handshake = handshake;
+        this.watermarks = watermarks;
+        this.schedules = new Schedule[context.getRing().getRanges().getCount()];
+        Arrays.setAll(schedules, _ -> new Schedule());
+    }
+
+    /** Starts a barrier if one is due, and returns whether {@code range} needs any. */
+    public boolean startIfDue(RangeState range, long nowMicros) {
+        Schedule schedule = schedules[range.getIndex()];
+        boolean isUndrained = range.getDrainedEpoch()
+                < context.getRing().getPlacement(range.getIndex()).epoch();
+        boolean hasTransactions = range.getHighestMicros() >= Math.max(1, range.getWatermarkMicros());
+        if (!range.isCurrent() || !(isUndrained || hasTransactions)) {
+            schedule.dueMicros = NOT_DUE;
+            return false;
+        }
+        if (schedule.dueMicros == NOT_DUE) {
+            schedule.dueMicros = nowMicros + chooseDelayMicros(range, isUndrained);
+        } else if (nowMicros >= schedule.dueMicros) {
+            schedule.dueMicros = NOT_DUE;
+            if (handshake.isVoter(range)) {
+                startRound(range, schedule, isUndrained);
+            }
+        }
+        return true;
+    }
+
+    /** Postpones this replica's next barrier, after another's result or a change of placement. */
+    public void reschedule(int range) {
+        schedules[range].dueMicros = NOT_DUE;
+    }
+
+    public void onBarrier(Address sender, RangeState range, Barrier barrier) {
+        if (barrier.epoch() < range.getFenceEpoch()) {
+            watermarks.reportTo(sender.nodeId(), range, false);
+        } else if (handshake.isReady(range, context.getRing().getBarrierShards(range.getIndex()))) {
+            state.raiseFence(range, barrier.micros(), barrier.epoch());
+            List<TxnRef> witnessed = new ArrayList<>();
+            for (Entry entry : range.getEntries()) {
+                TxnId id = entry.getTxn().getId();
+                if ((id.micros() < barrier.micros() || id.getEpoch() < barrier.epoch())
+                        && !entry.getTxn().isInvalid()) {
+                    witnessed.add(entry.toRef());
+                }
+            }
+            context.getOutbox()
+                    .send(
+                            sender,
+                            new BarrierReply(
+                                    range.getIndex(),
+                                    barrier.epoch(),
+                                    barrier.micros(),
+                                    range.getFenceMicros(),
+                                    range.getWatermarkMicros(),
+                                    witnessed));
+        }
+    }
+
+    public void onReply(Address sender, BarrierReply reply) {
+        Schedule schedule = schedules[reply.range()];
+        Round round = schedule.round;
+        if (round == null || round.request.micros() != reply.micros() || round.request.epoch() != reply.epoch()) {
+            return;
+        }
+        round.witnessed.addAll(reply.witnessed());
+        round.watermarkMicros = Math.max(round.watermarkMicros, reply.watermarkMicros());
+        round.fenceMicros = Math.max(round.fenceMicros, reply.fenceMicros());
+        round.repliedMask |= round.shards.getBit(sender.nodeId());
+        if (round.shards.hasMajority(round.repliedMask)) {
+            schedule.round = null;
+            schedule.highestFenceMicros = round.fenceMicros;
+            // New replicas learn fences only from the draining barrier, so it must not be below an earlier one.
+            int drainedEpoch = round.fenceMicros <= reply.micros() ? reply.epoch() : 0;
+            BarrierResult result = new BarrierResult(
+                    reply.range(),
+                    reply.epoch(),
+                    reply.micros(),
+                    drainedEpoch,
+                    round.watermarkMicros,
+                    List.copyOf(round.witnessed));
+            context.getOutbox().sendToVoters(round.shards, round.shards.getFullMask(), result);
+        }
+    }
+
+    /** One replica of each range goes first. The others start only if its barrier does not arrive. */
+    private long chooseDelayMicros(RangeState range, boolean isUndrained) {
+        Shards shards = context.getRing().getShards(range.getIndex());
+        int rank = Math.floorMod(
+                shards.voters().indexOf(context.getNodeId()) + range.getIndex(),
+                shards.voters().size());
+        double intervals = isUndrained ? 0.1 : range.getEntries().size() < BUSY_ENTRY_COUNT ? 3 : 1;
+        double baseMicros = Math.max(
+                intervals * context.getSettings().barrierIntervalMicros(),
+                4.0 * context.getPeers().getTimeoutMicros(shards));
+        return (long)
+                (baseMicros * (0.75 * (1 + rank) + context.getHost().random().nextDouble(0.5)));
+    }
+
+    private void startRound(RangeState range, Schedule schedule, boolean isUndrained) {
+        Shards shards = context.getRing().getBarrierShards(range.getIndex());
+        long intervalMicros = context.getSettings().barrierIntervalMicros();
+        long clusterMicros = context.getClusterMicros();
+        // The barrier stays behind the transactions in flight. If timestamps have run far ahead of the clock, it
+        // follows them.
+        long micros = schedule.previousHighestMicros > clusterMicros + intervalMicros
+                ? schedule.previousHighestMicros + 1
+                : clusterMicros
+                        - Math.max(intervalMicros / 4, 4 * context.getPeers().getTimeoutMicros(shards));
+        micros = Math.max(micros, isUndrained ? Math.max(range.getFenceMicros(), schedule.highestFenceMicros) : 0);
+        schedule.previousHighestMicros = range.getHighestMicros();
+        Barrier barrier = new Barrier(
+                range.getIndex(),
+                context.getRing().getPlacement(range.getIndex()).epoch(),
+                micros);
+        schedule.round = new Round(barrier, shards);
+        context.getOutbox().sendToVoters(shards, context.getPeers().getLiveMask(shards), barrier);
+    }
+}

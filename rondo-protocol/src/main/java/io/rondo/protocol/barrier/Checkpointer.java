@@ -1,0 +1,90 @@
+package io.rondo.protocol.barrier;
+
+import io.rondo.protocol.catchup.CatchUpSource;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import java.util.ArrayDeque;
+
+/**
+ * Bounds the journal. A checkpoint writes every range's state again, and releases the records that neither a transaction
+ * in memory nor a lagging replica needs. Past the history limit, lagging replicas are left to snapshots, and transactions
+ * that are still in memory are written again.
+ */
+public final class Checkpointer {
+    private record Mark(long nodeBytes, long position) {}
+
+    private final Context context;
+    private final Journal journal;
+    private final ReplicaState state;
+    private final CatchUpSource catchUpSource;
+    private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+    private long dueNodeBytes = Long.MIN_VALUE;
+    private long limitPosition;
+
+    public Checkpointer(Context context, ReplicaState state, CatchUpSource catchUpSource) {
+        this.context = context;
+        this.journal = context.getHost().journal();
+        this.state = state;
+        this.catchUpSource = catchUpSource;
+    }
+
+    public void checkpointIfDue() {
+        long nodeBytes = journal.getNodeBytes();
+        if (nodeBytes < dueNodeBytes) {
+            return;
+        }
+        context.count(Event.CHECKPOINT);
+        long startPosition = journal.getEndPosition();
+        advanceLimit(new Mark(nodeBytes, startPosition));
+        long neededPosition = Math.min(startPosition, catchUpSource.trimSessions(limitPosition));
+        dueNodeBytes = nodeBytes + context.getSettings().checkpointBytes();
+        for (RangeState range : state.getRanges()) {
+            range.getHistory().forgetRecordsBelow(limitPosition);
+            if (range.getOldestPosition() < limitPosition) {
+                state.relocateTransactions(range, limitPosition);
+                relocateApplied(range);
+            }
+            state.saveRange(range);
+            neededPosition = Math.min(
+                    neededPosition,
+                    Math.min(range.getOldestPosition(), range.getHistory().getOldestPosition()));
+        }
+        discountOwnWrites(startPosition);
+        long releasedPosition = neededPosition;
+        context.getOutbox().runAfterSync(() -> journal.release(releasedPosition));
+    }
+
+    private void advanceLimit(Mark newest) {
+        long historyBytes = context.getSettings().historyBytes();
+        marks.add(newest);
+        limitPosition = Math.max(limitPosition, newest.position() - historyBytes);
+        while (!marks.isEmpty() && marks.element().nodeBytes() < newest.nodeBytes() - historyBytes) {
+            limitPosition = Math.max(limitPosition, marks.remove().position());
+        }
+    }
+
+    private void relocateApplied(RangeState range) {
+        long[] positions = range.findApplied(entry -> entry.getAppliedPosition() < limitPosition).stream()
+                .mapToLong(Entry::getAppliedPosition)
+                .toArray();
+        state.readApplied(positions, outcomes -> {
+            long startPosition = journal.getEndPosition();
+            state.relocateApplied(range, outcomes);
+            discountOwnWrites(startPosition);
+            if (outcomes.size() < positions.length) {
+                relocateApplied(range);
+            }
+        });
+    }
+
+    /** Keeps the checkpoints of the node's engines from triggering each other without end. */
+    private void discountOwnWrites(long startPosition) {
+        dueNodeBytes += 2
+                * (journal.getEndPosition() - startPosition)
+                * context.getHost().loopCount();
+    }
+}

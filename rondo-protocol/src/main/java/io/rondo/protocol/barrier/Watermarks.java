@@ -1,0 +1,156 @@
+package io.rondo.protocol.barrier;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Progress;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges durable completeness between replicas, and raises each range's watermark to what all of them have reached. A
+ * replica that lags for too long is left out, but the watermark never exceeds what a majority of each shard has reached.
+ */
+public final class Watermarks {
+    private static final class Reports {
+        final Int2LongMap completeMicrosByNode = new Int2LongArrayMap(4);
+        /** What a majority had reached at {@code laggingSinceMicros}, while another replica had not. */
+        long majorityMicros;
+
+        long laggingSinceMicros;
+        long nextReminderMicros;
+    }
+
+    private final Context context;
+    private final ReplicaState state;
+    private final @Nullable Reports[] reportsByRange;
+
+    public Watermarks(Context context, ReplicaState state) {
+        this.context = context;
+        this.state = state;
+        this.reportsByRange = new Reports[context.getRing().getRanges().getCount()];
+    }
+
+    public void reportToAll(RangeState range) {
+        Shards shards = context.getRing().getBarrierShards(range.getIndex());
+        context.getOutbox().sendToVoters(shards, shards.getFullMask(), createProgress(range, false));
+    }
+
+    public void reportTo(int nodeId, RangeState range, boolean isReplyExpected) {
+        context.getOutbox().send(nodeId, createProgress(range, isReplyExpected));
+    }
+
+    public void onProgress(Address sender, RangeState range, Progress progress) {
+        Reports reports = getReports(range);
+        reports.completeMicrosByNode.mergeLong(sender.nodeId(), progress.completeMicros(), Math::max);
+        adopt(range, progress.watermarkMicros());
+        advance(range, reports);
+        range.getHistory().raiseFloor(Math.min(getNeededMicros(range), range.getWatermarkMicros()));
+        if (progress.isReplyExpected()) {
+            reportTo(sender.nodeId(), range, false);
+        }
+    }
+
+    /** Takes over another replica's watermark. If that is above this replica's completeness, it has to catch up. */
+    public void adopt(RangeState range, long watermarkMicros) {
+        if (watermarkMicros > range.getWatermarkMicros()) {
+            state.raiseWatermark(range, watermarkMicros, getNeededMicros(range));
+        }
+    }
+
+    /** Reminds replicas that are behind the watermark, so that they catch up on an idle range too. */
+    public void remindIfDue(RangeState range, long nowMicros) {
+        Reports reports = getReports(range);
+        if (nowMicros < reports.nextReminderMicros || !range.isCurrent()) {
+            return;
+        }
+        reports.nextReminderMicros = nowMicros + context.getSettings().barrierIntervalMicros();
+        advance(range, reports);
+        Shards shards = context.getRing().getShards(range.getIndex());
+        int behindMask = shards.getFullMask() & ~getCompleteMask(shards, reports, range.getWatermarkMicros());
+        if (behindMask != 0) {
+            context.getOutbox()
+                    .sendToVoters(
+                            shards, behindMask & context.getPeers().getLiveMask(shards), createProgress(range, true));
+        }
+    }
+
+    /** Forgets the reports of nodes that no longer hold {@code range}, since they may return to it empty. */
+    public void onPlacementChange(int range, Placement placement) {
+        Reports reports = reportsByRange[range];
+        if (reports != null) {
+            reports.completeMicrosByNode.int2LongEntrySet().removeIf(entry -> !placement.isHolder(entry.getIntKey()));
+        }
+    }
+
+    private void advance(RangeState range, Reports reports) {
+        Shards shards = context.getRing().getShards(range.getIndex());
+        long allMicros = Long.MAX_VALUE;
+        long majorityMicros = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            long micros = reports.completeMicrosByNode.get(shards.voters().get(index));
+            allMicros = Math.min(allMicros, micros);
+            if (micros > majorityMicros && shards.hasMajority(getCompleteMask(shards, reports, micros))) {
+                majorityMicros = micros;
+            }
+        }
+        adopt(range, allMicros);
+        long nowMicros = context.getNowMicros();
+        if (reports.majorityMicros > range.getWatermarkMicros()
+                && nowMicros - reports.laggingSinceMicros
+                        >= context.getSettings().maxLagMicros()) {
+            context.count(Event.REPLICA_LEFT_OUT);
+            adopt(range, reports.majorityMicros);
+        }
+        if (reports.majorityMicros <= range.getWatermarkMicros()) {
+            reports.majorityMicros = majorityMicros;
+            reports.laggingSinceMicros = nowMicros;
+        }
+    }
+
+    /** The lowest completeness of the other replicas that the history can still serve. Silence counts as needing all of it. */
+    private long getNeededMicros(RangeState range) {
+        long floorMicros = range.getHistory().getFloorMicros();
+        Placement placement = context.getRing().getPlacement(range.getIndex());
+        NodeSet holders = placement.phase() == Placement.Phase.CLEANUP
+                ? placement.target()
+                : placement.source().union(placement.target());
+        long neededMicros = Long.MAX_VALUE;
+        for (int index = 0; index < holders.size(); index++) {
+            long micros = getReports(range).completeMicrosByNode.get(holders.get(index));
+            if (holders.get(index) != context.getNodeId() && (micros == 0 || micros >= floorMicros)) {
+                neededMicros = Math.min(neededMicros, Math.max(micros, floorMicros));
+            }
+        }
+        return neededMicros;
+    }
+
+    private static int getCompleteMask(Shards shards, Reports reports, long micros) {
+        int mask = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            mask |= reports.completeMicrosByNode.get(shards.voters().get(index)) >= micros ? 1 << index : 0;
+        }
+        return mask;
+    }
+
+    private Progress createProgress(RangeState range, boolean isReplyExpected) {
+        int epoch = context.getRing().getPlacement(range.getIndex()).epoch();
+        return new Progress(
+                range.getIndex(), epoch, range.getCompleteMicros(), range.getWatermarkMicros(), isReplyExpected);
+    }
+
+    private Reports getReports(RangeState range) {
+        Reports reports = reportsByRange[range.getIndex()];
+        if (reports == null) {
+            reports = new Reports();
+            reportsByRange[range.getIndex()] = reports;
+        }
+        return reports;
+    }
+}

@@ -1,0 +1,2 @@
+/** Barriers, which establish completeness, and the eviction and journal truncation that completeness allows. */
+package io.rondo.protocol.barrier;

@@ -1,0 +1,205 @@
+package io.rondo.protocol.catchup;
+
+import io.rondo.protocol.barrier.Watermarks;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.CatchUpChunk;
+import io.rondo.protocol.message.CatchUpRefusal;
+import io.rondo.protocol.message.CatchUpRequest;
+import io.rondo.protocol.replica.Learner;
+import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+
+/** Pulls a copy of each range that is not current, a few at a time. The next chunk is requested once the last is synced. */
+public final class CatchUp {
+    private static final int MAX_SESSIONS = 8;
+
+    private static final class Attempts {
+        int count;
+        long nextMicros;
+    }
+
+    private final Context context;
+    private final ReplicaState state;
+    private final Learner learner;
+    private final Watermarks watermarks;
+    private final Long2ObjectMap<Session> sessions = new Long2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<Attempts> attemptsByRange = new Int2ObjectOpenHashMap<>();
+    private long throttledUntilMicros;
+
+    public CatchUp(Context context, ReplicaState state, Learner learner, Watermarks watermarks) {
+        this.context = context;
+        this.state = state;
+        this.learner = learner;
+        this.watermarks = watermarks;
+    }
+
+    /** Starts the copies for which there is capacity, and returns whether any range needs one. */
+    public boolean startSessions() {
+        boolean isNeeded = false;
+        long nowMicros = context.getNowMicros();
+        for (RangeState range : state.getRanges()) {
+            if (sessions.size() >= MAX_SESSIONS) {
+                return true;
+            }
+            if (!range.isCurrent() && !isLeaving(range)) {
+                isNeeded = true;
+                Attempts attempts = attemptsByRange.computeIfAbsent(range.getIndex(), _ -> new Attempts());
+                if (nowMicros >= attempts.nextMicros) {
+                    startSession(range, attempts);
+                }
+            }
+        }
+        return isNeeded;
+    }
+
+    public void onChunk(CatchUpChunk chunk) {
+        Session session = sessions.get(chunk.sessionId());
+        if (session != null && session.isAwaitingChunk && chunk.chunkIndex() == session.chunkIndex) {
+            session.storeChunk(chunk);
+        }
+    }
+
+    public void onRefusal(CatchUpRefusal refusal) {
+        Session session = sessions.get(refusal.sessionId());
+        if (session != null) {
+            session.abort();
+        }
+    }
+
+    private boolean isLeaving(RangeState range) {
+        Placement placement = context.getRing().getPlacement(range.getIndex());
+        return placement.phase() == Placement.Phase.CLEANUP
+                && !placement.target().contains(context.getNodeId());
+    }
+
+    private void startSession(RangeState range, Attempts attempts) {
+        Shards shards = context.getRing().getBarrierShards(range.getIndex());
+        int[] sources = shards.voters().stream()
+                .filter(nodeId ->
+                        nodeId != context.getNodeId() && !context.getPeers().isSuspected(nodeId))
+                .toArray();
+        if (sources.length > 0) {
+            int rotation = range.getIndex() / context.getHost().loopCount() + attempts.count++;
+            Session session = new Session(
+                    range,
+                    attempts,
+                    sources[rotation % sources.length],
+                    context.getPeers().getTimeoutMicros(shards));
+            attempts.nextMicros = Long.MAX_VALUE;
+            sessions.put(session.id, session);
+            session.requestNextChunk();
+        }
+    }
+
+    private final class Session {
+        final long id = context.createRequestId();
+        final RangeState range;
+        final Attempts attempts;
+        final int sourceNodeId;
+        final long timeoutMicros;
+        final long fromMicros;
+        final long requiredMicros;
+        Scheduler.Timer timer = Scheduler.Timer.NONE;
+        long deadlineMicros;
+        int chunkIndex;
+        boolean isAwaitingChunk;
+
+        Session(RangeState range, Attempts attempts, int sourceNodeId, long timeoutMicros) {
+            this.range = range;
+            this.attempts = attempts;
+            this.sourceNodeId = sourceNodeId;
+            this.timeoutMicros = timeoutMicros;
+            this.fromMicros = range.hasRows() ? range.getCompleteMicros() : CatchUpRequest.NO_ROWS;
+            this.requiredMicros = Math.max(range.getCompleteMicros(), range.getAppliedBoundMicros());
+        }
+
+        void requestNextChunk() {
+            if (!sessions.containsKey(id)) {
+                return;
+            }
+            if (context.getHost().rowStore().isBacklogged()) {
+                timer = context.getScheduler().schedule(timeoutMicros, this::requestNextChunk);
+                return;
+            }
+            isAwaitingChunk = true;
+            deadlineMicros = context.createDeadlineMicros();
+            sendRequest();
+        }
+
+        void storeChunk(CatchUpChunk chunk) {
+            timer.cancel();
+            isAwaitingChunk = false;
+            if (range.isDropped()) {
+                abort();
+                return;
+            }
+            watermarks.adopt(range, chunk.watermarkMicros());
+            if (chunkIndex++ == 0) {
+                state.startCopy(range, chunk.isSnapshot());
+            }
+            chunk.outcomes().forEach(context::deliverLocally);
+            chunk.applied().forEach(part -> state.copyApplied(range, part));
+            long delayMicros = storeRows(chunk.rows());
+            if (chunk.isLast()) {
+                finish(chunk);
+            } else {
+                timer = context.getScheduler()
+                        .schedule(delayMicros, () -> context.getOutbox().runAfterSync(this::requestNextChunk));
+            }
+        }
+
+        void abort() {
+            timer.cancel();
+            sessions.remove(id);
+            attempts.nextMicros =
+                    context.getNowMicros() + context.getPeers().getBackoffMicros(timeoutMicros, attempts.count);
+        }
+
+        private void sendRequest() {
+            if (context.getNowMicros() >= deadlineMicros) {
+                abort();
+                return;
+            }
+            int epoch = context.getRing().getPlacement(range.getIndex()).epoch();
+            context.getOutbox()
+                    .send(
+                            sourceNodeId,
+                            new CatchUpRequest(range.getIndex(), epoch, id, chunkIndex, fromMicros, requiredMicros));
+            context.getPeers().check(sourceNodeId);
+            timer = context.getScheduler()
+                    .schedule(context.getPeers().getBackoffMicros(timeoutMicros, 10), this::sendRequest);
+        }
+
+        /** Returns how long the throttle delays the next chunk. */
+        private long storeRows(List<Write> rows) {
+            if (rows.isEmpty()) {
+                return 0;
+            }
+            int byteCount = state.copyRows(rows);
+            context.getObserver().onEvent(Event.SNAPSHOT_BYTES, byteCount);
+            long nowMicros = context.getNowMicros();
+            throttledUntilMicros = Math.max(throttledUntilMicros, nowMicros)
+                    + byteCount * 1_000_000L / context.getSettings().snapshotBytesPerSecond();
+            return throttledUntilMicros - nowMicros;
+        }
+
+        private void finish(CatchUpChunk chunk) {
+            sessions.remove(id);
+            attemptsByRange.remove(range.getIndex());
+            context.count(chunk.isSnapshot() ? Event.CATCH_UP_FROM_SNAPSHOT : Event.CATCH_UP_FROM_JOURNAL);
+            learner.markComplete(range, chunk.completeMicros(), chunk.drainedEpoch());
+            watermarks.reportToAll(range);
+            context.getOutbox().runAfterSync(CatchUp.this::startSessions);
+        }
+    }
+}

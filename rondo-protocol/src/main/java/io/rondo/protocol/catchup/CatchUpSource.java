@@ -1,0 +1,199 @@
+package io.rondo.protocol.catchup;
+
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.CatchUpChunk;
+import io.rondo.protocol.message.CatchUpRefusal;
+import io.rondo.protocol.message.CatchUpRequest;
+import io.rondo.protocol.replica.DecisionSource;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves copies of ranges. A copy is the outcomes that the receiver may lack, read from the journal in the order of their
+ * application, and continues with those applied meanwhile. If the journal does not reach back far enough, the rows are sent
+ * too. They are read without a storage snapshot: writes are blind, so the outcomes repair whatever changed during the scan.
+ */
+public final class CatchUpSource {
+    private static final int MAX_OUTCOMES_PER_CHUNK = 4096;
+
+    private record SessionKey(Address receiver, long sessionId) {}
+
+    private final Context context;
+    private final ReplicaState state;
+    private final DecisionSource decisions;
+    private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
+
+    public CatchUpSource(Context context, ReplicaState state, DecisionSource decisions) {
+        this.context = context;
+        this.state = state;
+        this.decisions = decisions;
+    }
+
+    public void onRequest(Address sender, CatchUpRequest request) {
+        SessionKey key = new SessionKey(sender, request.sessionId());
+        Session session = sessions.get(key);
+        RangeState range = state.findRange(request.range());
+        if (session == null && request.chunkIndex() == 0 && range != null && range.isCurrent()) {
+            if (range.getCompleteMicros() >= request.requiredMicros()) {
+                session = new Session(key, range, request.fromMicros());
+                sessions.put(key, session);
+            } else {
+                state.requireBarrier(range, request.requiredMicros());
+            }
+        }
+        if (session == null) {
+            context.getOutbox().send(sender, new CatchUpRefusal(request.sessionId()));
+        } else {
+            session.serve(request.chunkIndex());
+        }
+    }
+
+    /** Ends the sessions that need a record below {@code limitPosition}, and returns the first record that the rest need. */
+    public long trimSessions(long limitPosition) {
+        long neededPosition = ReplicaState.NO_POSITION;
+        for (Session session : List.copyOf(sessions.values())) {
+            long oldestPosition = session.unsent.longStream().min().orElse(ReplicaState.NO_POSITION);
+            if (oldestPosition < limitPosition) {
+                session.close();
+            } else {
+                neededPosition = Math.min(neededPosition, oldestPosition);
+            }
+        }
+        return neededPosition;
+    }
+
+    private final class Session {
+        final SessionKey key;
+        final RangeState range;
+        final int copyCount;
+        final boolean isSnapshot;
+        final LongArrayList unsent = new LongArrayList();
+        final LongConsumer applyListener = unsent::add;
+        byte @Nullable [] nextRowKey;
+
+        @Nullable
+        CatchUpChunk lastChunk;
+
+        Scheduler.Timer expiry = Scheduler.Timer.NONE;
+        int chunkCount;
+
+        Session(SessionKey key, RangeState range, long fromMicros) {
+            this.key = key;
+            this.range = range;
+            this.copyCount = range.getCopyCount();
+            this.isSnapshot = fromMicros < range.getHistory().getFloorMicros();
+            if (isSnapshot) {
+                nextRowKey = Keys.getTokenStart(context.getRing().getRanges().getFirstToken(range.getIndex()));
+            } else {
+                unsent.addAll(range.getHistory().getPositionsFrom(fromMicros));
+            }
+            range.findApplied(
+                            entry -> isSnapshot || entry.getTxn().getTimestamp().micros() >= fromMicros)
+                    .forEach(entry -> unsent.add(entry.getAppliedPosition()));
+            range.addApplyListener(applyListener);
+        }
+
+        void serve(int chunkIndex) {
+            expiry.cancel();
+            expiry = context.getScheduler().schedule(2 * context.getSettings().requestTimeoutMicros(), this::close);
+            if (lastChunk != null && lastChunk.chunkIndex() == chunkIndex) {
+                context.getOutbox().send(key.receiver(), lastChunk);
+            } else if (!range.isCurrent() || range.getCopyCount() != copyCount) {
+                refuse();
+            } else if (chunkIndex == chunkCount) {
+                chunkCount++;
+                readChunk(chunkIndex);
+            }
+        }
+
+        void close() {
+            expiry.cancel();
+            range.removeApplyListener(applyListener);
+            sessions.remove(key, this);
+        }
+
+        private void refuse() {
+            close();
+            context.getOutbox().send(key.receiver(), new CatchUpRefusal(key.sessionId()));
+        }
+
+        /** If the chunk takes every unsent outcome and no rows remain, the copy ends with the range's state at this instant. */
+        private void readChunk(int chunkIndex) {
+            int unsentCount = unsent.size();
+            long watermarkMicros = range.getWatermarkMicros();
+            long completeMicros = range.getCompleteMicros();
+            int drainedEpoch = range.getDrainedEpoch();
+            state.readApplied(
+                    unsent.subList(0, Math.min(unsentCount, MAX_OUTCOMES_PER_CHUNK))
+                            .toLongArray(),
+                    applied -> {
+                        unsent.removeElements(0, applied.size());
+                        boolean isLast = nextRowKey == null && applied.size() == unsentCount;
+                        List<Apply> outcomes = new ArrayList<>();
+                        applied.forEach(part -> Optional.ofNullable(decisions.findUnreplicatedOutcome(part))
+                                .ifPresent(outcomes::add));
+                        if (isLast) {
+                            range.removeApplyListener(applyListener);
+                            unsent.clear();
+                        }
+                        readRows(rows -> {
+                            lastChunk = new CatchUpChunk(
+                                    key.sessionId(),
+                                    chunkIndex,
+                                    isSnapshot,
+                                    watermarkMicros,
+                                    outcomes,
+                                    applied,
+                                    rows,
+                                    isLast,
+                                    completeMicros,
+                                    drainedEpoch);
+                            context.getOutbox().send(key.receiver(), lastChunk);
+                        });
+                    });
+        }
+
+        private void readRows(Consumer<List<Write>> consumer) {
+            if (nextRowKey == null) {
+                consumer.accept(List.of());
+                return;
+            }
+            byte[] endKey = Keys.getTokenEnd(context.getRing().getRanges().getLastToken(range.getIndex()));
+            Span span = new Span(
+                    nextRowKey,
+                    endKey,
+                    false,
+                    Span.UNLIMITED,
+                    context.getSettings().chunkBytes());
+            state.readRows(range, List.of(span), pages -> {
+                if (pages == null) {
+                    refuse();
+                    return;
+                }
+                Page page = pages.getFirst();
+                nextRowKey = page.isTruncated()
+                        ? Keys.getSuccessor(page.rows().getLast().key())
+                        : null;
+                consumer.accept(page.rows().stream()
+                        .<Write>map(row -> new Write.Put(row.key(), row.value()))
+                        .toList());
+            });
+        }
+    }
+}

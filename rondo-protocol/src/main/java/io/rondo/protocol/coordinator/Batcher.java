@@ -1,0 +1,196 @@
+package io.rondo.protocol.coordinator;
+
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.ReplicaState;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Queues client commands by their first token, and keeps a fixed number of transactions in flight for each. Commands that
+ * arrive meanwhile form the next batch, so more clients mean larger batches, not more dependencies.
+ */
+public final class Batcher {
+    private static final int MAX_TXNS_IN_FLIGHT = 2;
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+    private static final int MAX_BATCH_EXTRA_TOKENS = 256;
+    /** Bounds the replica's memory while barriers cannot pass. */
+    private static final int MAX_TXNS_IN_MEMORY = 1 << 20;
+
+    private final Context context;
+    private final ReplicaState state;
+    private final Coordinator coordinator;
+    private final Long2ObjectMap<TokenQueue> queues = new Long2ObjectOpenHashMap<>();
+    private int requestCount;
+
+    public Batcher(Context context, ReplicaState state, Coordinator coordinator) {
+        this.context = context;
+        this.state = state;
+        this.coordinator = coordinator;
+    }
+
+    public void submit(Command command, Callback<byte[]> callback) {
+        long token = command.getTokens()[0];
+        TokenQueue queue = queues.get(token);
+        // A hot token may fill only part of the capacity, which leaves room for the others.
+        int usedCount = requestCount + (queue == null ? 0 : queue.waiting.size() / 3);
+        if (usedCount >= context.getSettings().maxRequests()
+                || state.getTxnCount() >= MAX_TXNS_IN_MEMORY
+                || context.getHost().rowStore().isBacklogged()) {
+            context.fail(callback, Failure.OVERLOADED);
+            return;
+        }
+        if (queue == null) {
+            queue = new TokenQueue(token);
+            queues.put(token, queue);
+        }
+        requestCount++;
+        queue.waiting.add(new Request(command, callback, context.getNowMicros()));
+        queue.scheduleFlush();
+    }
+
+    private void fail(Request request, Failure failure) {
+        requestCount--;
+        context.fail(request.callback, failure);
+    }
+
+    private Shards getShards(long token) {
+        return context.getRing().getShards(context.getRing().getRange(token));
+    }
+
+    /** The shards of a token of {@code request} whose majority is suspected, if there is one. */
+    private @Nullable Shards findSuspectedShards(Request request) {
+        for (long token : request.command.getTokens()) {
+            Shards shards = getShards(token);
+            if (!shards.hasMajority(context.getPeers().getLiveMask(shards))) {
+                return shards;
+            }
+        }
+        return null;
+    }
+
+    private final class TokenQueue implements Proposal.Listener {
+        final long token;
+        final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
+        Scheduler.Timer timer = Scheduler.Timer.NONE;
+        int inFlightCount;
+        boolean isFlushScheduled;
+
+        TokenQueue(long token) {
+            this.token = token;
+        }
+
+        @Override
+        public void onExecuted(List<Request> batch, List<byte[]> results, Event path) {
+            finishTransaction();
+            requestCount -= batch.size();
+            for (int index = 0; index < batch.size(); index++) {
+                Request request = batch.get(index);
+                context.count(request.isRetry && path == Event.COMMAND_FAST ? Event.COMMAND_SLOW : path);
+                request.callback.onSuccess(results.get(index));
+            }
+        }
+
+        @Override
+        public void onInvalidated(List<Request> batch) {
+            finishTransaction();
+            for (Request request : batch.reversed()) {
+                context.count(Event.COMMAND_RETRIED);
+                request.isRetry = true;
+                waiting.addFirst(request);
+            }
+        }
+
+        @Override
+        public void onTimeout(List<Request> batch) {
+            finishTransaction();
+            batch.forEach(request -> fail(request, Failure.TIMEOUT));
+        }
+
+        void scheduleFlush() {
+            if (!isFlushScheduled) {
+                isFlushScheduled = true;
+                context.getScheduler().defer(this::flush);
+            }
+        }
+
+        private void finishTransaction() {
+            inFlightCount--;
+            scheduleFlush();
+        }
+
+        private void flush() {
+            // Callbacks may submit to this queue. They must not schedule a flush for a queue that this one removes.
+            refuseExpiredRequests();
+            while (inFlightCount < MAX_TXNS_IN_FLIGHT && !waiting.isEmpty()) {
+                List<Request> batch = takeBatch();
+                if (batch.isEmpty()) {
+                    break;
+                }
+                inFlightCount++;
+                coordinator.propose(batch, this);
+            }
+            isFlushScheduled = false;
+            if (waiting.isEmpty()) {
+                timer.cancel();
+                if (inFlightCount == 0) {
+                    queues.remove(token);
+                }
+            } else if (!timer.isScheduled()) {
+                timer = context.getScheduler()
+                        .schedule(context.getSettings().minRetryMicros() / 2, this::scheduleFlush);
+            }
+        }
+
+        /** A request that starts late would end in an indefinite timeout, so it gets a definite error instead. */
+        private void refuseExpiredRequests() {
+            long oldestArrivalMicros =
+                    context.getNowMicros() - context.getSettings().requestTimeoutMicros() * 2 / 3;
+            while (!waiting.isEmpty() && waiting.element().arrivalMicros < oldestArrivalMicros) {
+                Request request = waiting.remove();
+                fail(request, findSuspectedShards(request) != null ? Failure.UNAVAILABLE : Failure.OVERLOADED);
+            }
+        }
+
+        /** Takes requests in arrival order. Those on a suspected range stay out, so that they cannot stall the others. */
+        private List<Request> takeBatch() {
+            List<Request> batch = new ArrayList<>(
+                    Math.min(waiting.size(), context.getSettings().maxBatchCommands()));
+            List<Request> held = new ArrayList<>(0);
+            int byteCount = 0;
+            int extraTokenCount = 0;
+            while (!waiting.isEmpty()
+                    && batch.size() < context.getSettings().maxBatchCommands()
+                    && byteCount < MAX_BATCH_BYTES
+                    && extraTokenCount < MAX_BATCH_EXTRA_TOKENS
+                    && (batch.isEmpty()
+                            || !(batch.getFirst().mustRunAlone()
+                                    || waiting.element().mustRunAlone()))) {
+                Request request = waiting.remove();
+                Shards suspected = findSuspectedShards(request);
+                if (suspected == null) {
+                    batch.add(request);
+                    byteCount += request.encoded.length;
+                    extraTokenCount += request.command.getTokens().length - 1;
+                } else if (context.getPeers().isMajorityLost(suspected, request.arrivalMicros)) {
+                    fail(request, Failure.UNAVAILABLE);
+                } else {
+                    held.add(request);
+                }
+            }
+            for (int index = held.size() - 1; index >= 0; index--) {
+                waiting.addFirst(held.get(index));
+            }
+            return batch;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.rondo.protocol.coordinator;
+
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.execution.Executor;
+import io.rondo.protocol.execution.Program;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.recovery.Resolver;
+import io.rondo.protocol.replica.RestartHandshake;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenState;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Proposes transactions, and passes each message about one to its {@link Proposal}. */
+public final class Coordinator {
+    final Context context;
+    final ReplicaState state;
+    final Executor executor;
+    final Resolver resolver;
+    private final RestartHandshake handshake;
+    private final Map<TxnId, Proposal> proposals = new HashMap<>();
+    /** The highest fence that a replica has reported, by range. It matters when this node's clock is behind. */
+    private final Int2LongMap knownFencesMicros = new Int2LongOpenHashMap();
+
+    public Coordinator(
+            Context context, ReplicaState state, RestartHandshake handshake, Executor executor, Resolver resolver) {
+        this.context = context;
+        this.state = state;
+        this.handshake = handshake;
+        this.executor = executor;
+        this.resolver = resolver;
+    }
+
+    void propose(List<Request> batch, Proposal.Listener listener) {
+        List<Command> commands = new ArrayList<>(batch.size());
+        List<byte[]> encoded = new ArrayList<>(batch.size());
+        for (Request request : batch) {
+            commands.add(request.command);
+            encoded.add(request.encoded);
+        }
+        Program program = new Program(commands);
+        long[] tokens = program.getTokens();
+        boolean[] isMember = new boolean[tokens.length];
+        long micros = Math.max(1, context.getClusterMicros());
+        for (int index = 0; index < tokens.length; index++) {
+            int rangeIndex = context.getRing().getRange(tokens[index]);
+            RangeState range = state.findRange(rangeIndex);
+            TokenState token = state.findToken(tokens[index]);
+            isMember[index] = range != null && handshake.isVoter(range);
+            micros = Math.max(micros, knownFencesMicros.get(rangeIndex));
+            micros = Math.max(micros, range == null ? 0 : range.getFenceMicros());
+            micros = Math.max(micros, token == null ? 0 : token.getHighestMicros() + 1);
+        }
+        int epoch = context.getRing().getEpoch(tokens);
+        TxnId id = TxnId.create(
+                micros, context.getNodeId(), context.getHost().incarnation(), epoch, context.createSequence());
+        context.getObserver().onProposed(id, tokens, batch.size());
+        Proposal proposal = new Proposal(this, new Definition(id, tokens, isMember, encoded), batch, listener);
+        proposals.put(id, proposal);
+        proposal.start(program);
+    }
+
+    void remove(TxnId id) {
+        proposals.remove(id);
+        executor.cancel(id);
+    }
+
+    public void onVote(Address sender, Vote vote) {
+        Proposal proposal = proposals.get(vote.id());
+        if (proposal != null) {
+            proposal.onVote(sender.nodeId(), vote);
+        }
+    }
+
+    public void onAccepted(Address sender, Accepted accepted) {
+        Proposal proposal = proposals.get(accepted.id());
+        if (proposal != null) {
+            proposal.onAccepted(sender.nodeId(), accepted);
+        }
+    }
+
+    public void onRefusal(Address sender, Refusal refusal) {
+        if (refusal.reason() == Refusal.Reason.FENCED) {
+            knownFencesMicros.mergeLong(context.getRing().getRange(refusal.token()), refusal.value(), Math::max);
+        }
+        Proposal proposal = proposals.get(refusal.id());
+        if (proposal != null) {
+            proposal.onRefusal(sender.nodeId(), refusal);
+        }
+    }
+
+    /** Handles a {@link Commit}, {@link Invalidate} or {@link Apply}, whoever made it. */
+    public void onDecision(Message.ForTransaction decision) {
+        Proposal proposal = decision.id().getNodeId() == context.getNodeId() ? proposals.get(decision.id()) : null;
+        if (proposal != null) {
+            proposal.onDecision(decision);
+        }
+    }
+}

@@ -1,0 +1,315 @@
+package io.rondo.protocol.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.execution.Program;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Invalidate;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.recovery.AcceptRound;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.ring.Tally;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Acceptance;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to commit a batch, from {@link PreAccept} until the clients can be answered. */
+final class Proposal {
+    /** Receives exactly one call. */
+    interface Listener {
+        void onExecuted(List<Request> batch, List<byte[]> results, Event path);
+
+        void onInvalidated(List<Request> batch);
+
+        void onTimeout(List<Request> batch);
+    }
+
+    private enum Phase {
+        VOTING,
+        /** The record of a quorum fast-path commit is being synced. A unanimous vote may still come first. */
+        SYNCING_COMMIT,
+        /** An {@code Accept} for a timestamp is out. A unanimous vote may still come first. */
+        ACCEPTING,
+        INVALIDATING,
+        COMMITTED,
+        FINISHED
+    }
+
+    private final Coordinator coordinator;
+    private final Context context;
+    private final Definition definition;
+    private final TxnId id;
+    private final List<Request> batch;
+    private final Listener listener;
+    private final Shards[] shards;
+    private final Tally voted;
+    private final Tally votedYes;
+    private final Dependencies[] dependencies;
+    private @Nullable TxnState txn;
+    private @Nullable Tally refused;
+    private @Nullable AcceptRound acceptRound;
+    private Phase phase = Phase.VOTING;
+    private Event path = Event.COMMAND_RECOVERED;
+    private Scheduler.Timer timer = Scheduler.Timer.NONE;
+    private long highestVoteMicros;
+    private int timeoutCount;
+    private boolean isRefusedForGood;
+
+    Proposal(Coordinator coordinator, Definition definition, List<Request> batch, Listener listener) {
+        this.coordinator = coordinator;
+        this.context = coordinator.context;
+        this.definition = definition;
+        this.id = definition.id();
+        this.batch = batch;
+        this.listener = listener;
+        this.shards = context.getRing().getShards(definition.tokens(), id.getEpoch());
+        this.voted = new Tally(definition.tokens(), shards);
+        this.votedYes = new Tally(definition.tokens(), shards);
+        this.dependencies = new Dependencies[shards.length];
+        Arrays.fill(dependencies, Dependencies.NONE);
+        this.highestVoteMicros = id.micros();
+    }
+
+    /** Votes in the member shards and sends {@code PreAccept} without waiting for that vote's sync. */
+    void start(Program program) {
+        for (int index = 0; index < shards.length; index++) {
+            if (definition.isMember()[index]) {
+                long token = definition.tokens()[index];
+                Entry entry = coordinator.state.castVote(
+                        requireNonNull(coordinator.state.findRangeOfToken(token)), id, token);
+                dependencies[index] = entry.getTokenState().getDependencies(id, id.micros());
+                txn = entry.getTxn();
+            }
+        }
+        if (txn != null) {
+            coordinator.state.saveVotes(txn, definition);
+            context.getOutbox().runAfterSync(this::countOwnVotes);
+        }
+        sendPreAccept(coordinator.executor.prepare(id, program, shards));
+        scheduleTimeout();
+    }
+
+    void onVote(int nodeId, Vote vote) {
+        for (Vote.TokenVote tokenVote : vote.votes()) {
+            int index = voted.add(tokenVote.token(), nodeId);
+            if (index >= 0 && tokenVote.micros() == id.micros()) {
+                votedYes.add(tokenVote.token(), nodeId);
+                dependencies[index] = dependencies[index].merge(tokenVote.dependencies());
+            } else if (index >= 0) {
+                highestVoteMicros = Math.max(highestVoteMicros, tokenVote.micros());
+            }
+        }
+        evaluateVotes();
+    }
+
+    void onRefusal(int nodeId, Refusal refusal) {
+        refused = refused != null ? refused : new Tally(definition.tokens(), shards);
+        if (refused.add(refusal.token(), nodeId) >= 0) {
+            isRefusedForGood |= refusal.reason() != Refusal.Reason.NOT_READY;
+            evaluateVotes();
+        }
+    }
+
+    void onAccepted(int nodeId, Accepted accepted) {
+        if (acceptRound != null && isUndecided()) {
+            Message.ForTransaction decision = acceptRound.countAcceptance(nodeId, accepted);
+            if (decision != null) {
+                decide(decision, Event.COMMIT_SLOW);
+            }
+        }
+    }
+
+    /** Stops counting votes for good. */
+    void onDecision(Message.ForTransaction decision) {
+        phase = Phase.COMMITTED;
+        if (decision instanceof Invalidate) {
+            finish();
+            listener.onInvalidated(batch);
+        } else if (decision instanceof Apply apply && !apply.results().isEmpty()) {
+            finish();
+            listener.onExecuted(batch, apply.results(), path);
+        }
+    }
+
+    private void sendPreAccept(long[] readerNodeIds) {
+        IntSet nodeIds = voted.getMissingNodes();
+        boolean needsOwnVote = false;
+        for (int index = 0; index < shards.length; index++) {
+            needsOwnVote |=
+                    !definition.isMember()[index] && shards[index].voters().contains(context.getNodeId());
+        }
+        if (!needsOwnVote) {
+            nodeIds.remove(context.getNodeId());
+        }
+        context.getOutbox().sendToEach(nodeIds, new PreAccept(definition, readerNodeIds));
+    }
+
+    private void countOwnVotes() {
+        for (int index = 0; index < shards.length; index++) {
+            if (definition.isMember()[index]) {
+                voted.add(definition.tokens()[index], context.getNodeId());
+                votedYes.add(definition.tokens()[index], context.getNodeId());
+            }
+        }
+        evaluateVotes();
+    }
+
+    private void evaluateVotes() {
+        if (!isUndecided() || phase == Phase.INVALIDATING) {
+            return;
+        }
+        if (holdsOnEveryToken(index -> shards[index].hasFastQuorum(votedYes.getMask(index), 0))) {
+            decide(createFastCommit(), Event.COMMIT_UNANIMOUS);
+        } else if (phase == Phase.VOTING) {
+            choosePath();
+        }
+    }
+
+    private void choosePath() {
+        if (holdsOnEveryToken(index -> shards[index].hasFastQuorum(getYesMask(index), 0))) {
+            return; // Only the own vote's sync is missing, and it comes before that of a commit record.
+        }
+        // Eviction erases a promise, so it also ends the quorum path.
+        boolean mayUseQuorumPath =
+                txn != null && txn.getEntryCount() > 0 && txn.getPromised().isZero();
+        if (txn != null
+                && mayUseQuorumPath
+                && holdsOnEveryToken(index -> shards[index].hasFastQuorum(getYesMask(index), getMemberBit(index)))) {
+            commitThroughJournal(txn);
+        } else if (voted.hasMajorityOnEveryToken()) {
+            if (timeoutCount > 0 || !holdsOnEveryToken(index -> isFastPathInSight(index, mayUseQuorumPath))) {
+                sendAccept(Phase.ACCEPTING, highestVoteMicros);
+            }
+        } else if ((isRefusedForGood || shards.length > 1)
+                && !holdsOnEveryToken(
+                        index -> shards[index].hasMajority(voted.getMask(index) | getAwaitedMask(index)))) {
+            // Waiting would block the transaction's other tokens, or could never succeed.
+            context.count(Event.PROPOSAL_ABANDONED);
+            sendAccept(Phase.INVALIDATING, Acceptance.INVALID);
+        }
+    }
+
+    /** The quorum fast path: the commit exists once its record is synced, and nothing reveals it earlier. */
+    private void commitThroughJournal(TxnState txn) {
+        Commit commit = createFastCommit();
+        phase = Phase.SYNCING_COMMIT;
+        coordinator.state.saveCommit(txn, commit);
+        context.getOutbox().runAfterSync(() -> {
+            if (txn.hasUnsyncedCommit()) {
+                decide(commit, Event.COMMIT_QUORUM);
+            }
+        });
+    }
+
+    private void sendAccept(Phase nextPhase, long micros) {
+        phase = nextPhase;
+        acceptRound = new AcceptRound(
+                context, new Accept(id, definition.tokens(), new Acceptance(Ballot.ZERO, micros), definition), shards);
+        acceptRound.send();
+    }
+
+    private void decide(Message.ForTransaction decision, Event event) {
+        if (decision instanceof Commit) {
+            context.count(event);
+            path = event == Event.COMMIT_SLOW ? Event.COMMAND_SLOW : Event.COMMAND_FAST;
+        }
+        context.deliverDecision(decision);
+        // If the execution has already finished, its Apply carries the decision.
+        if (decision instanceof Invalidate || coordinator.executor.isExecuting(id)) {
+            context.broadcast(decision);
+        }
+    }
+
+    private void onTimeout() {
+        if (context.getNowMicros() >= getDeadlineMicros()) {
+            finish();
+            listener.onTimeout(batch);
+            return;
+        }
+        timeoutCount++;
+        scheduleTimeout();
+        if (acceptRound != null && isUndecided()) {
+            acceptRound.send();
+        }
+        evaluateVotes();
+        if (phase == Phase.VOTING) {
+            refused = null;
+            sendPreAccept(new long[0]);
+        } else if (phase != Phase.FINISHED && (isRefusedForGood || phase == Phase.COMMITTED) && timeoutCount > 1) {
+            coordinator.resolver.resolveOwn(definition, phase == Phase.COMMITTED);
+        }
+    }
+
+    private void scheduleTimeout() {
+        long delayMicros =
+                context.getPeers().getBackoffMicros(context.getPeers().getTimeoutMicros(shards), timeoutCount);
+        timer = context.getScheduler()
+                .schedule(Math.min(delayMicros, getDeadlineMicros() - context.getNowMicros()), this::onTimeout);
+    }
+
+    private void finish() {
+        phase = Phase.FINISHED;
+        timer.cancel();
+        coordinator.remove(id);
+    }
+
+    private long getDeadlineMicros() {
+        return batch.getFirst().arrivalMicros + context.getSettings().requestTimeoutMicros();
+    }
+
+    private boolean isUndecided() {
+        return phase != Phase.COMMITTED && phase != Phase.FINISHED;
+    }
+
+    private Commit createFastCommit() {
+        return new Commit(definition, id.micros(), List.of(dependencies));
+    }
+
+    private boolean isFastPathInSight(int index, boolean mayUseQuorumPath) {
+        return shards[index].hasFastQuorum(
+                getYesMask(index) | getAwaitedMask(index), mayUseQuorumPath ? getMemberBit(index) : 0);
+    }
+
+    private int getMemberBit(int index) {
+        return definition.isMember()[index] ? shards[index].getBit(context.getNodeId()) : 0;
+    }
+
+    /** The yes votes, with the coordinator's own even if it is not yet synced. */
+    private int getYesMask(int index) {
+        return votedYes.getMask(index) | getMemberBit(index);
+    }
+
+    /** The voters from which a vote can still be expected. */
+    private int getAwaitedMask(int index) {
+        return context.getPeers().getLiveMask(shards[index])
+                & ~voted.getMask(index)
+                & ~(refused == null ? 0 : refused.getMask(index));
+    }
+
+    private boolean holdsOnEveryToken(IntPredicate predicate) {
+        for (int index = 0; index < shards.length; index++) {
+            if (!predicate.test(index)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

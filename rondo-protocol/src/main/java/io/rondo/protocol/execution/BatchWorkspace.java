@@ -1,0 +1,57 @@
+package io.rondo.protocol.execution;
+
+import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.TokenRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of one execution. It keeps only the last write to each key, so a batch on a hot row yields one write. */
+final class BatchWorkspace implements Workspace {
+    private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+    private final NavigableMap<byte[], Write> keyWrites = new TreeMap<>(Keys.ORDER);
+    private final List<Write> intervalDeletes = new ArrayList<>(0);
+
+    BatchWorkspace(List<TokenRows> inputs) {
+        for (TokenRows input : inputs) {
+            for (Row row : input.rows()) {
+                rows.put(row.key(), row.value());
+            }
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return rows.get(key);
+    }
+
+    @Override
+    public Page scan(Span span) {
+        return span.readFrom(rows);
+    }
+
+    @Override
+    public void write(Write write) {
+        write.applyTo(rows);
+        if (write instanceof Write.DeleteInterval interval) {
+            keyWrites.subMap(interval.key(), interval.end()).clear();
+            intervalDeletes.add(interval);
+        } else {
+            keyWrites.put(write.key(), write);
+        }
+    }
+
+    /** Visits writes that, in this order, have the effect of all that were made. */
+    void forEachWrite(Consumer<Write> visitor) {
+        intervalDeletes.forEach(visitor);
+        keyWrites.forEach((_, write) -> visitor.accept(write));
+    }
+}

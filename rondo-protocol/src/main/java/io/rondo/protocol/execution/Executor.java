@@ -1,0 +1,260 @@
+package io.rondo.protocol.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.ReadRows;
+import io.rondo.protocol.message.Rows;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TokenRows;
+import io.rondo.protocol.txn.TxnId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers the input of committed transactions and executes them. The coordinator normally does so alone, on rows that it
+ * read during the vote. When it has to wait for dependencies it sends {@link Commit}, and each replica of a single-token
+ * transaction then executes too, so that a chain of conflicting transactions costs no round trip per link.
+ */
+public final class Executor {
+    private final Context context;
+    private final ReplicaState state;
+    private final RowSource rowSource;
+    private final OutcomeReplicator replicator;
+    private final Map<TxnId, Execution> executions = new HashMap<>();
+
+    public Executor(Context context, ReplicaState state, RowSource rowSource, OutcomeReplicator replicator) {
+        this.context = context;
+        this.state = state;
+        this.rowSource = rowSource;
+        this.replicator = replicator;
+    }
+
+    /**
+     * Starts to read the input of a transaction that this engine is proposing.
+     *
+     * @return for each token, the node that should send its rows with its vote, or 0
+     */
+    public long[] prepare(TxnId id, Program program, Shards[] shards) {
+        Execution execution = new Execution(id, program, true);
+        executions.put(id, execution);
+        long[] tokens = program.getTokens();
+        long[] readerNodeIds = new long[tokens.length];
+        for (int index = 0; index < tokens.length; index++) {
+            if (rowSource.findReadableRange(tokens[index]) != null) {
+                rowSource.readEarly(
+                        id, tokens[index], program.getSpans(index), rows -> execution.offerRows(rows, false));
+            } else {
+                readerNodeIds[index] = selectReader(tokens[index], shards[index], 0);
+            }
+        }
+        return readerNodeIds;
+    }
+
+    public void onCommit(Commit commit) {
+        Execution execution = executions.get(commit.id());
+        if (execution != null) {
+            execution.start(commit);
+        } else if (commit.tokens().length == 1 && rowSource.findReadableRange(commit.tokens()[0]) != null) {
+            execute(commit, false);
+        }
+    }
+
+    /** Executes {@code commit} in place of a coordinator that has not sent the outcome. */
+    public void execute(Commit commit) {
+        execute(commit, true);
+    }
+
+    public void onRows(Rows message) {
+        Execution execution = executions.get(message.id());
+        if (execution != null) {
+            execution.offerRows(new TokenRows(message.token(), message.label(), message.rows()), message.isExact());
+        }
+    }
+
+    public boolean isExecuting(TxnId id) {
+        return executions.containsKey(id);
+    }
+
+    public void cancel(TxnId id) {
+        Execution execution = executions.remove(id);
+        if (execution != null) {
+            execution.isFinished = true;
+            execution.retry.cancel();
+        }
+    }
+
+    private void execute(Commit commit, boolean shouldBroadcast) {
+        TxnState txn = state.findTxn(commit.id());
+        if (txn != null && !txn.hasOutcome() && !executions.containsKey(commit.id())) {
+            Program program =
+                    Program.decode(commit.definition(), context.getHost().commandDecoder());
+            Execution execution = new Execution(commit.id(), program, shouldBroadcast);
+            executions.put(commit.id(), execution);
+            execution.start(commit);
+        }
+    }
+
+    /** Another event loop of this node if it has the token, or else the nearest replica not in {@code triedMask}. */
+    private int selectReader(long token, Shards shards, int triedMask) {
+        boolean isOwnLoop = context.ownsRange(context.getRing().getRange(token));
+        int untried = shards.getFullMask() & ~triedMask & ~(isOwnLoop ? shards.getBit(context.getNodeId()) : 0);
+        return untried == 0 ? 0 : context.getPeers().selectNearest(shards, untried);
+    }
+
+    private final class Execution {
+        final TxnId id;
+        final Program program;
+        final boolean shouldBroadcast;
+        /** Before the commit, early rows that may prove outdated; after it, exact rows. */
+        final @Nullable TokenRows[] inputs;
+
+        final boolean[] isReadingLocally;
+        final int[] triedMasks;
+
+        @Nullable
+        Commit commit;
+
+        Scheduler.Timer retry = Scheduler.Timer.NONE;
+        long deadlineMicros;
+        int missingCount;
+        int retryCount;
+        boolean isFinished;
+
+        Execution(TxnId id, Program program, boolean shouldBroadcast) {
+            this.id = id;
+            this.program = program;
+            this.shouldBroadcast = shouldBroadcast;
+            this.inputs = new TokenRows[program.getTokens().length];
+            this.isReadingLocally = new boolean[inputs.length];
+            this.triedMasks = new int[inputs.length];
+        }
+
+        void start(Commit decision) {
+            if (commit != null) {
+                return;
+            }
+            commit = decision;
+            for (int index = 0; index < inputs.length; index++) {
+                TokenRows early = inputs[index];
+                if (early == null || !isUpToDate(early.label(), decision, index)) {
+                    inputs[index] = null;
+                    missingCount++;
+                }
+            }
+            if (missingCount == 0) {
+                context.count(Event.ROWS_READ_EARLY);
+                finish(decision);
+            } else {
+                deadlineMicros = context.createDeadlineMicros();
+                requestMissingRows();
+            }
+        }
+
+        void offerRows(TokenRows rows, boolean isExact) {
+            int index = Arrays.binarySearch(program.getTokens(), rows.token());
+            if (commit == null) {
+                inputs[index] = rows;
+            } else if (!isFinished && inputs[index] == null && (isExact || isUpToDate(rows.label(), commit, index))) {
+                inputs[index] = rows;
+                if (--missingCount == 0) {
+                    finish(commit);
+                }
+            }
+        }
+
+        /** Whether each dependency is the label, or is known to be invalid, below the label or above the transaction. */
+        private boolean isUpToDate(Timestamp label, Commit decision, int tokenIndex) {
+            Dependencies dependencies = decision.dependencies().get(tokenIndex);
+            Timestamp timestamp = decision.getTimestamp();
+            if (dependencies.frontier().isAfter(label) || !timestamp.isAfter(label)) {
+                return false;
+            }
+            for (TxnId dependency : dependencies.pending()) {
+                TxnState txn = state.findTxn(dependency);
+                boolean isIrrelevant = txn != null
+                        && txn.isDecided()
+                        && (txn.isInvalid()
+                                || label.isAfter(txn.getTimestamp())
+                                || txn.getTimestamp().isAfter(timestamp));
+                if (!isIrrelevant && !label.belongsTo(dependency)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private void requestMissingRows() {
+            if (context.getNowMicros() >= deadlineMicros) {
+                cancel(id);
+                return;
+            }
+            for (int index = 0; index < inputs.length && !isFinished; index++) {
+                if (inputs[index] == null) {
+                    requestRows(requireNonNull(commit), index);
+                }
+            }
+            if (!isFinished) {
+                long timeoutMicros = context.getPeers()
+                        .getTimeoutMicros(context.getRing().getShards(program.getTokens(), id.getEpoch()));
+                retry = context.getScheduler()
+                        .schedule(
+                                context.getPeers().getBackoffMicros(timeoutMicros, retryCount++ / 2),
+                                this::requestMissingRows);
+            }
+        }
+
+        /** Reads locally if possible. Once that has taken a timeout, other replicas are asked too, in turn. */
+        private void requestRows(Commit decision, int index) {
+            long token = program.getTokens()[index];
+            ReadRows request = new ReadRows(
+                    id, decision.micros(), token, decision.dependencies().get(index), program.getSpans(index));
+            if (!isReadingLocally[index] && rowSource.findReadableRange(token) != null) {
+                isReadingLocally[index] = true;
+                rowSource.readExactly(request, rows -> {
+                    if (rows != null) {
+                        offerRows(rows, true);
+                    }
+                });
+            } else if (shouldBroadcast) {
+                Shards shards = context.getRing().getShards(context.getRing().getRange(token));
+                int nodeId = selectReader(token, shards, triedMasks[index]);
+                triedMasks[index] = nodeId == 0 ? 0 : triedMasks[index] | shards.getBit(nodeId);
+                if (nodeId != 0) {
+                    context.count(Event.ROWS_REQUESTED);
+                    context.getOutbox().send(nodeId, request);
+                }
+            }
+        }
+
+        private void finish(Commit decision) {
+            cancel(id);
+            List<TokenRows> rows = new ArrayList<>(inputs.length);
+            for (TokenRows input : inputs) {
+                rows.add(requireNonNull(input));
+            }
+            Apply outcome = program.execute(decision, rows);
+            context.getObserver().onExecuted(id, outcome.effects(), outcome.results());
+            if (!outcome.isReplicated()) {
+                replicator.replicate(outcome);
+                return;
+            }
+            context.deliverLocally(outcome);
+            if (shouldBroadcast) {
+                context.broadcast(outcome);
+            }
+        }
+    }
+}

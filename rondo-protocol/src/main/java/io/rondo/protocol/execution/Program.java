@@ -1,0 +1,99 @@
+package io.rondo.protocol.execution;
+
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.CommandDecoder;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Effect;
+import io.rondo.protocol.txn.TokenRows;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The decoded commands of a transaction, and the rows that they read on each token. */
+public final class Program {
+    private static final Comparator<Span> SPAN_ORDER = Comparator.comparing(Span::start, Keys.ORDER)
+            .thenComparing(Span::end, Comparator.nullsFirst(Keys.ORDER))
+            .thenComparing(Span::isReversed)
+            .thenComparingInt(Span::rowLimit)
+            .thenComparingInt(Span::byteLimit);
+
+    private final List<Command> commands;
+    private final long[] tokens;
+    private final List<List<Span>> spansByToken;
+
+    public Program(List<Command> commands) {
+        this.commands = commands;
+        if (commands.size() == 1 && commands.getFirst().getTokens().length == 1) {
+            this.tokens = commands.getFirst().getTokens();
+            this.spansByToken = List.of(commands.getFirst().getReads());
+            return;
+        }
+        LongSet distinctTokens = new LongOpenHashSet();
+        Set<Span> distinctSpans = new TreeSet<>(SPAN_ORDER);
+        for (Command command : commands) {
+            for (long token : command.getTokens()) {
+                distinctTokens.add(token);
+            }
+            distinctSpans.addAll(command.getReads());
+        }
+        this.tokens = distinctTokens.toLongArray();
+        Arrays.sort(tokens);
+        this.spansByToken = createLists(tokens.length);
+        for (Span span : distinctSpans) {
+            spansByToken.get(Arrays.binarySearch(tokens, span.getFirstToken())).add(span);
+        }
+    }
+
+    static Program decode(Definition definition, CommandDecoder decoder) {
+        List<Command> commands = new ArrayList<>(definition.commands().size());
+        for (byte[] encoded : definition.commands()) {
+            commands.add(decoder.decode(encoded));
+        }
+        return new Program(commands);
+    }
+
+    /** In ascending order. */
+    public long[] getTokens() {
+        return tokens;
+    }
+
+    List<Span> getSpans(int tokenIndex) {
+        return spansByToken.get(tokenIndex);
+    }
+
+    /** Runs the commands in order on {@code inputs}, which has an element for each token. */
+    Apply execute(Commit commit, List<TokenRows> inputs) {
+        BatchWorkspace workspace = new BatchWorkspace(inputs);
+        List<byte[]> results = new ArrayList<>(commands.size());
+        for (Command command : commands) {
+            results.add(command.execute(workspace, commit.micros()));
+        }
+        List<List<Write>> writesByToken = createLists(tokens.length);
+        workspace.forEachWrite(write -> writesByToken
+                .get(Arrays.binarySearch(tokens, Keys.getToken(write.key())))
+                .add(write));
+        List<Effect> effects = new ArrayList<>(tokens.length);
+        for (int index = 0; index < tokens.length; index++) {
+            effects.add(new Effect(tokens[index], inputs.get(index).label(), writesByToken.get(index)));
+        }
+        return new Apply(commit.id(), commit.micros(), tokens, effects, results, tokens.length == 1);
+    }
+
+    private static <T> List<List<T>> createLists(int count) {
+        List<List<T>> lists = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            lists.add(new ArrayList<>(1));
+        }
+        return lists;
+    }
+}

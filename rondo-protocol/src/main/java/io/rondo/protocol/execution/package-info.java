@@ -1,0 +1,2 @@
+/** Turns committed transactions into outcomes. */
+package io.rondo.protocol.execution;

@@ -1,0 +1,28 @@
+package io.rondo.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.TokenDependencies;
+import io.rondo.protocol.txn.TxnId;
+import java.util.List;
+
+/** The answer to {@link Accept}, with the dependencies below the accepted timestamp. */
+public record Accepted(TxnId id, Ballot ballot, List<TokenDependencies> dependencies)
+        implements Message.Reply, Message.Durable {
+
+    @Override
+    public void writeTo(ByteBuf buffer) {
+        TxnCodec.writeId(buffer, id);
+        TxnCodec.writeBallot(buffer, ballot);
+        Wire.writeList(buffer, dependencies, TxnCodec::writeTokenDependencies);
+    }
+
+    static Accepted readFrom(ByteBuf buffer) {
+        return new Accepted(
+                TxnCodec.readId(buffer),
+                TxnCodec.readBallot(buffer),
+                Wire.readList(buffer, TxnCodec::readTokenDependencies));
+    }
+}

@@ -1,0 +1,18 @@
+package io.rondo.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+
+/** Raises the fence of a range to {@code micros} and {@code epoch}. */
+public record Barrier(int range, int epoch, long micros) implements Message.ForRange, Message.Request {
+
+    @Override
+    public void writeTo(ByteBuf buffer) {
+        buffer.writeInt(range);
+        buffer.writeInt(epoch);
+        buffer.writeLong(micros);
+    }
+
+    static Barrier readFrom(ByteBuf buffer) {
+        return new Barrier(buffer.readInt(), buffer.readInt(), buffer.readLong());
+    }
+}

@@ -1,0 +1,33 @@
+package io.rondo.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.txn.TxnRef;
+import java.util.List;
+
+/** The answer to {@link Barrier}, with every unevicted transaction behind the barrier. */
+public record BarrierReply(
+        int range, int epoch, long micros, long fenceMicros, long watermarkMicros, List<TxnRef> witnessed)
+        implements Message.Reply, Message.Durable {
+
+    @Override
+    public void writeTo(ByteBuf buffer) {
+        buffer.writeInt(range);
+        buffer.writeInt(epoch);
+        buffer.writeLong(micros);
+        buffer.writeLong(fenceMicros);
+        buffer.writeLong(watermarkMicros);
+        Wire.writeList(buffer, witnessed, TxnCodec::writeRef);
+    }
+
+    static BarrierReply readFrom(ByteBuf buffer) {
+        return new BarrierReply(
+                buffer.readInt(),
+                buffer.readInt(),
+                buffer.readLong(),
+                buffer.readLong(),
+                buffer.readLong(),
+                Wire.readList(buffer, TxnCodec::readRef));
+    }
+}

@@ -1,0 +1,57 @@
+package io.rondo.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.codec.RowCodec;
+import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.row.Write;
+import java.util.List;
+
+/**
+ * Part of a copy of a range. After the last, the receiver's rows equal the source's at one instant.
+ *
+ * @param outcomes the whole outcomes of those of {@code applied} that are not yet replicated
+ * @param applied outcomes on single tokens, in the order of application
+ * @param rows the next rows of a snapshot, which are written after {@code applied}
+ * @param completeMicros the source's value at that instant, like {@code drainedEpoch}
+ */
+public record CatchUpChunk(
+        long sessionId,
+        int chunkIndex,
+        boolean isSnapshot,
+        long watermarkMicros,
+        List<Apply> outcomes,
+        List<Apply> applied,
+        List<Write> rows,
+        boolean isLast,
+        long completeMicros,
+        int drainedEpoch)
+        implements Message.Reply {
+
+    @Override
+    public void writeTo(ByteBuf buffer) {
+        buffer.writeLong(sessionId);
+        buffer.writeInt(chunkIndex);
+        buffer.writeBoolean(isSnapshot);
+        buffer.writeLong(watermarkMicros);
+        Wire.writeList(buffer, outcomes, (output, element) -> element.writeTo(output));
+        Wire.writeList(buffer, applied, (output, element) -> element.writeTo(output));
+        Wire.writeList(buffer, rows, RowCodec::writeWrite);
+        buffer.writeBoolean(isLast);
+        buffer.writeLong(completeMicros);
+        buffer.writeInt(drainedEpoch);
+    }
+
+    static CatchUpChunk readFrom(ByteBuf buffer) {
+        return new CatchUpChunk(
+                buffer.readLong(),
+                buffer.readInt(),
+                buffer.readBoolean(),
+                buffer.readLong(),
+                Wire.readList(buffer, Apply::readFrom),
+                Wire.readList(buffer, Apply::readFrom),
+                Wire.readList(buffer, RowCodec::readWrite),
+                buffer.readBoolean(),
+                buffer.readLong(),
+                buffer.readInt());
+    }
+}

@@ -1,0 +1,40 @@
+package io.rondo.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnId;
+import java.util.List;
+
+/** The decision to commit at {@code micros}, with the dependencies of each token. */
+public record Commit(Definition definition, long micros, List<Dependencies> dependencies)
+        implements Message.ForTransaction {
+    @Override
+    public TxnId id() {
+        return definition.id();
+    }
+
+    @Override
+    public long[] tokens() {
+        return definition.tokens();
+    }
+
+    public Timestamp getTimestamp() {
+        return id().toTimestamp(micros);
+    }
+
+    @Override
+    public void writeTo(ByteBuf buffer) {
+        TxnCodec.writeDefinition(buffer, definition);
+        buffer.writeLong(micros);
+        Wire.writeList(buffer, dependencies, TxnCodec::writeDependencies);
+    }
+
+    static Commit readFrom(ByteBuf buffer) {
+        return new Commit(
+                TxnCodec.readDefinition(buffer), buffer.readLong(), Wire.readList(buffer, TxnCodec::readDependencies));
+    }
+}

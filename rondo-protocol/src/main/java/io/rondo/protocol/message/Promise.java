@@ -1,0 +1,52 @@
+package io.rondo.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.txn.Acceptance;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.TxnId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to {@link Recover}. It has the definition if the replica does and the request did not. */
+public record Promise(
+        TxnId id,
+        Ballot ballot,
+        @Nullable Acceptance accepted,
+        @Nullable Definition definition,
+        List<TokenPromise> tokens)
+        implements Message.Reply, Message.Durable {
+    /** The replica's state on one token. */
+    public record TokenPromise(long token, boolean hasVotedYes, boolean isDisowned) {
+
+        void writeTo(ByteBuf buffer) {
+            buffer.writeLong(token);
+            buffer.writeBoolean(hasVotedYes);
+            buffer.writeBoolean(isDisowned);
+        }
+
+        static TokenPromise readFrom(ByteBuf buffer) {
+            return new TokenPromise(buffer.readLong(), buffer.readBoolean(), buffer.readBoolean());
+        }
+    }
+
+    @Override
+    public void writeTo(ByteBuf buffer) {
+        TxnCodec.writeId(buffer, id);
+        TxnCodec.writeBallot(buffer, ballot);
+        Wire.writeNullable(buffer, accepted, TxnCodec::writeAcceptance);
+        Wire.writeNullable(buffer, definition, TxnCodec::writeDefinition);
+        Wire.writeList(buffer, tokens, (output, element) -> element.writeTo(output));
+    }
+
+    static Promise readFrom(ByteBuf buffer) {
+        return new Promise(
+                TxnCodec.readId(buffer),
+                TxnCodec.readBallot(buffer),
+                Wire.readNullable(buffer, TxnCodec::readAcceptance),
+                Wire.readNullable(buffer, TxnCodec::readDefinition),
+                Wire.readList(buffer, TokenPromise::readFrom));
+    }
+}

@@ -1,0 +1,40 @@
+package io.rondo.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.TxnId;
+
+/** Says why a replica does not answer {@link PreAccept}, {@link Accept} or {@link Recover} for one token. */
+public record Refusal(TxnId id, Ballot ballot, long token, Reason reason, long value) implements Message.Reply {
+    public enum Reason {
+        /** The replica has promised a higher ballot, whose round is {@code value}. */
+        PREEMPTED,
+        /** The transaction is below the fence {@code value}, or its coordinator has restarted. */
+        FENCED,
+        /** The range has other replicas since the epoch {@code value}. */
+        STALE_EPOCH,
+        /** The replica has not finished its restart handshake. */
+        NOT_READY,
+        /** The transaction is below the watermark {@code value}: applied and evicted, or invalid. */
+        NO_RECORD
+    }
+
+    @Override
+    public void writeTo(ByteBuf buffer) {
+        TxnCodec.writeId(buffer, id);
+        TxnCodec.writeBallot(buffer, ballot);
+        buffer.writeLong(token);
+        buffer.writeByte(reason.ordinal());
+        buffer.writeLong(value);
+    }
+
+    static Refusal readFrom(ByteBuf buffer) {
+        return new Refusal(
+                TxnCodec.readId(buffer),
+                TxnCodec.readBallot(buffer),
+                buffer.readLong(),
+                Reason.values()[buffer.readByte()],
+                buffer.readLong());
+    }
+}

@@ -1,0 +1,328 @@
+package io.rondo.protocol.read;
+
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.barrier.Watermarks;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.ForwardedRead;
+import io.rondo.protocol.message.ForwardedResult;
+import io.rondo.protocol.message.Probe;
+import io.rondo.protocol.message.ProbeReply;
+import io.rondo.protocol.message.ReadRefusal;
+import io.rondo.protocol.replica.RestartHandshake;
+import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenState;
+import io.rondo.protocol.txn.TokenDependencies;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica reads by collecting the dependencies of a majority, itself included, waiting until it has applied them, and
+ * reading its own rows. Any other engine forwards the read to a replica.
+ */
+public final class Reader {
+    private final Context context;
+    private final ReplicaState state;
+    private final RestartHandshake handshake;
+    private final Waits waits;
+    private final Watermarks watermarks;
+    private final Long2ObjectMap<Read> reads = new Long2ObjectOpenHashMap<>();
+
+    public Reader(Context context, ReplicaState state, RestartHandshake handshake, Waits waits, Watermarks watermarks) {
+        this.context = context;
+        this.state = state;
+        this.handshake = handshake;
+        this.waits = waits;
+        this.watermarks = watermarks;
+    }
+
+    public void read(List<Span> spans, Callback<ReadResult> callback) {
+        startRead(spans, true, callback, context.getNowMicros());
+    }
+
+    public void onForwardedRead(Address sender, ForwardedRead request) {
+        startRead(
+                request.spans(),
+                false,
+                new Callback<>() {
+                    @Override
+                    public void onSuccess(ReadResult result) {
+                        context.getOutbox()
+                                .send(
+                                        sender,
+                                        new ForwardedResult(
+                                                request.readId(),
+                                                result.pages(),
+                                                result.committedMicros(),
+                                                result.observedMicros()));
+                    }
+
+                    @Override
+                    public void onFailure(Failure failure) {
+                        refuse(sender, request.readId());
+                    }
+                },
+                context.getNowMicros());
+    }
+
+    public void onProbe(Address sender, Probe probe) {
+        RangeState range = state.findRangeOfToken(probe.firstToken());
+        Shards shards = context.getRing().getShards(context.getRing().getRange(probe.firstToken()), probe.epoch());
+        if (range == null || probe.epoch() < range.getFenceEpoch() || !handshake.isReady(range, shards)) {
+            refuse(sender, probe.readId());
+        } else {
+            context.getOutbox().send(sender, answerProbe(range, probe));
+        }
+    }
+
+    public void onProbeReply(Address sender, ProbeReply reply) {
+        Read read = reads.get(reply.readId());
+        if (read != null) {
+            read.countReply(sender.nodeId(), reply);
+        }
+    }
+
+    public void onForwardedResult(ForwardedResult result) {
+        Read read = reads.get(result.readId());
+        if (read != null) {
+            read.succeed(
+                    new ReadResult(result.pages(), result.committedMicros(), result.observedMicros()),
+                    Event.READ_FORWARDED);
+        }
+    }
+
+    public void onRefusal(Address sender, ReadRefusal refusal) {
+        context.requestEpoch(sender.nodeId(), refusal.topologyEpoch());
+        Read read = reads.get(refusal.readId());
+        if (read != null) {
+            read.askAnotherReplica();
+        }
+    }
+
+    /** Restarts at once the reads whose range has other quorums now. */
+    public void onTopologyChange() {
+        List.copyOf(reads.values()).forEach(Read::restartIfEpochChanged);
+    }
+
+    private void startRead(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
+        if (reads.size() >= context.getSettings().maxRequests()) {
+            context.fail(callback, Failure.OVERLOADED);
+            return;
+        }
+        Read read = new Read(spans, mayForward, callback, startMicros);
+        reads.put(read.id, read);
+        read.scheduleTimeout();
+        read.startAttempt();
+    }
+
+    private void refuse(Address receiver, long readId) {
+        context.getOutbox()
+                .send(receiver, new ReadRefusal(readId, context.getRing().getEpoch()));
+    }
+
+    private ProbeReply answerProbe(RangeState range, Probe probe) {
+        List<TokenDependencies> dependencies;
+        if (probe.firstToken() == probe.lastToken()) {
+            TokenState token = state.findToken(probe.firstToken());
+            dependencies = token == null ? List.of() : List.of(getDependencies(token));
+        } else {
+            dependencies = range.getEntries().stream()
+                    .map(Entry::getTokenState)
+                    .filter(token -> probe.firstToken() <= token.getToken() && token.getToken() <= probe.lastToken())
+                    .distinct()
+                    .map(Reader::getDependencies)
+                    .toList();
+        }
+        return new ProbeReply(probe.readId(), dependencies, range.getWatermarkMicros(), range.getCompleteMicros());
+    }
+
+    private static TokenDependencies getDependencies(TokenState token) {
+        return new TokenDependencies(token.getToken(), token.getDependencies(null, Long.MAX_VALUE));
+    }
+
+    private final class Read {
+        final long id = context.createRequestId();
+        final long startMicros;
+        final List<Span> spans;
+        final boolean mayForward;
+        final Callback<ReadResult> callback;
+        final int rangeIndex;
+        final List<TokenDependencies> dependencies = new ArrayList<>(0);
+        final Shards shards;
+        final Probe probe;
+        /** The replica that serves this attempt, or null if the attempt is forwarded. */
+        @Nullable
+        RangeState range;
+
+        Scheduler.Timer timer = Scheduler.Timer.NONE;
+        long observedMicros;
+        int askedMask;
+        int repliedMask;
+        int timeoutCount;
+        boolean hasQuorum;
+        boolean isFinished;
+
+        Read(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
+            this.startMicros = startMicros;
+            this.spans = spans;
+            this.mayForward = mayForward;
+            this.callback = callback;
+            this.rangeIndex = context.getRing().getRange(spans.getFirst().getFirstToken());
+            this.shards = context.getRing().getShards(rangeIndex);
+            this.probe = new Probe(
+                    id, spans.getFirst().getFirstToken(), spans.getFirst().getLastToken(), getPlacementEpoch());
+        }
+
+        void startAttempt() {
+            RangeState local = state.findRange(rangeIndex);
+            range = local != null && local.isCurrent() && handshake.isVoter(local) ? local : null;
+            askedMask = context.ownsRange(rangeIndex) ? shards.getBit(context.getNodeId()) : 0;
+            if (range != null) {
+                while (!shards.hasMajority(askedMask)) {
+                    askAnotherReplica();
+                }
+                countReply(context.getNodeId(), answerProbe(range, probe));
+            } else if (mayForward) {
+                askAnotherReplica();
+            } else {
+                finish();
+                callback.onFailure(Failure.UNAVAILABLE);
+            }
+        }
+
+        void askAnotherReplica() {
+            int candidates = shards.getFullMask() & ~askedMask;
+            if (candidates != 0) {
+                int nodeId = context.getPeers().selectNearest(shards, candidates);
+                askedMask |= shards.getBit(nodeId);
+                context.getOutbox().send(nodeId, range != null ? probe : new ForwardedRead(id, spans, probe.epoch()));
+            }
+        }
+
+        void countReply(int nodeId, ProbeReply reply) {
+            RangeState replica = range;
+            if (replica == null || hasQuorum) {
+                return;
+            }
+            if (reply.watermarkMicros() > replica.getCompleteMicros()) {
+                watermarks.adopt(replica, reply.watermarkMicros());
+            }
+            observedMicros = Math.max(observedMicros, reply.completeMicros());
+            for (int index = 0; index < reply.dependencies().size(); index++) {
+                dependencies.add(reply.dependencies().get(index));
+            }
+            repliedMask |= shards.getBit(nodeId);
+            hasQuorum = shards.hasMajority(repliedMask);
+            if (hasQuorum) {
+                awaitDependencies(replica);
+            }
+        }
+
+        void restartIfEpochChanged() {
+            if (!isFinished && probe.epoch() != getPlacementEpoch()) {
+                restart();
+            }
+        }
+
+        void succeed(ReadResult result, Event event) {
+            if (!isFinished) {
+                finish();
+                context.count(event);
+                callback.onSuccess(result);
+            }
+        }
+
+        void scheduleTimeout() {
+            timer = context.getScheduler()
+                    .schedule(
+                            context.getPeers()
+                                    .getBackoffMicros(context.getPeers().getTimeoutMicros(shards), timeoutCount / 2),
+                            this::onTimeout);
+        }
+
+        private void awaitDependencies(RangeState replica) {
+            while (!dependencies.isEmpty()) {
+                TokenDependencies next = dependencies.removeLast();
+                if (!waits.isSatisfied(replica, next.token(), next.dependencies(), null)) {
+                    waits.await(replica, next.token(), next.dependencies(), null, isSatisfied -> {
+                        if (isSatisfied && !isFinished) {
+                            awaitDependencies(replica);
+                        } else {
+                            restart();
+                        }
+                    });
+                    return;
+                }
+            }
+            boolean isScan = probe.firstToken() != probe.lastToken();
+            long committedMicros = isScan
+                    ? replica.getWatermarkMicros()
+                    : state.getFrontier(replica, probe.firstToken()).micros();
+            state.readRows(replica, spans, pages -> {
+                if (pages == null) {
+                    restart();
+                    return;
+                }
+                long appliedMicros = isScan
+                        ? replica.getAppliedBoundMicros()
+                        : state.getFrontier(replica, probe.firstToken()).micros();
+                long upperMicros = Math.max(Math.max(observedMicros, appliedMicros), context.getClusterMicros());
+                succeed(new ReadResult(pages, committedMicros, upperMicros), Event.READ_LOCAL);
+            });
+        }
+
+        /** Continues under a new ID, so that no reply to this attempt is counted. */
+        private void restart() {
+            if (!isFinished) {
+                finish();
+                startRead(spans, mayForward, callback, startMicros);
+            }
+        }
+
+        private void onTimeout() {
+            boolean isMajorityLost = !hasQuorum && context.getPeers().isMajorityLost(shards, startMicros);
+            if (isMajorityLost
+                    || context.getNowMicros() - startMicros
+                            >= context.getSettings().requestTimeoutMicros()) {
+                finish();
+                context.fail(callback, isMajorityLost ? Failure.UNAVAILABLE : Failure.TIMEOUT);
+                return;
+            }
+            timeoutCount++;
+            if (range == null ? askedMask == shards.getFullMask() && timeoutCount % 4 == 0 : !range.isCurrent()) {
+                restart();
+                return;
+            }
+            scheduleTimeout();
+            if (range == null) {
+                askAnotherReplica();
+            } else if (!hasQuorum) {
+                context.count(Event.READ_HEDGED);
+                askedMask = shards.getFullMask();
+                context.getOutbox().sendToVoters(shards, askedMask & ~repliedMask, probe);
+            }
+        }
+
+        private int getPlacementEpoch() {
+            return context.getRing().getPlacement(rangeIndex).epoch();
+        }
+
+        private void finish() {
+            isFinished = true;
+            timer.cancel();
+            reads.remove(id);
+        }
+    }
+}

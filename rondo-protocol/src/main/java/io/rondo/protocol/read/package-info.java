@@ -1,0 +1,2 @@
+/** Linearizable reads that write nothing. */
+package io.rondo.protocol.read;

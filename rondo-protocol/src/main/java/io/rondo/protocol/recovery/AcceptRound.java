@@ -1,0 +1,61 @@
+package io.rondo.protocol.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Invalidate;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.ring.Tally;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.TokenDependencies;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The second phase of the slow path and of recovery: has one value accepted in one ballot. */
+public final class AcceptRound {
+    private final Context context;
+    private final Accept request;
+    private final Tally accepted;
+    private final Dependencies[] dependencies;
+
+    public AcceptRound(Context context, Accept request, Shards[] shards) {
+        this.context = context;
+        this.request = request;
+        this.accepted = new Tally(request.tokens(), shards);
+        this.dependencies = new Dependencies[shards.length];
+        Arrays.fill(dependencies, Dependencies.NONE);
+    }
+
+    /** Sends the request to each replica that has not answered. */
+    public void send() {
+        context.getOutbox().sendToEach(accepted.getMissingNodes(), request);
+    }
+
+    /**
+     * Returns the decision once it is made. One token suffices for an invalidation, because no transaction commits, or is
+     * recovered, without a majority of each token.
+     */
+    public Message.@Nullable ForTransaction countAcceptance(int nodeId, Accepted reply) {
+        if (!reply.ballot().equals(request.value().ballot())) {
+            return null;
+        }
+        for (TokenDependencies element : reply.dependencies()) {
+            int index = accepted.add(element.token(), nodeId);
+            if (index >= 0) {
+                dependencies[index] = dependencies[index].merge(element.dependencies());
+            }
+        }
+        if (request.value().isInvalidation()) {
+            return accepted.hasMajorityOnAnyToken() ? new Invalidate(request.id(), request.tokens()) : null;
+        }
+        return accepted.hasMajorityOnEveryToken()
+                ? new Commit(
+                        requireNonNull(request.definition()), request.value().micros(), List.of(dependencies))
+                : null;
+    }
+}

@@ -1,0 +1,114 @@
+package io.rondo.protocol.recovery;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Invalidate;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.Recover;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.ring.Tally;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.txn.Acceptance;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Definition;
+import org.jspecify.annotations.Nullable;
+
+/** One ballot of recovery: collects promises, chooses the only safe value, and has it accepted. */
+final class Recovery {
+    private final Context context;
+    private final Recover request;
+    private final boolean followsNoRecord;
+    private final Shards[] shards;
+    private final Tally promised;
+    private final Tally votedYes;
+    private final Tally disowned;
+    private @Nullable Acceptance highestAccepted;
+    private @Nullable AcceptRound acceptRound;
+
+    /** @param followsNoRecord whether a replica answered "no record" before {@code request} was made */
+    Recovery(Context context, Recover request, boolean followsNoRecord) {
+        this.context = context;
+        this.request = request;
+        this.followsNoRecord = followsNoRecord;
+        this.shards = context.getRing().getShards(request.tokens(), request.id().getEpoch());
+        this.promised = new Tally(request.tokens(), shards);
+        this.votedYes = new Tally(request.tokens(), shards);
+        this.disowned = new Tally(request.tokens(), shards);
+    }
+
+    void start() {
+        context.count(Event.RECOVERY_STARTED);
+        context.getOutbox().sendToEach(promised.getMissingNodes(), request);
+    }
+
+    Ballot getBallot() {
+        return request.ballot();
+    }
+
+    /** Returns a decision if the promises alone make one. */
+    Message.@Nullable ForTransaction countPromise(int nodeId, Promise promise) {
+        if (acceptRound != null) {
+            return null;
+        }
+        for (Promise.TokenPromise token : promise.tokens()) {
+            promised.add(token.token(), nodeId);
+            if (token.hasVotedYes()) {
+                votedYes.add(token.token(), nodeId);
+            }
+            if (token.isDisowned()) {
+                disowned.add(token.token(), nodeId);
+            }
+        }
+        Acceptance accepted = promise.accepted();
+        if (accepted != null && (highestAccepted == null || accepted.ballot().isAfter(highestAccepted.ballot()))) {
+            highestAccepted = accepted;
+        }
+        // Had the transaction been applied and evicted on one token, a majority of every shard would know its outcome.
+        if (followsNoRecord && shards.length > 1 && promised.hasMajorityOnAnyToken()) {
+            context.count(Event.RECOVERY_FOUND_NO_RECORD);
+            return new Invalidate(request.id(), request.tokens());
+        }
+        if (promised.hasMajorityOnEveryToken()) {
+            Acceptance value = new Acceptance(request.ballot(), chooseValue());
+            acceptRound = new AcceptRound(
+                    context, new Accept(request.id(), request.tokens(), value, request.definition()), shards);
+            acceptRound.send();
+        }
+        return null;
+    }
+
+    Message.@Nullable ForTransaction countAcceptance(int nodeId, Accepted accepted) {
+        return acceptRound == null ? null : acceptRound.countAcceptance(nodeId, accepted);
+    }
+
+    private long chooseValue() {
+        Definition definition = request.definition();
+        if (definition == null) {
+            context.count(Event.RECOVERY_FOUND_NO_DEFINITION);
+            return Acceptance.INVALID;
+        }
+        if (highestAccepted != null) {
+            context.count(Event.RECOVERY_FOUND_ACCEPTED);
+            return highestAccepted.micros();
+        }
+        for (int index = 0; index < shards.length; index++) {
+            if (!shards[index].hasMajority(votedYes.getMask(index) | getImplicitYes(definition, index))) {
+                context.count(
+                        disowned.getMask(index) != 0
+                                ? Event.RECOVERY_FOUND_DISOWNED
+                                : Event.RECOVERY_FOUND_NO_FAST_PATH);
+                return Acceptance.INVALID;
+            }
+        }
+        context.count(Event.RECOVERY_FOUND_YES_MAJORITY);
+        return definition.id().micros();
+    }
+
+    /** The coordinator's bit, if it voted in this shard, has not answered, and is not known to have lost that vote. */
+    private int getImplicitYes(Definition definition, int index) {
+        boolean hasVote = definition.isMember()[index] && disowned.getMask(index) == 0;
+        return hasVote ? shards[index].getBit(definition.id().getNodeId()) & ~promised.getMask(index) : 0;
+    }
+}

@@ -1,0 +1,285 @@
+package io.rondo.protocol.recovery;
+
+import io.rondo.protocol.barrier.Watermarks;
+import io.rondo.protocol.execution.OutcomeReplicator;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Fetch;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.Recover;
+import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenState;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Unblocks waiters. It first asks the replicas for a decision, which disturbs nobody. It recovers the transaction once the
+ * coordinator is suspected or has had ample time, staggered by rank and with random backoff. It acts only when called, so
+ * a transaction that nobody waits for costs nothing.
+ */
+public final class Resolver implements Waits.Unblocker {
+    private static final int TIMEOUTS_BEFORE_PREEMPTING = 6;
+    private static final int TIMEOUTS_PER_RECOVERY = 3;
+
+    private static final class Resolution {
+        final long startMicros;
+        long lastCallMicros;
+        long nextFetchMicros;
+        long nextRecoveryMicros;
+        long highestRound;
+        int fetchCount;
+        int recoveryCount;
+        boolean hasSeenNoRecord;
+
+        @Nullable
+        Definition definition;
+
+        @Nullable
+        Recovery recovery;
+
+        Scheduler.Timer expiry = Scheduler.Timer.NONE;
+
+        Resolution(long startMicros) {
+            this.startMicros = startMicros;
+        }
+    }
+
+    private final Context context;
+    private final ReplicaState state;
+    private final Watermarks watermarks;
+    private final OutcomeReplicator replicator;
+    private final Consumer<Commit> executor;
+    private final Map<TxnId, Resolution> resolutions = new HashMap<>();
+    private final LongSet recentlyFetchedTokens = new LongOpenHashSet();
+
+    public Resolver(
+            Context context,
+            ReplicaState state,
+            Watermarks watermarks,
+            OutcomeReplicator replicator,
+            Consumer<Commit> executor) {
+        this.context = context;
+        this.state = state;
+        this.watermarks = watermarks;
+        this.replicator = replicator;
+        this.executor = executor;
+    }
+
+    @Override
+    public void resolveTransaction(TxnId id, long token) {
+        TxnState txn = state.findTxn(id);
+        Entry entry = txn == null ? null : txn.findEntry(token);
+        if (txn != null && entry != null && (entry.isApplied() || entry.getOutcome() != null)) {
+            // The learner is already waiting for the predecessor, if anything.
+            if (entry.isApplied() && txn.getUnreplicatedOutcome() != null) {
+                replicator.replicate(txn.getUnreplicatedOutcome());
+            }
+            return;
+        }
+        Shards shards = context.getRing().getShards(context.getRing().getRange(token));
+        Resolution resolution = fetchDecision(id, token, shards);
+        if (txn != null && txn.getCommit() != null) {
+            executor.accept(txn.getCommit());
+        } else if ((txn == null || !txn.isDecided())
+                && context.getNowMicros() - resolution.startMicros >= getRecoveryDelayMicros(id, shards)) {
+            recoverIfDue(id, token, resolution);
+        }
+    }
+
+    /** Helps the coordinator of {@code definition}, whose own ballot can no longer succeed or whose outcome is overdue. */
+    public void resolveOwn(Definition definition, boolean isCommitted) {
+        long token = definition.tokens()[0];
+        Resolution resolution = fetchDecision(
+                definition.id(),
+                token,
+                context.getRing().getShards(context.getRing().getRange(token)));
+        resolution.definition = definition;
+        if (!isCommitted) {
+            recoverIfDue(definition.id(), token, resolution);
+        }
+    }
+
+    @Override
+    public void fetchThrough(RangeState range, long token, Timestamp frontier) {
+        if (frontier.isBound()) {
+            watermarks.adopt(range, frontier.micros());
+            return;
+        }
+        if (!recentlyFetchedTokens.add(token)) {
+            return;
+        }
+        Shards shards = context.getRing().getBarrierShards(range.getIndex());
+        context.getScheduler()
+                .schedule(context.getPeers().getTimeoutMicros(shards) / 2, () -> recentlyFetchedTokens.remove(token));
+        sendFetch(shards, new Fetch(token, List.of(), state.getFrontier(range, token), frontier));
+        // The peers that applied the missing transactions may have crashed before anything was synced.
+        List<TxnId> candidates = new ArrayList<>();
+        TokenState tokenState = state.findToken(token);
+        for (Entry entry = tokenState == null ? null : tokenState.getFirstPending();
+                entry != null;
+                entry = entry.getNextPending()) {
+            if (entry.getTxn().getId().micros() <= frontier.micros()) {
+                candidates.add(entry.getTxn().getId());
+            }
+        }
+        candidates.forEach(id -> resolveTransaction(id, token));
+    }
+
+    public void onPromise(Address sender, Promise promise) {
+        Resolution resolution = resolutions.get(promise.id());
+        if (resolution == null
+                || resolution.recovery == null
+                || !resolution.recovery.getBallot().equals(promise.ballot())) {
+            return;
+        }
+        if (promise.definition() != null) {
+            // Votes on the other tokens matter, and only replies to a request with the definition may be counted.
+            resolution.definition = promise.definition();
+            startRecovery(promise.id(), promise.definition().tokens(), resolution);
+        } else {
+            announce(resolution, resolution.recovery.countPromise(sender.nodeId(), promise));
+        }
+    }
+
+    public void onAccepted(Address sender, Accepted accepted) {
+        Resolution resolution = resolutions.get(accepted.id());
+        if (resolution != null && resolution.recovery != null) {
+            announce(resolution, resolution.recovery.countAcceptance(sender.nodeId(), accepted));
+        }
+    }
+
+    public void onRefusal(Refusal refusal) {
+        Resolution resolution = resolutions.get(refusal.id());
+        if (resolution != null && refusal.reason() == Refusal.Reason.PREEMPTED) {
+            resolution.highestRound = Math.max(resolution.highestRound, refusal.value());
+        } else if (resolution != null && refusal.reason() == Refusal.Reason.NO_RECORD) {
+            resolution.hasSeenNoRecord = true;
+        }
+    }
+
+    /** Handles a {@link Commit}, {@link Invalidate} or {@link Apply}, whoever made it. */
+    public void onDecision(Message.ForTransaction decision) {
+        Resolution resolution = resolutions.isEmpty() ? null : resolutions.get(decision.id());
+        if (resolution == null) {
+            return;
+        }
+        resolution.recovery = null;
+        if (decision instanceof Commit commit) {
+            executor.accept(commit);
+        } else if (!(decision instanceof Apply apply && apply.effects().isEmpty())) {
+            resolution.expiry.cancel();
+            resolutions.remove(decision.id());
+        }
+    }
+
+    private Resolution fetchDecision(TxnId id, long token, Shards shards) {
+        long nowMicros = context.getNowMicros();
+        Resolution resolution = resolutions.get(id);
+        if (resolution == null) {
+            resolution = new Resolution(nowMicros);
+            resolutions.put(id, resolution);
+            scheduleExpiry(id, resolution);
+            context.getPeers().check(id.getNodeId());
+        }
+        resolution.lastCallMicros = nowMicros;
+        if (nowMicros >= resolution.nextFetchMicros) {
+            resolution.nextFetchMicros = nowMicros
+                    + context.getPeers()
+                            .getBackoffMicros(context.getPeers().getTimeoutMicros(shards), resolution.fetchCount++);
+            sendFetch(shards, new Fetch(token, List.of(id), Timestamp.ZERO, Timestamp.ZERO));
+        }
+        return resolution;
+    }
+
+    private void sendFetch(Shards shards, Fetch fetch) {
+        context.count(Event.FETCH_SENT);
+        boolean isOwnLoop = context.ownsRange(context.getRing().getRange(fetch.token()));
+        context.getOutbox()
+                .sendToVoters(
+                        shards,
+                        context.getPeers().getLiveMask(shards) & ~(isOwnLoop ? shards.getBit(context.getNodeId()) : 0),
+                        fetch);
+    }
+
+    private long getRecoveryDelayMicros(TxnId id, Shards shards) {
+        boolean isCoordinatorGone = context.getPeers().isCoordinatorGone(id);
+        int candidates = context.getPeers().getLiveMask(shards) & ~shards.getBit(id.getNodeId());
+        int rank = Integer.bitCount(candidates & (shards.getBit(context.getNodeId()) - 1));
+        return context.getPeers().getTimeoutMicros(shards)
+                * (rank + (isCoordinatorGone ? 0 : TIMEOUTS_BEFORE_PREEMPTING));
+    }
+
+    private void recoverIfDue(TxnId id, long token, Resolution resolution) {
+        if (id.getEpoch() > context.getRing().getEpoch()) {
+            Shards shards = context.getRing().getShards(context.getRing().getRange(token));
+            shards.voters().stream().forEach(nodeId -> context.requestEpoch(nodeId, id.getEpoch()));
+        } else if (context.getNowMicros() >= resolution.nextRecoveryMicros) {
+            TxnState txn = state.findTxn(id);
+            if (txn != null) {
+                resolution.highestRound =
+                        Math.max(resolution.highestRound, txn.getPromised().round());
+                resolution.definition = resolution.definition != null ? resolution.definition : txn.getDefinition();
+            }
+            startRecovery(
+                    id,
+                    resolution.definition != null ? resolution.definition.tokens() : new long[] {token},
+                    resolution);
+        }
+    }
+
+    private void startRecovery(TxnId id, long[] tokens, Resolution resolution) {
+        long timeoutMicros =
+                context.getPeers().getTimeoutMicros(context.getRing().getShards(tokens, id.getEpoch()));
+        long backoffMicros =
+                context.getPeers().getBackoffMicros(TIMEOUTS_PER_RECOVERY * timeoutMicros, resolution.recoveryCount++);
+        resolution.nextRecoveryMicros = context.getNowMicros()
+                + backoffMicros
+                + context.getHost().random().nextLong(backoffMicros);
+        long origin = TxnId.createOrigin(context.getNodeId(), context.getHost().incarnation(), 0);
+        Ballot ballot = new Ballot(++resolution.highestRound, origin, context.createSequence());
+        resolution.recovery = new Recovery(
+                context, new Recover(id, tokens, ballot, resolution.definition), resolution.hasSeenNoRecord);
+        resolution.recovery.start();
+    }
+
+    private void announce(Resolution resolution, Message.@Nullable ForTransaction decision) {
+        if (decision != null) {
+            resolution.recovery = null;
+            context.broadcast(decision);
+            context.deliverDecision(decision);
+        }
+    }
+
+    private void scheduleExpiry(TxnId id, Resolution resolution) {
+        long lifetimeMicros = context.getSettings().requestTimeoutMicros();
+        resolution.expiry = context.getScheduler().schedule(lifetimeMicros, () -> {
+            if (context.getNowMicros() - resolution.lastCallMicros >= lifetimeMicros) {
+                resolutions.remove(id);
+            } else {
+                scheduleExpiry(id, resolution);
+            }
+        });
+    }
+}

@@ -1,0 +1,186 @@
+package io.rondo.protocol.replica;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.Recover;
+import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenState;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Acceptance;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Notice;
+import io.rondo.protocol.txn.TokenDependencies;
+import io.rondo.protocol.txn.TxnId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers {@link PreAccept}, {@link Accept} and {@link Recover}, from memory. */
+public final class Acceptor {
+    private final Context context;
+    private final ReplicaState state;
+    private final RestartHandshake handshake;
+    private final DecisionSource decisions;
+
+    public Acceptor(Context context, ReplicaState state, RestartHandshake handshake, DecisionSource decisions) {
+        this.context = context;
+        this.state = state;
+        this.handshake = handshake;
+        this.decisions = decisions;
+    }
+
+    public void onPreAccept(Address sender, PreAccept request) {
+        Definition definition = request.definition();
+        TxnId id = definition.id();
+        if (answerIfDecided(sender, request, () -> onPreAccept(sender, request))) {
+            return;
+        }
+        List<Vote.TokenVote> votes = new ArrayList<>(1);
+        TxnState txn = null;
+        for (int index = 0; index < definition.tokens().length; index++) {
+            long token = definition.tokens()[index];
+            boolean hasVotedAsMember = definition.isMember()[index] && id.getNodeId() == context.getNodeId();
+            RangeState range = hasVotedAsMember ? null : admit(sender, id, Ballot.ZERO, token, true);
+            Entry entry = range == null ? null : findOrCastVote(sender, range, id, token);
+            if (entry != null) {
+                txn = entry.getTxn();
+                votes.add(new Vote.TokenVote(
+                        token, entry.getVoteMicros(), entry.getTokenState().getDependencies(id, id.micros())));
+            }
+        }
+        if (txn != null) {
+            state.saveVotes(txn, definition);
+            context.getOutbox().send(sender, new Vote(id, votes));
+        }
+    }
+
+    public void onAccept(Address sender, Accept request) {
+        if (answerIfDecided(sender, request, () -> onAccept(sender, request))) {
+            return;
+        }
+        Acceptance value = request.value();
+        List<Entry> entries = witnessAdmitted(sender, request, value.ballot(), true);
+        if (entries.isEmpty()) {
+            return;
+        }
+        state.saveAcceptance(entries.getFirst().getTxn(), value, request.definition());
+        List<TokenDependencies> dependencies = new ArrayList<>(entries.size());
+        for (Entry entry : entries) {
+            TokenState token = entry.getTokenState();
+            dependencies.add(
+                    new TokenDependencies(token.getToken(), token.getDependencies(request.id(), value.micros())));
+        }
+        context.getOutbox().send(sender, new Accepted(request.id(), value.ballot(), dependencies));
+    }
+
+    public void onRecover(Address sender, Recover request) {
+        if (answerIfDecided(sender, request, () -> onRecover(sender, request))) {
+            return;
+        }
+        TxnId id = request.id();
+        List<Entry> entries = witnessAdmitted(sender, request, request.ballot(), false);
+        if (entries.isEmpty()) {
+            return;
+        }
+        TxnState txn = entries.getFirst().getTxn();
+        state.savePromise(txn, request.ballot(), request.definition());
+        List<Promise.TokenPromise> tokens = new ArrayList<>(entries.size());
+        for (Entry entry : entries) {
+            TokenState token = entry.getTokenState();
+            Notice notice = token.getRange().findNotice(id.getNodeId());
+            tokens.add(new Promise.TokenPromise(
+                    token.getToken(), entry.getVoteMicros() == id.micros(), notice != null && notice.disowns(id)));
+        }
+        Definition definition = request.definition() == null ? txn.getDefinition() : null;
+        context.getOutbox().send(sender, new Promise(id, request.ballot(), txn.getAccepted(), definition, tokens));
+    }
+
+    /** A replica that holds a decision answers with it. While its own commit record is unsynced, the request waits. */
+    private boolean answerIfDecided(Address sender, Message.ForTransaction request, Runnable retry) {
+        TxnState txn = state.findTxn(request.id());
+        if (txn != null && txn.hasUnsyncedCommit()) {
+            context.getOutbox().runAfterSync(retry);
+            return true;
+        }
+        return decisions.sendDecision(sender, request.id(), request.tokens());
+    }
+
+    private @Nullable Entry findOrCastVote(Address sender, RangeState range, TxnId id, long token) {
+        Entry entry = state.findEntry(id, token);
+        if (entry != null && entry.getVoteMicros() != Entry.NO_VOTE) {
+            return entry;
+        }
+        Notice notice = range.findNotice(id.getNodeId());
+        if (id.getEpoch() < range.getFenceEpoch()) {
+            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.STALE_EPOCH, range.getFenceEpoch());
+        } else if (id.micros() < range.getFenceMicros() || (notice != null && notice.supersedes(id))) {
+            context.count(Event.VOTE_FENCED);
+            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.FENCED, range.getFenceMicros());
+        } else {
+            return state.castVote(range, id, token);
+        }
+        return null;
+    }
+
+    private List<Entry> witnessAdmitted(
+            Address sender, Message.ForTransaction request, Ballot ballot, boolean needsHandshake) {
+        List<Entry> entries = new ArrayList<>(1);
+        for (long token : request.tokens()) {
+            RangeState range = admit(sender, request.id(), ballot, token, needsHandshake);
+            if (range != null) {
+                entries.add(state.witness(range, request.id(), token));
+            }
+        }
+        return entries;
+    }
+
+    /** The range of {@code token} if this engine may answer for it. If it should but may not, it sends the reason. */
+    private @Nullable RangeState admit(Address sender, TxnId id, Ballot ballot, long token, boolean needsHandshake) {
+        Ring ring = context.getRing();
+        int rangeIndex = ring.getRange(token);
+        if (!context.ownsRange(rangeIndex)) {
+            return null;
+        }
+        RangeState range = state.findRange(rangeIndex);
+        Shards shards = ring.getShards(rangeIndex, id.getEpoch());
+        TxnState txn = state.findTxn(id);
+        if (range == null || !shards.voters().contains(context.getNodeId())) {
+            int placementEpoch = ring.getPlacement(rangeIndex).epoch();
+            if (placementEpoch > id.getEpoch()) {
+                refuse(sender, id, ballot, token, Refusal.Reason.STALE_EPOCH, ring.getEpoch());
+            }
+        } else if (state.hasNoRecord(range, id, token)) {
+            refuse(sender, id, ballot, token, Refusal.Reason.NO_RECORD, range.getWatermarkMicros());
+        } else if (txn != null && txn.getPromised().isAfter(ballot)) {
+            refuse(
+                    sender,
+                    id,
+                    ballot,
+                    token,
+                    Refusal.Reason.PREEMPTED,
+                    txn.getPromised().round());
+        } else if (needsHandshake && !handshake.isReady(range, shards)) {
+            refuse(sender, id, ballot, token, Refusal.Reason.NOT_READY, 0);
+        } else {
+            return range;
+        }
+        return null;
+    }
+
+    private void refuse(Address sender, TxnId id, Ballot ballot, long token, Refusal.Reason reason, long value) {
+        context.getOutbox().send(sender, new Refusal(id, ballot, token, reason, value));
+    }
+}

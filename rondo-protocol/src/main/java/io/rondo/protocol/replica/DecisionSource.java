@@ -1,0 +1,100 @@
+package io.rondo.protocol.replica;
+
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Fetch;
+import io.rondo.protocol.message.Invalidate;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.TxnId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Tells other engines what became of transactions. Applied outcomes come from the journal. */
+public final class DecisionSource {
+    private final Context context;
+    private final ReplicaState state;
+
+    public DecisionSource(Context context, ReplicaState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    /** Sends all that this engine knows of the decision on {@code id}, and returns whether it knows one. */
+    public boolean sendDecision(Address receiver, TxnId id, long[] tokens) {
+        TxnState txn = state.findTxn(id);
+        if (txn != null && txn.isCommitted()) {
+            sendCommitted(receiver, txn, tokens);
+            return true;
+        }
+        boolean isInvalid = txn != null && txn.isInvalid();
+        for (long token : tokens) {
+            RangeState range = state.findRangeOfToken(token);
+            // Above the watermark, a transaction that was applied here would still be in memory.
+            isInvalid |= range != null && range.isSettled(id) && id.micros() >= range.getWatermarkMicros();
+        }
+        if (isInvalid) {
+            context.getOutbox().send(receiver, new Invalidate(id, tokens));
+        }
+        return isInvalid;
+    }
+
+    public void onFetch(Address sender, RangeState range, Fetch fetch) {
+        for (TxnId id : fetch.ids()) {
+            sendDecision(sender, id, fetch.tokens());
+        }
+        if (fetch.through().isAfter(fetch.after())) {
+            sendApplied(
+                    sender,
+                    range.findApplied(entry -> entry.getTokenState().getToken() == fetch.token()
+                            && entry.getTxn().getTimestamp().isAfter(fetch.after())
+                            && !entry.getTxn().getTimestamp().isAfter(fetch.through())));
+        }
+    }
+
+    /** The whole outcome of the transaction of {@code part}, if the part must not travel alone. */
+    public @Nullable Apply findUnreplicatedOutcome(Apply part) {
+        TxnState txn = state.findTxn(part.id());
+        return txn == null ? null : txn.getUnreplicatedOutcome();
+    }
+
+    private void sendCommitted(Address receiver, TxnState txn, long[] tokens) {
+        Message whole = txn.hasOutcome() ? txn.getUnreplicatedOutcome() : txn.getCommit();
+        if (whole != null) {
+            context.getOutbox().send(receiver, whole);
+            return;
+        }
+        List<Entry> applied = new ArrayList<>();
+        boolean hasPart = false;
+        for (long token : tokens) {
+            Entry entry = txn.findEntry(token);
+            if (entry != null && entry.isApplied()) {
+                applied.add(entry);
+            } else if (entry != null && entry.getOutcome() != null) {
+                context.getOutbox().send(receiver, entry.getOutcome());
+                hasPart = true;
+            }
+        }
+        if (!hasPart && applied.isEmpty()) {
+            context.getOutbox()
+                    .send(
+                            receiver,
+                            new Apply(txn.getId(), txn.getTimestamp().micros(), tokens, List.of(), List.of(), true));
+        }
+        sendApplied(receiver, applied);
+    }
+
+    private void sendApplied(Address receiver, List<Entry> entries) {
+        state.readApplied(entries.stream().mapToLong(Entry::getAppliedPosition).toArray(), parts -> {
+            for (Apply part : parts) {
+                context.getOutbox().send(receiver, Objects.requireNonNullElse(findUnreplicatedOutcome(part), part));
+            }
+        });
+    }
+}

@@ -1,0 +1,149 @@
+package io.rondo.protocol.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Invalidate;
+import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenState;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Timestamp;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Records decisions and outcomes, and applies each token's outcomes in predecessor order, without reading storage. */
+public final class Learner {
+    private final Context context;
+    private final ReplicaState state;
+    private final Waits waits;
+    private final LongSet blockedTokens = new LongOpenHashSet();
+
+    public Learner(Context context, ReplicaState state, Waits waits) {
+        this.context = context;
+        this.state = state;
+        this.waits = waits;
+    }
+
+    public void onCommit(Commit commit) {
+        TxnState txn = state.witnessHeld(commit.id(), commit.tokens());
+        if (txn != null) {
+            state.learnCommit(txn, commit);
+            advanceTokens(txn);
+        }
+    }
+
+    public void onInvalidate(Invalidate invalidate) {
+        TxnState txn = state.witnessHeld(invalidate.id(), invalidate.tokens());
+        if (txn != null) {
+            state.learnInvalidation(txn);
+            advanceTokens(txn);
+        }
+    }
+
+    public void onApply(Address sender, Apply apply) {
+        TxnState txn = state.witnessHeld(apply.id(), apply.tokens());
+        if (txn != null) {
+            state.learnOutcome(txn, apply);
+            advanceTokens(txn);
+        }
+        if (!apply.isReplicated()) {
+            long[] heldTokens = LongStream.of(apply.tokens())
+                    .filter(token -> state.findRangeOfToken(token) != null)
+                    .toArray();
+            if (heldTokens.length > 0) {
+                context.getOutbox().send(sender, new OutcomeStored(apply.id(), heldTokens));
+            }
+        }
+    }
+
+    /**
+     * Makes {@code range} complete. What is behind the new bounds and still unapplied can never commit, and outcomes that
+     * waited for the bounds can be applied.
+     */
+    public void markComplete(RangeState range, long micros, int drainedEpoch) {
+        state.markComplete(range, micros, drainedEpoch);
+        if (range.isCurrent()) {
+            context.getObserver().onComplete(range.getIndex(), range.getCompleteMicros(), range.getDrainedEpoch());
+        }
+        advanceRange(range);
+    }
+
+    /** Examines every pending entry of {@code range}. */
+    public void advanceRange(RangeState range) {
+        List<Entry> entries = range.getEntries();
+        for (int index = 0; index < entries.size(); index++) {
+            Entry entry = entries.get(index);
+            if (entry.isApplied() || entry.getTxn().isInvalid()) {
+                continue;
+            }
+            if (range.isSettled(entry.getTxn().getId())) {
+                context.count(Event.BARRIER_RULED_OUT);
+                context.deliverLocally(new Invalidate(
+                        entry.getTxn().getId(),
+                        new long[] {entry.getTokenState().getToken()}));
+            } else if (entry.getOutcome() != null) {
+                advanceToken(entry.getTokenState());
+            }
+        }
+    }
+
+    private void advanceTokens(TxnState txn) {
+        for (int index = 0; index < txn.getEntryCount(); index++) {
+            advanceToken(txn.getEntry(index).getTokenState());
+        }
+    }
+
+    private void advanceToken(TokenState token) {
+        RangeState range = token.getRange();
+        for (Entry next = findLowestOutcome(token); next != null; next = findLowestOutcome(token)) {
+            Apply apply = requireNonNull(next.getOutcome());
+            Timestamp predecessor = apply.effects().getFirst().predecessor();
+            if (!state.hasReached(range, token.getToken(), predecessor)) {
+                awaitPredecessor(range, token.getToken(), predecessor);
+                break;
+            }
+            state.applyOutcome(next, apply);
+        }
+        waits.wake(token.getToken());
+    }
+
+    private static @Nullable Entry findLowestOutcome(TokenState token) {
+        Entry lowest = null;
+        Entry entry = token.getRange().isCurrent() ? token.getFirstPending() : null;
+        for (; entry != null; entry = entry.getNextPending()) {
+            if (entry.getOutcome() != null
+                    && (lowest == null
+                            || lowest.getTxn()
+                                    .getTimestamp()
+                                    .isAfter(entry.getTxn().getTimestamp()))) {
+                lowest = entry;
+            }
+        }
+        return lowest;
+    }
+
+    private void awaitPredecessor(RangeState range, long token, Timestamp predecessor) {
+        // A leaving replica gets no newer transactions and does not need its rows again.
+        if (context.getRing().getShards(range.getIndex()).voters().contains(context.getNodeId())
+                && blockedTokens.add(token)) {
+            waits.await(range, token, new Dependencies(predecessor, List.of()), null, _ -> {
+                blockedTokens.remove(token);
+                TokenState tokenState = state.findToken(token);
+                if (tokenState != null) {
+                    advanceToken(tokenState);
+                }
+            });
+        }
+    }
+}

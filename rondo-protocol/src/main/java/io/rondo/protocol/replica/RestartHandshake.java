@@ -1,0 +1,159 @@
+package io.rondo.protocol.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.NoticeStored;
+import io.rondo.protocol.message.RestartNotice;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Notice;
+import io.rondo.protocol.txn.TxnId;
+import io.rondo.protocol.txn.TxnRef;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repairs the one thing that a crash can lose: a coordinator's own vote, because {@code PreAccept} leaves before the sync.
+ * A started engine stores a {@link Notice} at a majority of each range before it votes there, and witnesses again the
+ * transactions that those peers return.
+ */
+public final class RestartHandshake {
+    private static final class Handshake {
+        final Notice notice;
+        NodeSet holders;
+
+        @Nullable
+        Shards readyShards;
+
+        Handshake(Notice notice) {
+            this.notice = notice;
+            this.holders = NodeSet.of(notice.nodeId());
+        }
+    }
+
+    private final Context context;
+    private final ReplicaState state;
+    private final @Nullable Handshake[] handshakes;
+    private Scheduler.Timer retry = Scheduler.Timer.NONE;
+    private int attemptCount;
+
+    public RestartHandshake(Context context, ReplicaState state) {
+        this.context = context;
+        this.state = state;
+        this.handshakes = new Handshake[context.getRing().getRanges().getCount()];
+    }
+
+    /** Starts the handshake on every range, or continues it after a topology change. */
+    public void start() {
+        for (RangeState range : state.getRanges()) {
+            Notice stored = range.findNotice(context.getNodeId());
+            if (stored == null || stored.incarnation() < context.getHost().incarnation()) {
+                Notice notice = createNotice(range);
+                state.saveNotice(range, notice);
+                handshakes[range.getIndex()] = new Handshake(notice);
+            }
+        }
+        attemptCount = 0;
+        retry.cancel();
+        sendNotices();
+    }
+
+    /** Whether a majority holds the notice, in each of {@code shards} that this node belongs to. */
+    public boolean isReady(RangeState range, Shards shards) {
+        Handshake handshake = requireNonNull(handshakes[range.getIndex()]);
+        if (shards.equals(handshake.readyShards)) {
+            return true;
+        }
+        boolean isReady =
+                shards.hasMajorityAround(shards.getBit(context.getNodeId()), shards.getMask(handshake.holders));
+        if (isReady) {
+            handshake.readyShards = shards;
+        }
+        return isReady;
+    }
+
+    public boolean isReadyEverywhere() {
+        return state.getRanges().stream()
+                .allMatch(range -> isReady(range, context.getRing().getBarrierShards(range.getIndex())));
+    }
+
+    /** Whether this engine votes on new transactions and reads of {@code range}. */
+    public boolean isVoter(RangeState range) {
+        Shards shards = context.getRing().getShards(range.getIndex());
+        return shards.voters().contains(context.getNodeId()) && isReady(range, shards);
+    }
+
+    public void onNotice(Address sender, RangeState range, Notice notice) {
+        Notice stored = range.findNotice(notice.nodeId());
+        if (stored == null || stored.incarnation() < notice.incarnation()) {
+            state.saveNotice(range, notice);
+        }
+        List<TxnRef> undecided = range.getEntries().stream()
+                .filter(entry -> notice.supersedes(entry.getTxn().getId())
+                        && !entry.getTxn().isDecided())
+                .map(Entry::toRef)
+                .toList();
+        context.getOutbox().send(sender, new NoticeStored(range.getIndex(), notice.incarnation(), undecided));
+    }
+
+    public void onNoticeStored(Address sender, NoticeStored reply) {
+        Handshake handshake = handshakes[reply.range()];
+        if (handshake == null || reply.incarnation() != context.getHost().incarnation()) {
+            return;
+        }
+        for (TxnRef ref : reply.undecided()) {
+            TxnState txn = state.witnessHeld(ref.id(), new long[] {ref.token()});
+            if (txn != null && !txn.isDecided()) {
+                context.count(Event.NOTICE_RETURNED);
+                state.saveVotes(txn, null);
+            }
+        }
+        handshake.holders = handshake.holders.union(NodeSet.of(sender.nodeId()));
+    }
+
+    /** Sequences rise in journal order, so a durable vote shows that this loop's earlier votes are durable too. */
+    private Notice createNotice(RangeState range) {
+        Address self = new Address(context.getNodeId(), context.getHost().loopIndex());
+        Map<Integer, TxnId> survivors = new TreeMap<>();
+        for (Entry entry : range.getEntries()) {
+            TxnId id = entry.getTxn().getId();
+            if (entry.getVoteMicros() != Entry.NO_VOTE
+                    && Address.ofCoordinator(id).equals(self)) {
+                survivors.merge(
+                        id.getIncarnation(),
+                        id,
+                        (first, second) -> first.sequence() > second.sequence() ? first : second);
+            }
+        }
+        return new Notice(context.getNodeId(), context.getHost().incarnation(), List.copyOf(survivors.values()));
+    }
+
+    private void sendNotices() {
+        long timeoutMicros = 0;
+        for (RangeState range : state.getRanges()) {
+            Shards shards = context.getRing().getBarrierShards(range.getIndex());
+            if (!isReady(range, shards)) {
+                Handshake handshake = requireNonNull(handshakes[range.getIndex()]);
+                int epoch = context.getRing().getPlacement(range.getIndex()).epoch();
+                int missing = context.getPeers().getLiveMask(shards) & ~shards.getMask(handshake.holders);
+                context.getOutbox()
+                        .sendToVoters(shards, missing, new RestartNotice(range.getIndex(), epoch, handshake.notice));
+                timeoutMicros = Math.max(timeoutMicros, context.getPeers().getTimeoutMicros(shards));
+            }
+        }
+        if (timeoutMicros > 0) {
+            retry = context.getScheduler()
+                    .schedule(context.getPeers().getBackoffMicros(timeoutMicros, attemptCount++), this::sendNotices);
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package io.rondo.protocol.replica;
+
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Suspends work until the rows of a token include its dependencies, and has blockers resolved when that takes long. */
+public final class Waits {
+    /** Makes a blocked token advance. Calls repeat while it stays blocked. */
+    public interface Unblocker {
+        void resolveTransaction(TxnId id, long token);
+
+        void fetchThrough(RangeState range, long token, Timestamp frontier);
+    }
+
+    /** Receives true when the wait is over, or false if this replica fell behind or the deadline passed. */
+    @FunctionalInterface
+    public interface Continuation {
+        void resume(boolean isSatisfied);
+    }
+
+    private final Context context;
+    private final ReplicaState state;
+    private final Unblocker unblocker;
+    private final Long2ObjectMap<List<Wait>> waitsByToken = new Long2ObjectOpenHashMap<>();
+
+    public Waits(Context context, ReplicaState state, Unblocker unblocker) {
+        this.context = context;
+        this.state = state;
+        this.unblocker = unblocker;
+    }
+
+    /**
+     * Whether the frontier is reached, and each pending transaction is applied, invalid, or committed above
+     * {@code bound}. A read has no bound.
+     */
+    public boolean isSatisfied(RangeState range, long token, Dependencies dependencies, @Nullable Timestamp bound) {
+        if (!range.isCurrent() || !state.hasReached(range, token, dependencies.frontier())) {
+            return false;
+        }
+        for (int index = 0; index < dependencies.pending().size(); index++) {
+            if (isBlocking(range, token, dependencies.pending().get(index), bound)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Resumes {@code continuation} once {@link #isSatisfied} holds, which may be before this call returns. */
+    public void await(
+            RangeState range,
+            long token,
+            Dependencies dependencies,
+            @Nullable Timestamp bound,
+            Continuation continuation) {
+        if (!range.isCurrent() || isSatisfied(range, token, dependencies, bound)) {
+            continuation.resume(range.isCurrent());
+            return;
+        }
+        Wait wait = new Wait(range, token, dependencies, bound, continuation);
+        waitsByToken.computeIfAbsent(token, _ -> new ArrayList<>(2)).add(wait);
+        // What has been missing for longer than a timeout is not on its way.
+        long timeoutMicros = wait.getTimeoutMicros();
+        long ageMicros = context.getClusterMicros() - wait.getOldestBlockerMicros();
+        wait.timer = context.getScheduler()
+                .schedule(timeoutMicros - Math.clamp(ageMicros, 0, timeoutMicros), wait::onTimeout);
+    }
+
+    /** Notes that a transaction on {@code token} was decided or applied. */
+    public void wake(long token) {
+        List<Wait> waits = waitsByToken.get(token);
+        if (waits != null) {
+            waits.removeIf(Wait::finishIfDone);
+            if (waits.isEmpty()) {
+                waitsByToken.remove(token);
+            }
+        }
+    }
+
+    private boolean isBlocking(RangeState range, long token, TxnId id, @Nullable Timestamp bound) {
+        if (range.isSettled(id)) {
+            return false;
+        }
+        TxnState txn = state.findTxn(id);
+        if (txn == null || !txn.isDecided()) {
+            return true;
+        }
+        Entry entry = txn.findEntry(token);
+        return !txn.isInvalid()
+                && (entry == null || !entry.isApplied())
+                && (bound == null || bound.isAfter(txn.getTimestamp()));
+    }
+
+    private final class Wait {
+        final RangeState range;
+        final long token;
+        final Dependencies dependencies;
+        final @Nullable Timestamp bound;
+        final Continuation continuation;
+        final long deadlineMicros = context.createDeadlineMicros();
+        Scheduler.Timer timer = Scheduler.Timer.NONE;
+        int timeoutCount;
+        boolean isExpired;
+        boolean isFinished;
+
+        Wait(
+                RangeState range,
+                long token,
+                Dependencies dependencies,
+                @Nullable Timestamp bound,
+                Continuation continuation) {
+            this.range = range;
+            this.token = token;
+            this.dependencies = dependencies;
+            this.bound = bound;
+            this.continuation = continuation;
+        }
+
+        boolean finishIfDone() {
+            boolean isSatisfied = isSatisfied(range, token, dependencies, bound);
+            if (isSatisfied || isExpired || !range.isCurrent()) {
+                isFinished = true;
+                timer.cancel();
+                context.getScheduler().defer(() -> continuation.resume(isSatisfied && range.isCurrent()));
+            }
+            return isFinished;
+        }
+
+        void onTimeout() {
+            isExpired = context.getNowMicros() >= deadlineMicros;
+            if (isExpired || !range.isCurrent() || isSatisfied(range, token, dependencies, bound)) {
+                wake(token);
+                return;
+            }
+            timer = context.getScheduler()
+                    .schedule(
+                            context.getPeers().getBackoffMicros(getTimeoutMicros(), timeoutCount++ / 4),
+                            this::onTimeout);
+            for (TxnId id : dependencies.pending()) {
+                if (isBlocking(range, token, id, bound)) {
+                    unblocker.resolveTransaction(id, token);
+                }
+            }
+            if (!state.hasReached(range, token, dependencies.frontier())) {
+                unblocker.fetchThrough(range, token, dependencies.frontier());
+            }
+        }
+
+        long getTimeoutMicros() {
+            return context.getPeers().getTimeoutMicros(context.getRing().getShards(range.getIndex()));
+        }
+
+        long getOldestBlockerMicros() {
+            long micros = state.hasReached(range, token, dependencies.frontier())
+                    ? Long.MAX_VALUE / 2
+                    : dependencies.frontier().micros();
+            for (TxnId id : dependencies.pending()) {
+                micros = isBlocking(range, token, id, bound) ? Math.min(micros, id.micros()) : micros;
+            }
+            return micros;
+        }
+    }
+}

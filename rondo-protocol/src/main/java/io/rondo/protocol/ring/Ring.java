@@ -1,0 +1,90 @@
+package io.rondo.protocol.ring;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** An engine's current topology, and the quorums that follow from it. */
+public final class Ring {
+    private final Ranges ranges;
+    private final @Nullable Shards[] currentShards;
+    private Topology topology;
+
+    public Ring(Topology topology) {
+        this.topology = topology;
+        this.ranges = topology.ranges();
+        this.currentShards = new Shards[ranges.getCount()];
+    }
+
+    public void setTopology(Topology topology) {
+        this.topology = topology;
+        Arrays.fill(currentShards, null);
+    }
+
+    public int getEpoch() {
+        return topology.epoch();
+    }
+
+    public Ranges getRanges() {
+        return ranges;
+    }
+
+    public int getRange(long token) {
+        return ranges.getRange(token);
+    }
+
+    public Placement getPlacement(int range) {
+        return topology.getPlacement(range);
+    }
+
+    /** The shards of new transactions and reads. */
+    public Shards getShards(int range) {
+        Shards shards = currentShards[range];
+        if (shards == null) {
+            Placement placement = getPlacement(range);
+            shards = switch (placement.phase()) {
+                case STABLE, LEARNING -> Shards.of(placement.source(), placement.source());
+                case JOINT -> Shards.of(placement.source(), placement.target());
+                case CLEANUP -> Shards.of(placement.target(), placement.target());
+            };
+            currentShards[range] = shards;
+        }
+        return shards;
+    }
+
+    /**
+     * The shards that decide a transaction of {@code epoch}. For a drained epoch they may differ from the original ones,
+     * which is safe because every majority of them has a replica that knows the transaction's fate.
+     */
+    public Shards getShards(int range, int epoch) {
+        Placement placement = getPlacement(range);
+        if (epoch >= placement.epoch()) {
+            return getShards(range);
+        }
+        return Shards.of(
+                placement.source(),
+                placement.phase() == Placement.Phase.CLEANUP ? placement.target() : placement.source());
+    }
+
+    /** The shards of each of {@code tokens} for a transaction of {@code epoch}. */
+    public Shards[] getShards(long[] tokens, int epoch) {
+        Shards[] shards = new Shards[tokens.length];
+        for (int index = 0; index < tokens.length; index++) {
+            shards[index] = getShards(getRange(tokens[index]), epoch);
+        }
+        return shards;
+    }
+
+    /** The shards whose majorities intersect every transaction of {@code range} that can still commit. */
+    public Shards getBarrierShards(int range) {
+        return getPlacement(range).phase() == Placement.Phase.CLEANUP ? getShards(range, 0) : getShards(range);
+    }
+
+    /** The epoch of a new transaction. It ignores changes to other ranges, so that those delay nobody. */
+    public int getEpoch(long[] tokens) {
+        int epoch = 0;
+        for (long token : tokens) {
+            epoch = Math.max(epoch, getPlacement(getRange(token)).epoch());
+        }
+        return epoch;
+    }
+}

@@ -1,0 +1,200 @@
+package io.rondo.protocol.runtime;
+
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.host.Host;
+import io.rondo.protocol.host.Network;
+import io.rondo.protocol.message.Ping;
+import io.rondo.protocol.message.Pong;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.txn.Notice;
+import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
+/**
+ * The failure detector and the source of adaptive timeouts. It learns from requests and replies, and pings only peers
+ * that the engine is using, so an idle engine sends nothing. No safety rule depends on it.
+ */
+public final class Peers {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final int PING_INTERVAL_IN_TIMEOUTS = 2;
+
+    private static final class Peer {
+        long unansweredSinceMicros = NEVER;
+        long nextPingMicros;
+        long roundTripMicros;
+        long deviationMicros;
+        long timeoutMicros;
+        int incarnation;
+    }
+
+    private final Host host;
+    private final long minTimeoutMicros;
+    private final long maxTimeoutMicros;
+    private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
+
+    Peers(Host host, Settings settings) {
+        this.host = host;
+        this.minTimeoutMicros = settings.minRetryMicros();
+        this.maxTimeoutMicros = Math.max(minTimeoutMicros, settings.requestTimeoutMicros() / 3);
+    }
+
+    void expectReply(int nodeId) {
+        if (nodeId != host.nodeId()) {
+            Peer peer = getPeer(nodeId);
+            long nowMicros = host.clock().getMonotonicMicros();
+            peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, nowMicros);
+            pingIfDue(nodeId, peer, nowMicros);
+        }
+    }
+
+    /** Starts to find out whether {@code nodeId} is alive. */
+    public void check(int nodeId) {
+        if (nodeId != host.nodeId()) {
+            pingIfDue(nodeId, getPeer(nodeId), host.clock().getMonotonicMicros());
+        }
+    }
+
+    public void onReply(int nodeId) {
+        getPeer(nodeId).unansweredSinceMicros = NEVER;
+    }
+
+    /** Updates the timeout as TCP does. A sample is capped, so that one long pause does not inflate it for long. */
+    public void onPong(int nodeId, Pong pong) {
+        Peer peer = getPeer(nodeId);
+        long sampleMicros =
+                Math.clamp(host.clock().getMonotonicMicros() - pong.sentMicros(), 1, 3 * peer.timeoutMicros);
+        if (peer.roundTripMicros == 0) {
+            peer.roundTripMicros = sampleMicros;
+        }
+        peer.deviationMicros += (Math.abs(sampleMicros - peer.roundTripMicros) - peer.deviationMicros) / 4;
+        peer.roundTripMicros += (sampleMicros - peer.roundTripMicros) / 8;
+        peer.timeoutMicros =
+                Math.clamp(2 * peer.roundTripMicros + 4 * peer.deviationMicros, minTimeoutMicros, maxTimeoutMicros);
+    }
+
+    public void onUnreachable(int nodeId) {
+        Peer peer = getPeer(nodeId);
+        long suspectedSinceMicros = host.clock().getMonotonicMicros() - peer.timeoutMicros - 1;
+        peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, suspectedSinceMicros);
+    }
+
+    /** Whether {@code nodeId} has been silent for longer than its timeout. */
+    public boolean isSuspected(int nodeId) {
+        return isSilent(nodeId, 0);
+    }
+
+    /** The voters that are not suspected. */
+    public int getLiveMask(Shards shards) {
+        return getAudibleMask(shards, 0);
+    }
+
+    /**
+     * Whether a majority has been silent for so long that a pause is an unlikely cause, and has also had the time to
+     * answer a ping since {@code sinceMicros}.
+     */
+    public boolean isMajorityLost(Shards shards, long sinceMicros) {
+        long confirmationMicros = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            confirmationMicros = Math.max(
+                    confirmationMicros,
+                    (PING_INTERVAL_IN_TIMEOUTS + 2) * getPeer(shards.voters().get(index)).timeoutMicros);
+        }
+        return !shards.hasMajority(getAudibleMask(shards, maxTimeoutMicros))
+                && host.clock().getMonotonicMicros() - sinceMicros >= confirmationMicros;
+    }
+
+    public void onRestart(Notice notice) {
+        Peer peer = getPeer(notice.nodeId());
+        peer.incarnation = Math.max(peer.incarnation, notice.incarnation());
+    }
+
+    /** Whether the coordinator of {@code id} is suspected, or is known to have restarted since. */
+    public boolean isCoordinatorGone(TxnId id) {
+        int incarnation = id.getNodeId() == host.nodeId() ? host.incarnation() : getPeer(id.getNodeId()).incarnation;
+        return incarnation > id.getIncarnation() || isSuspected(id.getNodeId());
+    }
+
+    /** The time in which every voter should answer a request. */
+    public long getTimeoutMicros(Shards shards) {
+        long timeoutMicros = minTimeoutMicros;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            int nodeId = shards.voters().get(index);
+            if (nodeId != host.nodeId() && !isSuspected(nodeId)) {
+                timeoutMicros = Math.max(timeoutMicros, getPeer(nodeId).timeoutMicros);
+            }
+        }
+        return timeoutMicros;
+    }
+
+    public long getTimeoutMicros(Shards[] shards) {
+        long timeoutMicros = 0;
+        for (Shards element : shards) {
+            timeoutMicros = Math.max(timeoutMicros, getTimeoutMicros(element));
+        }
+        return timeoutMicros;
+    }
+
+    /** {@code timeoutMicros}, doubled for each earlier attempt up to a limit. */
+    public long getBackoffMicros(long timeoutMicros, int attemptCount) {
+        return Math.max(timeoutMicros, Math.min(timeoutMicros << Math.min(attemptCount, 10), maxTimeoutMicros / 2));
+    }
+
+    /** The nearest of the voters in the non-empty {@code mask}, unsuspected if possible. */
+    public int selectNearest(Shards shards, int mask) {
+        int nearestNodeId = 0;
+        long lowestCost = Long.MAX_VALUE;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            if ((mask & 1 << index) != 0) {
+                int nodeId = shards.voters().get(index);
+                long cost = nodeId == host.nodeId()
+                        ? -1
+                        : isSuspected(nodeId) ? Long.MAX_VALUE - 1 : getPeer(nodeId).roundTripMicros;
+                if (cost < lowestCost) {
+                    lowestCost = cost;
+                    nearestNodeId = nodeId;
+                }
+            }
+        }
+        return nearestNodeId;
+    }
+
+    private int getAudibleMask(Shards shards, long minSilenceMicros) {
+        int mask = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            mask |= isSilent(shards.voters().get(index), minSilenceMicros) ? 0 : 1 << index;
+        }
+        return mask;
+    }
+
+    private boolean isSilent(int nodeId, long minSilenceMicros) {
+        Peer peer = peers.get(nodeId);
+        if (peer == null || peer.unansweredSinceMicros == NEVER) {
+            return false;
+        }
+        long nowMicros = host.clock().getMonotonicMicros();
+        if (nowMicros - peer.unansweredSinceMicros <= Math.max(peer.timeoutMicros, minSilenceMicros)) {
+            return false;
+        }
+        pingIfDue(nodeId, peer, nowMicros);
+        return true;
+    }
+
+    private void pingIfDue(int nodeId, Peer peer, long nowMicros) {
+        if (nowMicros >= peer.nextPingMicros) {
+            peer.nextPingMicros = nowMicros + PING_INTERVAL_IN_TIMEOUTS * peer.timeoutMicros;
+            peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, nowMicros);
+            host.network().send(nodeId, Network.ROUTED, new Ping(host.loopIndex(), nowMicros));
+        }
+    }
+
+    private Peer getPeer(int nodeId) {
+        Peer peer = peers.get(nodeId);
+        if (peer == null) {
+            peer = new Peer();
+            peer.timeoutMicros = Math.min(5 * minTimeoutMicros, maxTimeoutMicros);
+            peers.put(nodeId, peer);
+        }
+        return peer;
+    }
+}

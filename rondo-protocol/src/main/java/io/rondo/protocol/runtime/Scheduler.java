@@ -1,0 +1,81 @@
+package io.rondo.protocol.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.host.Clock;
+import java.util.ArrayDeque;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an engine's timers and deferred tasks. */
+public final class Scheduler {
+    /** A task that runs once, unless it is cancelled. */
+    public static final class Timer {
+        /** A timer that is not scheduled. */
+        public static final Timer NONE = new Timer(0, null);
+
+        private final long deadlineMicros;
+        private @Nullable Runnable task;
+
+        private Timer(long deadlineMicros, @Nullable Runnable task) {
+            this.deadlineMicros = deadlineMicros;
+            this.task = task;
+        }
+
+        public boolean isScheduled() {
+            return task != null;
+        }
+
+        public void cancel() {
+            if (task != null) {
+                task = null;
+            }
+        }
+    }
+
+    private final Clock clock;
+    private final PriorityQueue<Timer> timers =
+            new PriorityQueue<>((first, second) -> Long.compare(first.deadlineMicros, second.deadlineMicros));
+    private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+
+    public Scheduler(Clock clock) {
+        this.clock = clock;
+    }
+
+    public Timer schedule(long delayMicros, Runnable task) {
+        Timer timer = new Timer(clock.getMonotonicMicros() + Math.max(1, delayMicros), task);
+        timers.add(timer);
+        return timer;
+    }
+
+    /** Runs {@code task} after the inputs of this loop iteration. That batches work and keeps the stack flat. */
+    public void defer(Runnable task) {
+        deferred.add(task);
+    }
+
+    /** Runs the deferred tasks and then the due timers, so that no timeout fires for an answer that has arrived. */
+    public void runDueTasks() {
+        runDeferredTasks();
+        long nowMicros = clock.getMonotonicMicros();
+        while (getNextDeadlineMicros() <= nowMicros) {
+            Timer timer = timers.remove();
+            Runnable task = requireNonNull(timer.task);
+            timer.cancel();
+            task.run();
+            runDeferredTasks();
+        }
+    }
+
+    public long getNextDeadlineMicros() {
+        while (!timers.isEmpty() && !timers.element().isScheduled()) {
+            timers.remove();
+        }
+        return timers.isEmpty() ? Long.MAX_VALUE : timers.element().deadlineMicros;
+    }
+
+    private void runDeferredTasks() {
+        while (!deferred.isEmpty()) {
+            deferred.remove().run();
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.rondo.protocol.state;
+
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.txn.TxnRef;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction as witnessed on one token. It is pending until it is applied or invalid, and then awaits eviction. */
+public final class Entry {
+    public static final long NO_VOTE = Long.MIN_VALUE;
+
+    final TxnState txn;
+    final TokenState token;
+    long voteMicros = NO_VOTE;
+
+    @Nullable
+    Apply outcome;
+
+    long appliedPosition = ReplicaState.NO_POSITION;
+
+    @Nullable
+    Entry nextPending;
+
+    Entry(TxnState txn, TokenState token) {
+        this.txn = txn;
+        this.token = token;
+    }
+
+    public TxnState getTxn() {
+        return txn;
+    }
+
+    public TokenState getTokenState() {
+        return token;
+    }
+
+    public TxnRef toRef() {
+        return new TxnRef(txn.id, token.token);
+    }
+
+    public long getVoteMicros() {
+        return voteMicros;
+    }
+
+    /** The outcome on this token, from its arrival until it is applied. */
+    public @Nullable Apply getOutcome() {
+        return outcome;
+    }
+
+    public boolean isApplied() {
+        return appliedPosition != ReplicaState.NO_POSITION;
+    }
+
+    /** Where the journal has the outcome of an applied entry. */
+    public long getAppliedPosition() {
+        return appliedPosition;
+    }
+
+    public @Nullable Entry getNextPending() {
+        return nextPending;
+    }
+}

@@ -1,0 +1,66 @@
+package io.rondo.protocol.state;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+
+/**
+ * Where the journal has the outcomes that a range has evicted, in timestamp order, so that a replica that lags can catch
+ * up without a snapshot. It holds every applied transaction from its floor up to the watermark.
+ */
+public final class History {
+    private final LongArrayList timestampsMicros = new LongArrayList();
+    private final LongArrayList positions = new LongArrayList();
+    private long floorMicros;
+    private long oldestPosition = ReplicaState.NO_POSITION;
+
+    public long getFloorMicros() {
+        return floorMicros;
+    }
+
+    public long getOldestPosition() {
+        return oldestPosition;
+    }
+
+    /** The positions of the transactions at or above {@code micros}. */
+    public LongList getPositionsFrom(long micros) {
+        return positions.subList(countBelow(micros), positions.size());
+    }
+
+    /** Forgets the transactions below {@code micros}. */
+    public void raiseFloor(long micros) {
+        floorMicros = Math.max(floorMicros, micros);
+        int count = countBelow(floorMicros);
+        if (count > 0) {
+            timestampsMicros.removeElements(0, count);
+            positions.removeElements(0, count);
+            timestampsMicros.trim(2 * positions.size());
+            positions.trim(2 * positions.size());
+            oldestPosition = positions.longStream().min().orElse(ReplicaState.NO_POSITION);
+        }
+    }
+
+    /** Raises the floor until no record below {@code position} is needed. */
+    public void forgetRecordsBelow(long position) {
+        if (oldestPosition < position) {
+            int index = positions.size() - 1;
+            while (positions.getLong(index) >= position) {
+                index--;
+            }
+            raiseFloor(timestampsMicros.getLong(index) + 1);
+        }
+    }
+
+    void add(long micros, long position) {
+        timestampsMicros.add(micros);
+        positions.add(position);
+        oldestPosition = Math.min(oldestPosition, position);
+    }
+
+    private int countBelow(long micros) {
+        int count = 0;
+        while (count < timestampsMicros.size() && timestampsMicros.getLong(count) < micros) {
+            count++;
+        }
+        return count;
+    }
+}

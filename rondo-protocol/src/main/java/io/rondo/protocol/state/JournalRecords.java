@@ -1,0 +1,181 @@
+package io.rondo.protocol.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rondo.protocol.codec.RowCodec;
+import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.host.Host;
+import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.TxnId;
+import java.util.List;
+
+/**
+ * Writes and replays journal records. Each is a type byte followed by fields. A replay may start in the middle of a
+ * transaction's records; such a transaction is evicted or written again further on.
+ */
+final class JournalRecords {
+    /** The votes, promise and acceptance of a transaction, with its definition, commit or outcome if they are new. */
+    private static final int TRANSACTION = 1;
+    /** An outcome on one token, whose writes go to the row store. */
+    private static final int APPLIED = 2;
+    /** A copy of an older {@code APPLIED} record, whose writes must not be repeated out of order. */
+    private static final int RELOCATED = 3;
+    /** The bounds and notices of a range. */
+    private static final int RANGE = 4;
+    /** Rows of a snapshot. */
+    private static final int ROWS = 5;
+    /** The node no longer holds a range. */
+    private static final int DROP = 6;
+
+    private final Journal journal;
+    private final RowStore rowStore;
+    private final Tables tables;
+
+    JournalRecords(Host host, Tables tables) {
+        this.journal = host.journal();
+        this.rowStore = host.rowStore();
+        this.tables = tables;
+    }
+
+    void appendTransaction(TxnState txn) {
+        Commit commit = txn.unsyncedCommit != null ? txn.unsyncedCommit : txn.commit;
+        long position = journal.append(buffer -> {
+            TxnCodec.writeId(buffer.writeByte(TRANSACTION), txn.id);
+            Wire.writeVarint(buffer, txn.entries.length);
+            for (Entry entry : txn.entries) {
+                buffer.writeLong(entry.token.token).writeLong(entry.voteMicros);
+            }
+            buffer.writeLong(txn.witnessedMicros).writeLong(commit != null ? commit.micros() : txn.decidedMicros);
+            TxnCodec.writeBallot(buffer, txn.promised);
+            Wire.writeNullable(buffer, txn.accepted, TxnCodec::writeAcceptance);
+            Wire.writeNullable(buffer, txn.isDefinitionJournaled ? null : txn.definition, TxnCodec::writeDefinition);
+            Wire.writeList(buffer, commit == null ? List.of() : commit.dependencies(), TxnCodec::writeDependencies);
+            Wire.writeList(buffer, txn.getStoredOutcomes(), (output, outcome) -> outcome.writeTo(output));
+        });
+        txn.isDefinitionJournaled = txn.definition != null;
+        tables.setFirstPosition(txn, Math.min(txn.firstPosition, position));
+    }
+
+    /** Appends {@code apply}, which has one token, and writes its rows. */
+    long appendApplied(Apply apply) {
+        long position = journal.append(buffer -> apply.writeTo(buffer.writeByte(APPLIED)));
+        writeRows(position, apply.effects().getFirst().writes());
+        return position;
+    }
+
+    long appendRelocated(Apply apply) {
+        return journal.append(buffer -> apply.writeTo(buffer.writeByte(RELOCATED)));
+    }
+
+    static Apply decodeApplied(byte[] record) {
+        return Apply.readFrom(Unpooled.wrappedBuffer(record).skipBytes(1));
+    }
+
+    long appendRange(RangeState range) {
+        return journal.append(buffer -> {
+            buffer.writeByte(RANGE).writeInt(range.index);
+            buffer.writeLong(range.fenceMicros).writeInt(range.fenceEpoch);
+            buffer.writeLong(range.completeMicros).writeInt(range.drainedEpoch);
+            buffer.writeBoolean(range.hasRows).writeLong(range.appliedBoundMicros);
+            buffer.writeLong(range.history.getFloorMicros()).writeLong(range.getWatermarkMicros());
+            Wire.writeList(buffer, range.notices, TxnCodec::writeNotice);
+        });
+    }
+
+    void appendRows(List<Write> rows) {
+        writeRows(journal.append(buffer -> Wire.writeList(buffer.writeByte(ROWS), rows, RowCodec::writeWrite)), rows);
+    }
+
+    void appendDrop(RangeState range) {
+        dropRange(journal.append(buffer -> buffer.writeByte(DROP).writeInt(range.index)), range);
+    }
+
+    void replay() {
+        journal.replay((position, buffer) -> {
+            int type = buffer.readByte();
+            switch (type) {
+                case TRANSACTION -> replayTransaction(position, buffer);
+                case APPLIED, RELOCATED -> replayApplied(position, Apply.readFrom(buffer), type == APPLIED);
+                case RANGE -> replayRange(buffer);
+                case ROWS -> writeRows(position, Wire.readList(buffer, RowCodec::readWrite));
+                case DROP -> dropRange(position, tables.getOrCreateRange(buffer.readInt()));
+                default ->
+                    throw new IllegalStateException("unknown journal record type " + type + " at position " + position);
+            }
+        });
+    }
+
+    private void replayTransaction(long position, ByteBuf buffer) {
+        TxnId id = TxnCodec.readId(buffer);
+        for (int remaining = Wire.readIntVarint(buffer); remaining > 0; remaining--) {
+            long token = buffer.readLong();
+            tables.getOrCreateEntry(getRangeOfToken(token), id, token).voteMicros = buffer.readLong();
+        }
+        TxnState txn = requireNonNull(tables.txns.get(id));
+        tables.setFirstPosition(txn, Math.min(txn.firstPosition, position));
+        tables.witnessTimestamp(txn, buffer.readLong());
+        long decidedMicros = buffer.readLong();
+        txn.promised = TxnCodec.readBallot(buffer);
+        txn.accepted = Wire.readNullable(buffer, TxnCodec::readAcceptance);
+        Definition definition = Wire.readNullable(buffer, TxnCodec::readDefinition);
+        if (definition != null) {
+            txn.definition = definition;
+            txn.isDefinitionJournaled = true;
+        }
+        if (decidedMicros != TxnState.UNDECIDED) {
+            tables.decide(txn, decidedMicros);
+        }
+        List<Dependencies> dependencies = Wire.readList(buffer, TxnCodec::readDependencies);
+        if (!dependencies.isEmpty() && txn.definition != null) {
+            tables.learnCommit(txn, new Commit(txn.definition, decidedMicros, dependencies));
+        }
+        for (Apply outcome : Wire.readList(buffer, Apply::readFrom)) {
+            tables.learnOutcome(txn, outcome);
+        }
+    }
+
+    private void replayApplied(long position, Apply apply, boolean shouldWriteRows) {
+        tables.markApplied(getRangeOfToken(apply.tokens()[0]), apply, position);
+        if (shouldWriteRows) {
+            writeRows(position, apply.effects().getFirst().writes());
+        }
+    }
+
+    private void replayRange(ByteBuf buffer) {
+        RangeState range = tables.getOrCreateRange(buffer.readInt());
+        range.fenceMicros = buffer.readLong();
+        range.fenceEpoch = buffer.readInt();
+        range.completeMicros = buffer.readLong();
+        range.drainedEpoch = buffer.readInt();
+        range.hasRows = buffer.readBoolean();
+        range.appliedBoundMicros = buffer.readLong();
+        range.history.raiseFloor(buffer.readLong());
+        tables.evictBelow(range, buffer.readLong());
+        range.notices.clear();
+        range.notices.addAll(Wire.readList(buffer, TxnCodec::readNotice));
+    }
+
+    private void dropRange(long position, RangeState range) {
+        tables.dropRange(range);
+        writeRows(position, tables.createErasure(range));
+    }
+
+    private void writeRows(long position, List<Write> writes) {
+        if (!writes.isEmpty()) {
+            rowStore.write(position, writes);
+        }
+    }
+
+    private RangeState getRangeOfToken(long token) {
+        return tables.getOrCreateRange(tables.ranges.getRange(token));
+    }
+}

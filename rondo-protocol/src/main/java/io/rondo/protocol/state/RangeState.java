@@ -1,0 +1,143 @@
+package io.rondo.protocol.state;
+
+import io.rondo.protocol.txn.Notice;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of one range. Three bounds on the proposed timestamp rise in this order:
+ *
+ * <ol>
+ *   <li>Below the <b>fence</b>, this replica casts no new vote.
+ *   <li>Below <b>complete</b>, it has applied every transaction that will ever commit.
+ *   <li>Below the <b>watermark</b>, a majority is complete and transactions leave memory.
+ * </ol>
+ *
+ * A replica that the watermark has passed is not current: it still votes, but applies and reads nothing until it has caught up.
+ */
+public final class RangeState {
+    final int index;
+    final ArrayList<Entry> entries = new ArrayList<>(0);
+    final History history = new History();
+    final List<Notice> notices = new ArrayList<>(0);
+    final List<LongConsumer> applyListeners = new ArrayList<>(0);
+    long fenceMicros;
+    int fenceEpoch;
+    long completeMicros;
+    int drainedEpoch;
+    Timestamp watermark = Timestamp.ZERO;
+    boolean hasRows;
+    long appliedBoundMicros;
+    long highestMicros;
+    int copyCount;
+    long oldestPosition = ReplicaState.NO_POSITION;
+    long statusPosition;
+    boolean isDropped;
+
+    RangeState(int index) {
+        this.index = index;
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    /** The unevicted entries. The caller must not modify the list. */
+    public List<Entry> getEntries() {
+        return entries;
+    }
+
+    /** The applied entries that satisfy {@code filter}, in timestamp order. */
+    public List<Entry> findApplied(Predicate<Entry> filter) {
+        return entries.stream()
+                .filter(entry -> entry.isApplied() && filter.test(entry))
+                .sorted(Comparator.comparing(entry -> entry.txn.getTimestamp()))
+                .toList();
+    }
+
+    /** Tells {@code listener} the journal position of each outcome that is applied from now on. */
+    public void addApplyListener(LongConsumer listener) {
+        applyListeners.add(listener);
+    }
+
+    public void removeApplyListener(LongConsumer listener) {
+        applyListeners.remove(listener);
+    }
+
+    public History getHistory() {
+        return history;
+    }
+
+    public long getFenceMicros() {
+        return fenceMicros;
+    }
+
+    public int getFenceEpoch() {
+        return fenceEpoch;
+    }
+
+    public long getCompleteMicros() {
+        return completeMicros;
+    }
+
+    public int getDrainedEpoch() {
+        return drainedEpoch;
+    }
+
+    public long getWatermarkMicros() {
+        return watermark.micros();
+    }
+
+    /** False from the creation of a learner, or the start of a snapshot, until the copy is finished. */
+    public boolean hasRows() {
+        return hasRows;
+    }
+
+    public boolean isCurrent() {
+        return hasRows && completeMicros >= watermark.micros() && !isDropped;
+    }
+
+    public boolean isDropped() {
+        return isDropped;
+    }
+
+    /** Above the timestamp of every transaction ever applied here. */
+    public long getAppliedBoundMicros() {
+        return appliedBoundMicros;
+    }
+
+    /** The highest timestamp that a barrier still has to pass, or did pass. */
+    public long getHighestMicros() {
+        return highestMicros;
+    }
+
+    /** Changes whenever the rows are replaced, which voids reads that were in progress. */
+    public int getCopyCount() {
+        return copyCount;
+    }
+
+    /** The first journal record that the entries need. */
+    public long getOldestPosition() {
+        return oldestPosition;
+    }
+
+    /** Whether {@code id} is applied here or can never commit, judged by completeness alone. */
+    public boolean isSettled(TxnId id) {
+        return id.micros() < completeMicros || id.getEpoch() < drainedEpoch;
+    }
+
+    public @Nullable Notice findNotice(int nodeId) {
+        for (int index = 0; index < notices.size(); index++) {
+            if (notices.get(index).nodeId() == nodeId) {
+                return notices.get(index);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,324 @@
+package io.rondo.protocol.state;
+
+import static io.rondo.protocol.Invariants.checkState;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.RangeStatus;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.txn.Acceptance;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Notice;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnId;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replica state of one engine, and every transition of it. Votes, promises, acceptances, fences, completeness and
+ * applied outcomes are journaled. Decisions that others made are not: they can be learned again.
+ */
+public final class ReplicaState {
+    /** Above every journal position. */
+    public static final long NO_POSITION = Long.MAX_VALUE;
+
+    private final Context context;
+    private final Tables tables;
+    private final JournalRecords records;
+
+    public ReplicaState(Context context) {
+        this.context = context;
+        this.tables = new Tables(context.getRing().getRanges());
+        this.records = new JournalRecords(context.getHost(), tables);
+    }
+
+    public void replayJournal() {
+        records.replay();
+    }
+
+    // Queries
+
+    /** The ranges that this engine holds. The caller must not modify the list. */
+    public List<RangeState> getRanges() {
+        return tables.heldRanges;
+    }
+
+    public @Nullable RangeState findRange(int range) {
+        return tables.rangesByIndex[range];
+    }
+
+    public @Nullable RangeState findRangeOfToken(long token) {
+        return tables.rangesByIndex[tables.ranges.getRange(token)];
+    }
+
+    public @Nullable TokenState findToken(long token) {
+        return tables.tokens.get(token);
+    }
+
+    public @Nullable TxnState findTxn(TxnId id) {
+        return tables.txns.get(id);
+    }
+
+    public @Nullable Entry findEntry(TxnId id, long token) {
+        return tables.findEntry(id, token);
+    }
+
+    public int getTxnCount() {
+        return tables.txns.size();
+    }
+
+    public Timestamp getFrontier(RangeState range, long token) {
+        TokenState tokenState = tables.tokens.get(token);
+        return tokenState == null ? range.watermark : tokenState.getFrontier();
+    }
+
+    /** Whether the rows of {@code token} include every transaction at or below {@code frontier}. */
+    public boolean hasReached(RangeState range, long token, Timestamp frontier) {
+        return frontier.micros() < range.completeMicros
+                || (frontier.isBound() && frontier.micros() == range.completeMicros)
+                || !frontier.isAfter(getFrontier(range, token));
+    }
+
+    /** "No record, below my watermark": {@code id} is either applied and evicted, or invalid. */
+    public boolean hasNoRecord(RangeState range, TxnId id, long token) {
+        return id.micros() < range.getWatermarkMicros() && tables.findEntry(id, token) == null;
+    }
+
+    public RangeStatus getStatus(RangeState range) {
+        return range.statusPosition < context.getHost().journal().getSyncedPosition()
+                ? new RangeStatus(range.index, range.hasRows, range.isCurrent(), range.drainedEpoch)
+                : new RangeStatus(range.index, false, false, 0);
+    }
+
+    /** Reads rows of {@code range}. The result is null unless the replica was current throughout. */
+    public void readRows(RangeState range, List<Span> spans, Consumer<@Nullable List<Page>> callback) {
+        if (!range.isCurrent() || spans.isEmpty()) {
+            callback.accept(range.isCurrent() ? List.of() : null);
+            return;
+        }
+        int copyCount = range.copyCount;
+        context.getHost()
+                .rowStore()
+                .read(
+                        spans,
+                        pages -> callback.accept(range.isCurrent() && range.copyCount == copyCount ? pages : null));
+    }
+
+    /** Reads applied outcomes from the journal: those at a prefix of {@code positions} that fits one message. */
+    public void readApplied(long[] positions, Consumer<List<Apply>> callback) {
+        if (positions.length == 0) {
+            callback.accept(List.of());
+            return;
+        }
+        context.getOutbox()
+                .runAfterSync(() -> context.getHost()
+                        .journal()
+                        .read(
+                                positions,
+                                context.getSettings().chunkBytes(),
+                                encoded -> callback.accept(encoded.stream()
+                                        .map(JournalRecords::decodeApplied)
+                                        .toList())));
+    }
+
+    // Transactions
+
+    /** Registers {@code id} under {@code token}, in memory. The caller has checked {@link #hasNoRecord}. */
+    public Entry witness(RangeState range, TxnId id, long token) {
+        return tables.getOrCreateEntry(range, id, token);
+    }
+
+    /** Witnesses {@code id} on those of {@code tokens} that this engine holds and has not evicted it from. */
+    public @Nullable TxnState witnessHeld(TxnId id, long[] tokens) {
+        TxnState txn = null;
+        for (long token : tokens) {
+            RangeState range = findRangeOfToken(token);
+            if (range != null && id.micros() >= range.getWatermarkMicros()) {
+                txn = witness(range, id, token).txn;
+            }
+        }
+        return txn != null ? txn : findTxn(id);
+    }
+
+    /** Votes yes if the proposed timestamp is above all others on the token, and otherwise no with a higher one. */
+    public Entry castVote(RangeState range, TxnId id, long token) {
+        TokenState tokenState = tables.tokens.get(token);
+        long voteMicros = tokenState == null ? id.micros() : Math.max(id.micros(), tokenState.highestMicros + 1);
+        Entry entry = witness(range, id, token);
+        entry.voteMicros = voteMicros;
+        return entry;
+    }
+
+    /** Journals the entries and votes of {@code txn}. */
+    public void saveVotes(TxnState txn, @Nullable Definition definition) {
+        if (definition != null) {
+            txn.definition = definition;
+        }
+        for (Entry entry : txn.entries) {
+            tables.witnessTimestamp(txn, entry.voteMicros);
+        }
+        records.appendTransaction(txn);
+    }
+
+    public void savePromise(TxnState txn, Ballot ballot, @Nullable Definition definition) {
+        txn.promised = ballot;
+        saveVotes(txn, definition);
+    }
+
+    public void saveAcceptance(TxnState txn, Acceptance value, @Nullable Definition definition) {
+        txn.accepted = value;
+        tables.witnessTimestamp(txn, value.micros());
+        savePromise(txn, value.ballot(), definition);
+    }
+
+    /** Journals a quorum fast-path commit, which takes effect through {@link #learnCommit} after the sync. */
+    public void saveCommit(TxnState txn, Commit commit) {
+        txn.unsyncedCommit = commit;
+        records.appendTransaction(txn);
+    }
+
+    public void learnCommit(TxnState txn, Commit commit) {
+        tables.learnCommit(txn, commit);
+    }
+
+    public void learnInvalidation(TxnState txn) {
+        tables.decide(txn, Acceptance.INVALID);
+    }
+
+    public void learnOutcome(TxnState txn, Apply apply) {
+        boolean isNew = !txn.hasOutcome;
+        tables.learnOutcome(txn, apply);
+        if (isNew && !apply.isReplicated()) {
+            records.appendTransaction(txn);
+        }
+    }
+
+    /** Applies the outcome of {@code entry}, whose predecessor is applied. */
+    public void applyOutcome(Entry entry, Apply apply) {
+        checkState(apply.getTimestamp().isAfter(entry.token.getFrontier()), apply.id(), "is applied out of order");
+        tables.markApplied(entry, apply, records.appendApplied(apply));
+        List<LongConsumer> listeners = entry.token.range.applyListeners;
+        for (int index = 0; index < listeners.size(); index++) {
+            listeners.get(index).accept(entry.appliedPosition);
+        }
+        context.getObserver()
+                .onApplied(apply.id(), apply.getTimestamp(), apply.effects().getFirst());
+    }
+
+    // Ranges
+
+    /** Starts to hold a range. The fence keeps it from answering for epochs in which it may have known more. */
+    public void createRange(int index, Placement placement) {
+        RangeState range = tables.getOrCreateRange(index);
+        range.fenceEpoch = placement.epoch();
+        range.hasRows = placement.epoch() == 1 && placement.source().contains(context.getNodeId());
+        range.drainedEpoch = range.hasRows ? 1 : 0;
+        range.statusPosition = records.appendRange(range);
+    }
+
+    public void dropRange(RangeState range) {
+        records.appendDrop(range);
+    }
+
+    public void saveNotice(RangeState range, Notice notice) {
+        range.notices.removeIf(other -> other.nodeId() == notice.nodeId());
+        range.notices.add(notice);
+        records.appendRange(range);
+    }
+
+    public void raiseFence(RangeState range, long micros, int epoch) {
+        range.fenceMicros = Math.max(range.fenceMicros, micros);
+        range.fenceEpoch = Math.max(range.fenceEpoch, epoch);
+        records.appendRange(range);
+    }
+
+    /** Makes barriers continue until they have passed {@code micros}. */
+    public void requireBarrier(RangeState range, long micros) {
+        range.highestMicros = Math.max(range.highestMicros, micros);
+    }
+
+    public void markComplete(RangeState range, long micros, int drainedEpoch) {
+        boolean hasStatusChanged = !range.hasRows || drainedEpoch > range.drainedEpoch;
+        range.hasRows = true;
+        range.completeMicros = Math.max(range.completeMicros, micros);
+        range.drainedEpoch = Math.max(range.drainedEpoch, drainedEpoch);
+        if (hasStatusChanged) {
+            range.statusPosition = context.getHost().journal().getEndPosition();
+        }
+        raiseFence(range, micros, drainedEpoch);
+    }
+
+    /**
+     * Evicts below {@code micros}, up to which a majority is complete. The history keeps what is at or above
+     * {@code neededMicros}, unless this replica is itself behind.
+     */
+    public void raiseWatermark(RangeState range, long micros, long neededMicros) {
+        if (micros > range.getWatermarkMicros() && !range.isDropped) {
+            boolean isCurrent = range.hasRows && range.completeMicros >= micros;
+            range.history.raiseFloor(isCurrent ? Math.min(neededMicros, micros) : micros);
+            tables.evictBelow(range, micros);
+            records.appendRange(range);
+        }
+    }
+
+    // Catch-up
+
+    public void startCopy(RangeState range, boolean isSnapshot) {
+        range.copyCount++;
+        if (isSnapshot) {
+            range.hasRows = false;
+            records.appendRange(range);
+            records.appendRows(tables.createErasure(range));
+        }
+    }
+
+    /** Writes an outcome that the source of a copy has applied, whatever this replica had. */
+    public void copyApplied(RangeState range, Apply apply) {
+        tables.markApplied(range, apply, records.appendApplied(apply));
+    }
+
+    /** Writes rows of a snapshot, and returns their size in bytes. */
+    public int copyRows(List<Write> rows) {
+        long startPosition = context.getHost().journal().getEndPosition();
+        records.appendRows(rows);
+        return (int) (context.getHost().journal().getEndPosition() - startPosition);
+    }
+
+    // Checkpoints
+
+    public void saveRange(RangeState range) {
+        records.appendRange(range);
+    }
+
+    /** Journals again all but the applied outcome of each entry that needs a record below {@code position}. */
+    public void relocateTransactions(RangeState range, long position) {
+        for (Entry entry : range.entries) {
+            if (entry.txn.firstPosition < position) {
+                entry.txn.firstPosition = NO_POSITION;
+                entry.txn.isDefinitionJournaled = false;
+                records.appendTransaction(entry.txn);
+                context.count(Event.RECORD_RELOCATED);
+            }
+        }
+        tables.updateOldestPosition(range);
+    }
+
+    /** Journals again those of {@code outcomes}, read from this journal, that are still unevicted. */
+    public void relocateApplied(RangeState range, List<Apply> outcomes) {
+        for (Apply apply : outcomes) {
+            Entry entry = tables.findEntry(apply.id(), apply.tokens()[0]);
+            if (entry != null && entry.isApplied()) {
+                entry.appliedPosition = records.appendRelocated(apply);
+            }
+        }
+        tables.updateOldestPosition(range);
+    }
+}

@@ -1,0 +1,242 @@
+package io.rondo.protocol.state;
+
+import static io.rondo.protocol.Invariants.checkState;
+
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The indexes of an engine's ranges, tokens and transactions, and the changes to them that replay also makes. */
+final class Tables {
+    final Ranges ranges;
+    final @Nullable RangeState[] rangesByIndex;
+    final List<RangeState> heldRanges = new ArrayList<>();
+    final Long2ObjectMap<TokenState> tokens = new Long2ObjectOpenHashMap<>();
+    final Map<TxnId, TxnState> txns = new Object2ObjectOpenHashMap<>();
+
+    Tables(Ranges ranges) {
+        this.ranges = ranges;
+        this.rangesByIndex = new RangeState[ranges.getCount()];
+    }
+
+    RangeState getOrCreateRange(int index) {
+        RangeState range = rangesByIndex[index];
+        if (range == null) {
+            range = new RangeState(index);
+            rangesByIndex[index] = range;
+            heldRanges.add(range);
+        }
+        return range;
+    }
+
+    @Nullable
+    Entry findEntry(TxnId id, long token) {
+        TxnState txn = txns.get(id);
+        return txn == null ? null : txn.findEntry(token);
+    }
+
+    Entry getOrCreateEntry(RangeState range, TxnId id, long token) {
+        TxnState txn = txns.get(id);
+        if (txn == null) {
+            txn = new TxnState(id);
+            txns.put(id, txn);
+        }
+        Entry entry = txn.findEntry(token);
+        if (entry != null) {
+            return entry;
+        }
+        TokenState tokenState = tokens.get(token);
+        if (tokenState == null) {
+            tokenState = new TokenState(token, range);
+            tokens.put(token, tokenState);
+        }
+        entry = new Entry(txn, tokenState);
+        txn.entries = Arrays.copyOf(txn.entries, txn.entries.length + 1);
+        txn.entries[txn.entries.length - 1] = entry;
+        range.entries.add(entry);
+        range.oldestPosition = Math.min(range.oldestPosition, txn.firstPosition);
+        tokenState.entryCount++;
+        if (!txn.isInvalid()) {
+            entry.nextPending = tokenState.firstPending;
+            tokenState.firstPending = entry;
+        }
+        txn.witnessedMicros = Math.max(txn.witnessedMicros, id.micros());
+        raiseHighest(tokenState, txn.witnessedMicros);
+        return entry;
+    }
+
+    void witnessTimestamp(TxnState txn, long micros) {
+        if (micros > txn.witnessedMicros) {
+            txn.witnessedMicros = micros;
+            for (Entry entry : txn.entries) {
+                raiseHighest(entry.token, micros);
+            }
+        }
+    }
+
+    /** Records the decision {@code micros}, which may be {@link Acceptance#INVALID}. */
+    void decide(TxnState txn, long micros) {
+        checkState(!txn.isDecided() || txn.decidedMicros == micros, txn.id, "has two decisions");
+        txn.decidedMicros = micros;
+        txn.unsyncedCommit = null;
+        txn.accepted = null;
+        witnessTimestamp(txn, micros);
+        if (txn.isInvalid()) {
+            txn.definition = null;
+            for (Entry entry : txn.entries) {
+                entry.token.removePending(entry);
+            }
+        }
+    }
+
+    void learnCommit(TxnState txn, Commit commit) {
+        decide(txn, commit.micros());
+        if (!txn.hasOutcome) {
+            txn.commit = commit;
+            txn.definition = commit.definition();
+        }
+    }
+
+    void learnOutcome(TxnState txn, Apply apply) {
+        if (apply.isReplicated() || !txn.hasOutcome) {
+            txn.outcome = apply.isReplicated() ? null : apply;
+        }
+        markExecuted(txn, apply.micros());
+        if (!apply.effects().isEmpty()) {
+            for (Entry entry : txn.entries) {
+                int index = Arrays.binarySearch(apply.tokens(), entry.token.token);
+                if (index >= 0 && !entry.isApplied() && entry.outcome == null) {
+                    entry.outcome = apply.selectToken(index);
+                }
+            }
+        }
+    }
+
+    /** Marks the single token of {@code apply} as applied. A transaction below the watermark leaves no entry. */
+    void markApplied(RangeState range, Apply apply, long position) {
+        range.appliedBoundMicros = Math.max(range.appliedBoundMicros, apply.micros() + 1);
+        if (apply.micros() >= range.getWatermarkMicros()) {
+            markApplied(getOrCreateEntry(range, apply.id(), apply.tokens()[0]), apply, position);
+        }
+    }
+
+    void markApplied(Entry entry, Apply apply, long position) {
+        TokenState token = entry.token;
+        markExecuted(entry.txn, apply.micros());
+        entry.outcome = null;
+        entry.appliedPosition = position;
+        token.removePending(entry);
+        token.lastApplied = Timestamp.max(token.lastApplied, apply.getTimestamp());
+        token.range.appliedBoundMicros = Math.max(token.range.appliedBoundMicros, apply.micros() + 1);
+        token.range.oldestPosition = Math.min(token.range.oldestPosition, position);
+    }
+
+    void setFirstPosition(TxnState txn, long position) {
+        txn.firstPosition = position;
+        for (Entry entry : txn.entries) {
+            entry.token.range.oldestPosition = Math.min(entry.token.range.oldestPosition, position);
+        }
+    }
+
+    /** Raises the watermark and evicts what is below it. An applied transaction stays until its commit timestamp is. */
+    void evictBelow(RangeState range, long watermarkMicros) {
+        if (watermarkMicros <= range.getWatermarkMicros()) {
+            return;
+        }
+        range.watermark = Timestamp.createBound(watermarkMicros);
+        range.fenceMicros = Math.max(range.fenceMicros, watermarkMicros);
+        History history = range.history;
+        if (history.getFloorMicros() < watermarkMicros) {
+            for (Entry entry : range.findApplied(entry -> entry.txn.decidedMicros < watermarkMicros)) {
+                if (entry.txn.decidedMicros >= history.getFloorMicros()) {
+                    history.add(entry.txn.decidedMicros, entry.appliedPosition);
+                }
+            }
+        }
+        removeEntries(
+                range,
+                entry -> (entry.isApplied() ? entry.txn.decidedMicros : entry.txn.id.micros()) < watermarkMicros);
+    }
+
+    void dropRange(RangeState range) {
+        removeEntries(range, _ -> true);
+        range.isDropped = true;
+        rangesByIndex[range.index] = null;
+        heldRanges.remove(range);
+    }
+
+    void updateOldestPosition(RangeState range) {
+        range.oldestPosition = ReplicaState.NO_POSITION;
+        for (Entry entry : range.entries) {
+            range.oldestPosition =
+                    Math.min(range.oldestPosition, Math.min(entry.txn.firstPosition, entry.appliedPosition));
+        }
+    }
+
+    /** The write that erases every row of {@code range}. */
+    List<Write> createErasure(RangeState range) {
+        return List.of(new Write.DeleteInterval(
+                Keys.getTokenStart(ranges.getFirstToken(range.index)),
+                Keys.getTokenEnd(ranges.getLastToken(range.index))));
+    }
+
+    private void markExecuted(TxnState txn, long micros) {
+        decide(txn, micros);
+        txn.hasOutcome = true;
+        txn.commit = null;
+        txn.definition = null;
+    }
+
+    private void removeEntries(RangeState range, Predicate<Entry> filter) {
+        int retainedCount = 0;
+        for (int index = 0; index < range.entries.size(); index++) {
+            Entry entry = range.entries.get(index);
+            if (filter.test(entry)) {
+                unlinkEntry(entry);
+            } else {
+                range.entries.set(retainedCount++, entry);
+            }
+        }
+        range.entries.subList(retainedCount, range.entries.size()).clear();
+        updateOldestPosition(range);
+    }
+
+    private void unlinkEntry(Entry entry) {
+        if (!entry.isApplied()) {
+            entry.token.removePending(entry);
+        }
+        if (--entry.token.entryCount == 0) {
+            tokens.remove(entry.token.token);
+        }
+        TxnState txn = entry.txn;
+        if (txn.entries.length == 1) {
+            txns.remove(txn.id);
+            txn.entries = TxnState.NO_ENTRIES;
+            return;
+        }
+        Entry[] remaining = Arrays.copyOf(txn.entries, txn.entries.length - 1);
+        int index = Arrays.asList(remaining).indexOf(entry);
+        if (index >= 0) {
+            remaining[index] = txn.entries[remaining.length];
+        }
+        txn.entries = remaining;
+    }
+
+    private static void raiseHighest(TokenState token, long micros) {
+        token.highestMicros = Math.max(token.highestMicros, micros);
+        token.range.highestMicros = Math.max(token.range.highestMicros, micros);
+    }
+}

@@ -1,0 +1,95 @@
+package io.rondo.protocol.state;
+
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The order of the transactions on one token. It exists while the token has an {@link Entry}. */
+public final class TokenState {
+    final long token;
+    final RangeState range;
+    long highestMicros;
+    Timestamp lastApplied = Timestamp.ZERO;
+
+    @Nullable
+    Entry firstPending;
+
+    int entryCount;
+
+    TokenState(long token, RangeState range) {
+        this.token = token;
+        this.range = range;
+    }
+
+    public long getToken() {
+        return token;
+    }
+
+    public RangeState getRange() {
+        return range;
+    }
+
+    /** The highest timestamp witnessed. */
+    public long getHighestMicros() {
+        return highestMicros;
+    }
+
+    /** The head of the list of entries that are neither applied nor invalid. */
+    public @Nullable Entry getFirstPending() {
+        return firstPending;
+    }
+
+    /** What this replica tells others that it has applied. */
+    public Timestamp getFrontier() {
+        return Timestamp.max(lastApplied, range.watermark);
+    }
+
+    /**
+     * The dependencies of {@code self} if it commits at {@code micros}. Of the transactions that are committed below that,
+     * only the highest is listed, so the set stays small even on a replica that cannot apply.
+     */
+    public Dependencies getDependencies(@Nullable TxnId self, long micros) {
+        List<TxnId> pending = List.of();
+        TxnState highestCommitted = null;
+        for (Entry entry = firstPending; entry != null; entry = entry.nextPending) {
+            TxnState txn = entry.txn;
+            if (txn.id.micros() > micros || txn.id.equals(self)) {
+                continue;
+            }
+            if (!txn.isCommitted() || txn.decidedMicros >= micros) {
+                pending = append(pending, txn.id);
+            } else if (highestCommitted == null || txn.getTimestamp().isAfter(highestCommitted.getTimestamp())) {
+                highestCommitted = txn;
+            }
+        }
+        return highestCommitted == null
+                ? new Dependencies(getFrontier(), pending)
+                : new Dependencies(
+                        Timestamp.max(getFrontier(), highestCommitted.getTimestamp()),
+                        append(pending, highestCommitted.id));
+    }
+
+    void removePending(Entry entry) {
+        Entry previous = null;
+        for (Entry current = firstPending; current != null; previous = current, current = current.nextPending) {
+            if (current == entry) {
+                if (previous == null) {
+                    firstPending = entry.nextPending;
+                } else {
+                    previous.nextPending = entry.nextPending;
+                }
+                entry.nextPending = null;
+                return;
+            }
+        }
+    }
+
+    private static List<TxnId> append(List<TxnId> ids, TxnId id) {
+        List<TxnId> result = ids.isEmpty() ? new ArrayList<>(2) : ids;
+        result.add(id);
+        return result;
+    }
+}
