@@ -1,0 +1,202 @@
+package io.rondo.server.loop;
+
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jctools.queues.MpscChunkedArrayQueue;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread that runs sockets and a state machine. An iteration reads the sockets, runs the queued tasks, polls the
+ * state machine, and only then wakes other loops and writes, so that batches grow with the load.
+ *
+ * <p>Netty logs and ignores an exception from its own tasks. One from a task given to {@link #execute} or {@link #offer}
+ * is fatal instead, because the state machine may be inconsistent.
+ */
+public final class EventLoop implements Executor {
+    private static final long ORIGIN_NANOS = System.nanoTime();
+    private static final int QUEUE_CHUNK_LENGTH = 1024;
+    private static final int MAX_QUEUED_INPUTS = 1 << 16;
+    private static final int MAX_TASKS_PER_ITERATION = 2048;
+    private static final int MAX_POLLS_PER_ITERATION = 4;
+    private static final long MAX_WAIT_MICROS = TimeUnit.MINUTES.toMicros(1);
+    private static final long NO_WAIT = -1;
+
+    private final Thread thread;
+    private final ManualIoEventLoop io;
+    private final Consumer<Throwable> failureHandler;
+    private final Queue<Runnable> inputs = new MpscChunkedArrayQueue<>(QUEUE_CHUNK_LENGTH, MAX_QUEUED_INPUTS);
+    private final Queue<Runnable> completions = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_LENGTH);
+    private final Queue<Runnable> localTasks = new ArrayDeque<>();
+    private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+    private final List<EventLoop> pendingWakeups = new ArrayList<>();
+    private LongSupplier poller = () -> Long.MAX_VALUE;
+
+    /** @param failureHandler stops the node; called on this loop */
+    public EventLoop(String name, Consumer<Throwable> failureHandler) {
+        this.failureHandler = failureHandler;
+        thread = new LoopThread(name);
+        io = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory()) {
+            @Override
+            protected boolean canBlock() {
+                return inputs.isEmpty() && completions.isEmpty() && localTasks.isEmpty();
+            }
+        };
+    }
+
+    /** The time base of every deadline in this process. */
+    public static long getMonotonicMicros() {
+        return (System.nanoTime() - ORIGIN_NANOS) / 1000;
+    }
+
+    public static @Nullable EventLoop findCurrent() {
+        return Thread.currentThread() instanceof LoopThread loopThread ? loopThread.getLoop() : null;
+    }
+
+    public static EventLoop getCurrent() {
+        EventLoop current = findCurrent();
+        if (current == null) {
+            throw new IllegalStateException(Thread.currentThread() + " is not an event loop");
+        }
+        return current;
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    /** The Netty side of this loop, for channels and timers. */
+    public IoEventLoop getIo() {
+        return io;
+    }
+
+    /**
+     * Sets the state machine. Call on this loop.
+     *
+     * @param poller runs in every iteration, and returns the monotonic time at which it must run again
+     */
+    public void setPoller(LongSupplier poller) {
+        this.poller = poller;
+    }
+
+    /** Queues a task that must not be lost. The caller bounds the number of such tasks. Thread-safe. */
+    @Override
+    public void execute(Runnable task) {
+        enqueue(completions, task);
+    }
+
+    /** Queues new work, unless the queue is full. Thread-safe. */
+    public boolean offer(Runnable task) {
+        return enqueue(inputs, task);
+    }
+
+    /** Runs {@code task} once, at the end of the current iteration. Call on this loop. */
+    public void runAtFlush(Runnable task) {
+        flushTasks.add(task);
+    }
+
+    /** Reports a fatal exception that was caught inside a Netty handler, and stops polling. Call on this loop. */
+    public void fail(Throwable cause) {
+        poller = () -> Long.MAX_VALUE;
+        failureHandler.accept(cause);
+    }
+
+    /** Closes every channel of this loop and waits for its thread to end. */
+    public void stop() throws InterruptedException {
+        var _ = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        thread.join();
+    }
+
+    private boolean enqueue(Queue<Runnable> queue, Runnable task) {
+        EventLoop current = findCurrent();
+        if (current == this) {
+            return localTasks.add(task);
+        }
+        if (!queue.offer(task)) {
+            return false;
+        }
+        if (current == null) {
+            io.wakeup();
+        } else if (!current.pendingWakeups.contains(this)) {
+            current.pendingWakeups.add(this);
+        }
+        return true;
+    }
+
+    private void runIterations() {
+        long waitNanos = NO_WAIT;
+        while (!io.isShuttingDown()) {
+            io.run(waitNanos);
+            runTasks(completions);
+            runTasks(inputs);
+            long deadlineMicros = pollUntilIdle();
+            wakeOtherLoops();
+            while (!flushTasks.isEmpty()) {
+                flushTasks.remove().run();
+            }
+            wakeOtherLoops();
+            long waitMicros = Math.min(deadlineMicros - getMonotonicMicros(), MAX_WAIT_MICROS);
+            waitNanos = waitMicros > 0 ? waitMicros * 1000 : NO_WAIT;
+        }
+    }
+
+    /** Polling can queue local tasks, such as answers and messages to the own engine, which join this iteration. */
+    private long pollUntilIdle() {
+        long deadlineMicros;
+        int pollCount = 0;
+        do {
+            runTasks(localTasks);
+            deadlineMicros = poller.getAsLong();
+        } while (!localTasks.isEmpty() && ++pollCount < MAX_POLLS_PER_ITERATION);
+        return deadlineMicros;
+    }
+
+    private static void runTasks(Queue<Runnable> queue) {
+        for (int count = 0; count < MAX_TASKS_PER_ITERATION; count++) {
+            Runnable task = queue.poll();
+            if (task == null) {
+                return;
+            }
+            task.run();
+        }
+    }
+
+    private void wakeOtherLoops() {
+        while (!pendingWakeups.isEmpty()) {
+            pendingWakeups.removeLast().io.wakeup();
+        }
+    }
+
+    private final class LoopThread extends FastThreadLocalThread {
+        LoopThread(String name) {
+            super(name);
+            setDaemon(true);
+        }
+
+        EventLoop getLoop() {
+            return EventLoop.this;
+        }
+
+        @Override
+        public void run() {
+            try {
+                runIterations();
+            } catch (Throwable cause) {
+                fail(cause);
+                return;
+            }
+            while (!io.isTerminated()) {
+                io.runNow();
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.rondo.server.loop;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+
+/** Creates channels on epoll where it is available, and on NIO elsewhere. */
+public final class Sockets {
+    private static final boolean HAS_EPOLL = Epoll.isAvailable();
+
+    private Sockets() {}
+
+    static IoHandlerFactory createIoHandlerFactory() {
+        return HAS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    public static Bootstrap createBootstrap(EventLoop loop) {
+        return new Bootstrap()
+                .group(loop.getIo())
+                .channel(HAS_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class);
+    }
+
+    /** Binds {@code address}. Accepted channels start on {@code loop}, with {@code handler} in their pipeline. */
+    public static Channel listen(EventLoop loop, InetSocketAddress address, ChannelHandler handler) throws IOException {
+        ChannelFuture binding = new ServerBootstrap()
+                .group(loop.getIo())
+                .channel(HAS_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(handler)
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on %s:%d: %s"
+                            .formatted(
+                                    address.getHostString(),
+                                    address.getPort(),
+                                    binding.cause().getMessage()),
+                    binding.cause());
+        }
+        return binding.channel();
+    }
+
+    /**
+     * Closes {@code channel} when sent bytes stay unacknowledged. Without this, TCP's retransmission backoff keeps a
+     * connection silent for minutes after a partition ends.
+     */
+    public static void setAcknowledgementTimeout(Channel channel, int timeoutMillis) {
+        if (HAS_EPOLL) {
+            channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMillis);
+        }
+    }
+
+    /** Moves {@code channel} to {@code target}, where {@code continuation} then runs before the next read. */
+    public static void moveChannel(Channel channel, EventLoop target, Runnable continuation) {
+        channel.config().setAutoRead(false);
+        channel.deregister()
+                .addListener(_ -> target.getIo().register(channel).addListener(registration -> {
+                    if (registration.isSuccess()) {
+                        continuation.run();
+                        channel.config().setAutoRead(true);
+                    }
+                }));
+    }
+}

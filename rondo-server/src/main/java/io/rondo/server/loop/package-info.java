@@ -1,0 +1,2 @@
+/** The threads that run sockets and engines. */
+package io.rondo.server.loop;
