@@ -31,7 +31,7 @@ public final class Coordinator {
     final Resolver resolver;
     private final RestartHandshake handshake;
     private final Map<TxnId, Proposal> proposals = new HashMap<>();
-    /** The highest fence that a replica has reported, by range. It matters when this node's clock is behind. */
+    /** The highest fence or watermark that a replica has reported, by range. It matters when this node's clock is behind. */
     private final Int2LongMap knownFencesMicros = new Int2LongOpenHashMap();
 
     public Coordinator(
@@ -92,7 +92,7 @@ public final class Coordinator {
     }
 
     public void onRefusal(Address sender, Refusal refusal) {
-        if (refusal.reason() == Refusal.Reason.FENCED) {
+        if (refusal.reason() == Refusal.Reason.FENCED || refusal.reason() == Refusal.Reason.NO_RECORD) {
             knownFencesMicros.mergeLong(context.getRing().getRange(refusal.token()), refusal.value(), Math::max);
         }
         Proposal proposal = proposals.get(refusal.id());
