@@ -9,6 +9,7 @@ import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
@@ -38,11 +39,13 @@ final class JournalRecords {
 
     private final Journal journal;
     private final RowStore rowStore;
+    private final Observer observer;
     private final Tables tables;
 
     JournalRecords(Host host, Tables tables) {
         this.journal = host.journal();
         this.rowStore = host.rowStore();
+        this.observer = host.observer();
         this.tables = tables;
     }
 
@@ -136,7 +139,10 @@ final class JournalRecords {
         }
         List<Dependencies> dependencies = Wire.readList(buffer, TxnCodec::readDependencies);
         if (!dependencies.isEmpty() && txn.definition != null) {
-            tables.learnCommit(txn, new Commit(txn.definition, decidedMicros, dependencies));
+            Commit commit = new Commit(txn.definition, decidedMicros, dependencies);
+            // A crash may have come between the sync of a quorum fast-path commit and its announcement.
+            observer.onCommitted(id, commit.getTimestamp(), commit.tokens(), dependencies);
+            tables.learnCommit(txn, commit);
         }
         for (Apply outcome : Wire.readList(buffer, Apply::readFrom)) {
             tables.learnOutcome(txn, outcome);
