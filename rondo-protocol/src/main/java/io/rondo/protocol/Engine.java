@@ -373,7 +373,7 @@ public final class Engine implements Database {
             hasWork |= barriers.startIfDue(range, nowMicros);
             watermarks.remindIfDue(range, nowMicros);
         }
-        checkpointer.checkpointIfDue();
+        checkpointer.checkpointIfDue(!hasWork);
         scheduleTick(!hasWork);
     }
 }

@@ -24,6 +24,8 @@ public final class Checkpointer {
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
     private long dueNodeBytes = Long.MIN_VALUE;
     private long limitPosition;
+    private long checkpointPosition;
+    private long releasedPosition;
 
     public Checkpointer(Context context, ReplicaState state, CatchUpSource catchUpSource) {
         this.context = context;
@@ -32,15 +34,15 @@ public final class Checkpointer {
         this.catchUpSource = catchUpSource;
     }
 
-    public void checkpointIfDue() {
+    /** An idle engine also releases what its last checkpoint had to retain, because its journal may not grow again. */
+    public void checkpointIfDue(boolean isIdle) {
         long nodeBytes = journal.getNodeBytes();
-        if (nodeBytes < dueNodeBytes) {
+        if (nodeBytes < dueNodeBytes && !(isIdle && findNeededPosition() > releasedPosition)) {
             return;
         }
         context.count(Event.CHECKPOINT);
-        long startPosition = journal.getEndPosition();
-        advanceLimit(new Mark(nodeBytes, startPosition));
-        long neededPosition = Math.min(startPosition, catchUpSource.trimSessions(limitPosition));
+        checkpointPosition = journal.getEndPosition();
+        advanceLimit(new Mark(nodeBytes, checkpointPosition));
         dueNodeBytes = nodeBytes + context.getSettings().checkpointBytes();
         for (RangeState range : state.getRanges()) {
             range.getHistory().forgetRecordsBelow(limitPosition);
@@ -49,13 +51,22 @@ public final class Checkpointer {
                 relocateApplied(range);
             }
             state.saveRange(range);
-            neededPosition = Math.min(
-                    neededPosition,
+        }
+        discountOwnWrites(checkpointPosition);
+        long neededPosition = findNeededPosition();
+        releasedPosition = neededPosition;
+        context.getOutbox().runAfterSync(() -> journal.release(neededPosition));
+    }
+
+    /** The first record that a replay from the last checkpoint, a copy in progress or a lagging replica needs. */
+    private long findNeededPosition() {
+        long position = Math.min(checkpointPosition, catchUpSource.trimSessions(limitPosition));
+        for (RangeState range : state.getRanges()) {
+            position = Math.min(
+                    position,
                     Math.min(range.getOldestPosition(), range.getHistory().getOldestPosition()));
         }
-        discountOwnWrites(startPosition);
-        long releasedPosition = neededPosition;
-        context.getOutbox().runAfterSync(() -> journal.release(releasedPosition));
+        return position;
     }
 
     private void advanceLimit(Mark newest) {
