@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.rondo.cli.CommandException;
 import io.rondo.workload.load.BenchListener;
 import io.rondo.workload.load.Benchmark;
+import io.rondo.workload.load.LoadOptions;
 import io.rondo.workload.load.Workload;
 import io.rondo.workload.report.BenchReport;
 import io.rondo.workload.report.ReportFormatter;
@@ -14,6 +15,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
@@ -57,11 +59,20 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private Benchmark createBenchmark() {
+        for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
+            String name = option.longestName();
+            if (WorkloadArguments.SPECIFIC_OPTIONS.contains(name)
+                    && !workloadArguments.getSupportedOptions().contains(name)) {
+                throw new ParameterException(
+                        spec.commandLine(), "Workload " + workloadArguments.getName() + " does not take " + name);
+            }
+        }
         try {
-            Workload workload = workloadArguments.createWorkload();
+            LoadOptions load = loadArguments.toOptions(workloadArguments.getDefaultConcurrency());
+            Workload workload = workloadArguments.createWorkload(load.concurrency());
             return new Benchmark(
                     connectionArguments.toOptions(workload.needsRequestIds()),
-                    loadArguments.toOptions(workload.getDefaultConcurrency()),
+                    load,
                     workload,
                     new ProgressPrinter(spec.commandLine().getErr()));
         } catch (IllegalArgumentException e) {

@@ -11,8 +11,8 @@ final class LoadArguments {
     @Option(
             names = {"--concurrency", "--clients"},
             paramLabel = "COUNT",
-            description = "Requests in flight (default: 256; drop: 5000; some shapes: 16). With --rate, their upper "
-                    + "bound (default: 1000 a session).")
+            description = "Requests in flight (default: 256; drop: 5000; large-value, paged, queue: 16). "
+                    + "With --rate, their upper bound (default: 1000 a session).")
     private @Nullable Integer concurrency;
 
     @Option(

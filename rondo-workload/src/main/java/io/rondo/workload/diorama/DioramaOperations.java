@@ -1,17 +1,11 @@
 package io.rondo.workload.diorama;
 
-import static io.rondo.workload.diorama.DioramaChecks.ITEMS_PER_PLAYER;
-import static io.rondo.workload.diorama.DioramaChecks.WALLET_ROW;
-import static io.rondo.workload.diorama.DioramaChecks.getItemRow;
-import static io.rondo.workload.load.Payload.ROW_PAYLOAD_BYTES;
-
-import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import io.rondo.workload.check.RowChecker;
 import io.rondo.workload.load.Connection;
 import io.rondo.workload.load.DataOptions;
 import io.rondo.workload.load.Operation;
 import io.rondo.workload.load.OperationType;
-import io.rondo.workload.load.Payload;
 import java.nio.ByteBuffer;
 
 /**
@@ -19,78 +13,74 @@ import java.nio.ByteBuffer;
  * because Cassandra does not order the two kinds against each other.
  */
 final class DioramaOperations {
+    static final int ITEMS_PER_PLAYER = 20;
+
     private static final OperationType READ = OperationType.read("read");
     private static final OperationType SLICE = OperationType.read("slice");
     private static final OperationType WRITE = OperationType.write("write");
     private static final OperationType CAS = OperationType.conditionalWrite("cas");
 
     private final long firstPlayer;
-    private final DioramaChecks checks;
+    private final WalletChecker wallets;
+    private final RowChecker items;
     private final PreparedStatement selectWallet;
     private final PreparedStatement selectItem;
     private final PreparedStatement selectSlice;
     private final PreparedStatement updateItem;
     private final PreparedStatement updateWallet;
 
-    DioramaOperations(Connection connection, DataOptions data, DioramaChecks checks) {
+    DioramaOperations(Connection connection, DataOptions data, WalletChecker wallets, RowChecker items) {
         this.firstPlayer = data.firstPlayer();
-        this.checks = checks;
-        selectWallet =
-                connection.prepare(data.qualify("SELECT version, payload FROM $keyspace.wallets WHERE player = ?"));
-        selectItem = connection.prepare(
-                data.qualify("SELECT item, payload FROM $keyspace.inventory WHERE player = ? AND item = ?"));
+        this.wallets = wallets;
+        this.items = items;
+        selectWallet = connection.prepare(data, "SELECT version, payload FROM $keyspace.wallets WHERE player = ?");
+        selectItem =
+                connection.prepare(data, "SELECT item, payload FROM $keyspace.inventory WHERE player = ? AND item = ?");
         selectSlice = connection.prepare(
-                data.qualify("SELECT item, payload FROM $keyspace.inventory WHERE player = ? AND item >= 0 LIMIT "
-                        + ITEMS_PER_PLAYER));
-        updateItem = connection.prepare(
-                data.qualify("UPDATE $keyspace.inventory SET payload = ? WHERE player = ? AND item = ?"));
+                data,
+                "SELECT item, payload FROM $keyspace.inventory WHERE player = ? AND item >= 0 LIMIT "
+                        + ITEMS_PER_PLAYER);
+        updateItem =
+                connection.prepare(data, "UPDATE $keyspace.inventory SET payload = ? WHERE player = ? AND item = ?");
         updateWallet = connection.prepare(
-                data.qualify("UPDATE $keyspace.wallets SET version = ?, payload = ? WHERE player = ? IF version = ?"));
+                data, "UPDATE $keyspace.wallets SET version = ?, payload = ? WHERE player = ? IF version = ?");
     }
 
     Operation readWallet(int player) {
-        long floor = checks.wallets.getFloor(player);
+        long floor = wallets.getFloor(player);
         return Operation.of(
                 READ,
                 selectWallet.bind(firstPlayer + player),
-                response -> checks.checkWallet(player, floor, response.rows()));
+                response -> wallets.checkRead(player, floor, response.rows()));
     }
 
     Operation readItem(int player, int item) {
-        return readItems(READ, selectItem.bind(firstPlayer + player, item), player, item, 1);
+        RowChecker.PendingRead read = items.beginRead(player, item, 1, false);
+        return Operation.of(
+                READ, selectItem.bind(firstPlayer + player, item), response -> read.checkRows(response.rows()));
     }
 
     Operation readSlice(int player) {
-        return readItems(SLICE, selectSlice.bind(firstPlayer + player), player, 0, ITEMS_PER_PLAYER);
+        RowChecker.PendingRead read = items.beginRead(player, 0, ITEMS_PER_PLAYER, false);
+        return Operation.of(SLICE, selectSlice.bind(firstPlayer + player), response -> read.checkRows(response.rows()));
     }
 
     Operation writeItem(int player, int item) {
-        int row = getItemRow(player, item);
-        Payload payload = checks.items.beginWrite(row);
-        ByteBuffer bytes = payload.encode(firstPlayer + player, item, ROW_PAYLOAD_BYTES);
+        RowChecker.PendingWrite write = items.beginWrite(player, item);
         return Operation.of(
                         WRITE,
-                        updateItem.bind(bytes, firstPlayer + player, item),
-                        _ -> checks.items.acknowledgeWrite(row))
-                .withErrorHandler(mayHaveApplied -> checks.items.failWrite(row, payload, mayHaveApplied));
+                        updateItem.bind(write.encodePayload(), firstPlayer + player, item),
+                        _ -> write.acknowledge())
+                .withErrorHandler(write::fail);
     }
 
     /** Returns a CAS from the latest version that this generator has seen. */
     Operation updateWallet(int player) {
-        long expectedVersion = checks.wallets.getFloor(player);
-        ByteBuffer bytes = new Payload(checks.writerId, expectedVersion + 1)
-                .encode(firstPlayer + player, WALLET_ROW, ROW_PAYLOAD_BYTES);
+        long expectedVersion = wallets.getFloor(player);
+        ByteBuffer payload = wallets.encodeVersion(player, expectedVersion + 1);
         return Operation.of(
                 CAS,
-                updateWallet.bind(expectedVersion + 1, bytes, firstPlayer + player, expectedVersion),
-                response -> checks.checkCas(player, expectedVersion, response));
-    }
-
-    private Operation readItems(OperationType type, BoundStatement statement, int player, int firstItem, int count) {
-        int[] floors = new int[count];
-        for (int index = 0; index < count; index++) {
-            floors[index] = checks.items.getFloor(getItemRow(player, firstItem + index));
-        }
-        return Operation.of(type, statement, response -> checks.checkItems(player, firstItem, floors, response.rows()));
+                updateWallet.bind(expectedVersion + 1, payload, firstPlayer + player, expectedVersion),
+                response -> wallets.checkCas(player, expectedVersion, response));
     }
 }

@@ -1,19 +1,27 @@
 package io.rondo.workload.diorama;
 
-import static io.rondo.workload.diorama.DioramaChecks.ITEMS_PER_PLAYER;
-import static io.rondo.workload.diorama.DioramaChecks.getItemRow;
+import static io.rondo.workload.diorama.DioramaOperations.ITEMS_PER_PLAYER;
 import static java.util.Objects.requireNonNull;
 
+import com.datastax.oss.driver.api.core.cql.BatchStatement;
+import com.datastax.oss.driver.api.core.cql.BatchStatementBuilder;
+import com.datastax.oss.driver.api.core.cql.BatchType;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Statement;
+import io.rondo.workload.check.Payload;
+import io.rondo.workload.check.RowChecker;
+import io.rondo.workload.check.RowLayout;
+import io.rondo.workload.check.Violations;
 import io.rondo.workload.load.Cluster;
 import io.rondo.workload.load.Connection;
 import io.rondo.workload.load.DataOptions;
 import io.rondo.workload.load.Distribution;
+import io.rondo.workload.load.FinishedWriters;
 import io.rondo.workload.load.Operation;
-import io.rondo.workload.load.Violations;
 import io.rondo.workload.load.Workload;
-import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -24,11 +32,12 @@ public final class DioramaWorkload implements Workload {
     private final DataOptions data;
     private final Mix mix;
     private final Distribution distribution;
-    private final int activePlayerCount;
     private final boolean readVersions;
+    private final RowLayout inventories;
+    private final long writerId = FinishedWriters.generateWriterId();
     private final Violations violations = new Violations();
-    private final SecureRandom seeds = new SecureRandom();
-    private @Nullable DioramaChecks checks;
+    private final WalletChecker wallets;
+    private @Nullable RowChecker items;
 
     public DioramaWorkload(DataOptions data, Mix mix, Distribution distribution) {
         this(data, mix, distribution, false);
@@ -44,8 +53,11 @@ public final class DioramaWorkload implements Workload {
         this.data = data;
         this.mix = mix;
         this.distribution = distribution;
-        this.activePlayerCount = distribution.countActivePlayers(data.playerCount());
         this.readVersions = readVersions;
+        int activePlayerCount = distribution.countActivePlayers(data.playerCount());
+        this.inventories =
+                new RowLayout(data.firstPlayer(), activePlayerCount, ITEMS_PER_PLAYER, Payload.ROW_PAYLOAD_BYTES);
+        this.wallets = new WalletChecker(data.firstPlayer(), activePlayerCount, writerId, violations);
     }
 
     @Override
@@ -55,21 +67,25 @@ public final class DioramaWorkload implements Workload {
 
     @Override
     public void setUp(Cluster cluster) {
-        DioramaData tables = new DioramaData(cluster, data);
+        FinishedWriters writers = new FinishedWriters(cluster, data);
         if (data.preload()) {
-            tables.preload(seeds.nextLong());
+            cluster.createSchema(
+                    data,
+                    "CREATE TABLE IF NOT EXISTS $keyspace.wallets (player bigint PRIMARY KEY, version bigint, payload blob)",
+                    "CREATE TABLE IF NOT EXISTS $keyspace.inventory (player bigint, item int, payload blob, "
+                            + "PRIMARY KEY (player, item))",
+                    FinishedWriters.CREATE_TABLE);
+            writers.preload(data.playerCount(), this::preparePreload);
         }
-        checks = new DioramaChecks(
-                data.firstPlayer(), activePlayerCount, seeds.nextLong(), tables.readFinishedWriters(), violations);
+        items = new RowChecker(inventories, writerId, writers.readWriters(), violations);
         if (readVersions) {
             runForEachPlayer(cluster, "read versions", DioramaOperations::readWallet);
         }
     }
 
     @Override
-    public Supplier<@Nullable Operation> newOperationSource(Connection connection) {
-        DioramaOperations operations = new DioramaOperations(connection, data, requireNonNull(checks));
-        SplittableRandom random = new SplittableRandom(seeds.nextLong());
+    public Supplier<Operation> newOperationSource(Connection connection, SplittableRandom random) {
+        DioramaOperations operations = prepareOperations(connection);
         IntSupplier players = distribution.newSampler(data.playerCount(), random);
         return () -> {
             int player = players.getAsInt();
@@ -90,14 +106,14 @@ public final class DioramaWorkload implements Workload {
 
     @Override
     public void checkFinalState(Cluster cluster) {
-        DioramaChecks state = requireNonNull(checks);
+        RowChecker itemChecker = requireNonNull(items);
         runForEachPlayer(
                 cluster,
                 "check wallets",
-                (operations, player) -> state.wallets.hasAppliedCas(player) ? operations.readWallet(player) : null);
+                (operations, player) -> wallets.isWritten(player) ? operations.readWallet(player) : null);
         runForEachPlayer(cluster, "check inventories", (operations, player) -> {
             int[] writtenItems = IntStream.range(0, ITEMS_PER_PLAYER)
-                    .filter(item -> state.items.getFloor(getItemRow(player, item)) > 0)
+                    .filter(item -> itemChecker.isWritten(player, item))
                     .toArray();
             return switch (writtenItems.length) {
                 case 0 -> null;
@@ -105,8 +121,8 @@ public final class DioramaWorkload implements Workload {
                 default -> operations.readSlice(player);
             };
         });
-        if (!state.items.hasUnknownWrites()) {
-            new DioramaData(cluster, data).addFinishedWriter(state.writerId);
+        if (!itemChecker.hasUnknownWrites()) {
+            new FinishedWriters(cluster, data).addWriter(writerId);
         }
     }
 
@@ -115,10 +131,31 @@ public final class DioramaWorkload implements Workload {
         return violations;
     }
 
+    /** Returns, for each player, one batch with all of that player's rows. */
+    private IntFunction<Statement<?>> preparePreload(Connection connection, Payload payload) {
+        PreparedStatement insertWallet =
+                connection.prepare(data, "INSERT INTO $keyspace.wallets (player, version, payload) VALUES (?, 0, ?)");
+        PreparedStatement insertItem =
+                connection.prepare(data, "INSERT INTO $keyspace.inventory (player, item, payload) VALUES (?, ?, ?)");
+        return player -> {
+            long playerId = inventories.getKey(player);
+            BatchStatementBuilder batch = BatchStatement.builder(BatchType.UNLOGGED)
+                    .addStatement(insertWallet.bind(playerId, WalletChecker.encodePayload(payload, playerId)));
+            for (int item = 0; item < ITEMS_PER_PLAYER; item++) {
+                batch.addStatement(insertItem.bind(playerId, item, inventories.encodePayload(payload, player, item)));
+            }
+            return batch.build();
+        };
+    }
+
+    private DioramaOperations prepareOperations(Connection connection) {
+        return new DioramaOperations(connection, data, wallets, requireNonNull(items));
+    }
+
     private void runForEachPlayer(
             Cluster cluster, String step, BiFunction<DioramaOperations, Integer, @Nullable Operation> factory) {
-        cluster.runAll(step, activePlayerCount, connection -> {
-            DioramaOperations operations = new DioramaOperations(connection, data, requireNonNull(checks));
+        cluster.runAll(step, inventories.partitionCount(), connection -> {
+            DioramaOperations operations = prepareOperations(connection);
             return player -> factory.apply(operations, player);
         });
     }

@@ -4,15 +4,18 @@ import com.datastax.oss.driver.internal.core.util.concurrent.CompletableFutures;
 import io.rondo.workload.report.BenchReport;
 import java.net.InetAddress;
 import java.net.http.HttpClient;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** One run of a workload: set-up, warm-up, measurement and the final check. */
 public final class Benchmark {
@@ -48,8 +51,9 @@ public final class Benchmark {
             List<InetAddress> nodes = cluster.getNodeAddresses();
             // The first request loads the HTTP client's classes, which must not happen during the measurement.
             takeSample(http, nodes).servers().join();
-            List<Supplier<@Nullable Operation>> sources = cluster.getConnections().stream()
-                    .map(workload::newOperationSource)
+            List<Supplier<Operation>> sources = cluster.getConnections().stream()
+                    .map(connection -> workload.newOperationSource(
+                            connection, new SplittableRandom(new SecureRandom().nextLong())))
                     .toList();
 
             Schedule schedule = Schedule.startNow(loadOptions);
@@ -58,18 +62,14 @@ public final class Benchmark {
             if (loadOptions.isOpenLoop()) {
                 pacer.start();
             }
-            CompletableFuture<Long> completion = combineCompletions();
-            recordTimeline(schedule, schedule.startNanos(), schedule.measurementStartNanos(), completion);
+
+            recordTimeline(schedule, schedule.startNanos(), schedule.measurementStartNanos());
             Sample before = takeSample(http, nodes);
             List<BenchReport.Second> timeline =
-                    recordTimeline(schedule, schedule.measurementStartNanos(), schedule.endNanos(), completion);
+                    recordTimeline(schedule, schedule.measurementStartNanos(), schedule.endNanos());
             Sample after = takeSample(http, nodes);
-            long completionNanos = CompletableFutures.getUninterruptibly(completion);
-            // A closed loop ends early only if the workload runs out of operations.
-            long endNanos = loadOptions.isOpenLoop()
-                    ? schedule.endNanos()
-                    : Math.clamp(completionNanos, schedule.measurementStartNanos(), schedule.endNanos());
-            double seconds = (endNanos - schedule.measurementStartNanos()) / 1e9;
+            workers.forEach(worker -> CompletableFutures.getUninterruptibly(worker.getCompletion()));
+            double seconds = loadOptions.duration().toNanos() / 1e9;
 
             workload.checkFinalState(cluster);
             BenchReport.OperationSummary total = Measurements.summarizeTotal(measurements, seconds);
@@ -83,7 +83,7 @@ public final class Benchmark {
                     total,
                     Measurements.summarizeTypes(measurements, seconds),
                     Measurements.countErrors(measurements),
-                    stallDetector.getLongestStallNanos(endNanos) / 1e6,
+                    stallDetector.getLongestStallNanos(schedule.endNanos()) / 1e6,
                     ServerCounters.summarize(
                             before.servers().join(),
                             after.servers().join(),
@@ -99,7 +99,7 @@ public final class Benchmark {
 
     private void startWorkers(
             List<Connection> connections,
-            List<Supplier<@Nullable Operation>> sources,
+            List<Supplier<Operation>> sources,
             Schedule schedule,
             StallDetector stallDetector) {
         int count = connections.size();
@@ -117,27 +117,27 @@ public final class Benchmark {
         workers.forEach(Worker::wakeUp);
     }
 
-    /** Completes with the time at which the last worker finished. */
-    private CompletableFuture<Long> combineCompletions() {
-        return workers.stream()
+    /** Sleeps until {@code timeNanos}, and then throws the failure of a worker if there is one. */
+    private void waitUntil(long timeNanos) {
+        while (System.nanoTime() < timeNanos) {
+            LockSupport.parkNanos(timeNanos - System.nanoTime());
+            if (Thread.currentThread().isInterrupted()) {
+                throw new CancellationException("The benchmark's thread was interrupted");
+            }
+        }
+        workers.stream()
                 .map(Worker::getCompletion)
-                .reduce((first, second) -> first.thenCombine(second, Math::max))
-                .orElseThrow();
+                .filter(CompletableFuture::isDone)
+                .forEach(CompletableFutures::getUninterruptibly);
     }
 
-    private List<BenchReport.Second> recordTimeline(
-            Schedule schedule, long fromNanos, long toNanos, CompletableFuture<Long> completion) {
+    private List<BenchReport.Second> recordTimeline(Schedule schedule, long fromNanos, long toNanos) {
         List<BenchReport.Second> timeline = new ArrayList<>();
         for (long startNanos = fromNanos; startNanos < toNanos; startNanos += SECOND_NANOS) {
-            long waitNanos = Math.min(startNanos + SECOND_NANOS, toNanos) - System.nanoTime();
-            boolean finished = CompletableFutures.getUninterruptibly(
-                    completion.thenApply(_ -> true).completeOnTimeout(false, waitNanos, TimeUnit.NANOSECONDS));
+            waitUntil(Math.min(startNanos + SECOND_NANOS, toNanos));
             int index = (int) Math.floorDiv(startNanos - schedule.measurementStartNanos(), SECOND_NANOS);
             timeline.add(Measurements.sampleSecond(index, measurements));
             listener.onSecond(timeline.getLast());
-            if (finished) {
-                break;
-            }
         }
         return timeline;
     }

@@ -21,16 +21,15 @@ public final class Cluster implements AutoCloseable {
     private static final int REPLICATION_FACTOR = 3;
 
     private final List<Connection> connections = new ArrayList<>();
-    private final ConnectionOptions options;
+
     private final BenchListener listener;
 
-    private Cluster(ConnectionOptions options, BenchListener listener) {
-        this.options = options;
+    private Cluster(BenchListener listener) {
         this.listener = listener;
     }
 
     static Cluster connect(ConnectionOptions options, int sessionCount, BenchListener listener) {
-        Cluster cluster = new Cluster(options, listener);
+        Cluster cluster = new Cluster(listener);
         List<CompletionStage<CqlSession>> sessions = Stream.generate(() -> Connection.openSession(options))
                 .limit(sessionCount)
                 .toList();
@@ -48,10 +47,6 @@ public final class Cluster implements AutoCloseable {
             sessions.forEach(session -> session.thenAccept(CqlSession::closeAsync));
             throw e;
         }
-    }
-
-    public ConnectionOptions getOptions() {
-        return options;
     }
 
     /** Creates the keyspace of {@code data} and runs {@code statements}, which may refer to it as {@code $keyspace}. */

@@ -68,9 +68,9 @@ public final class Connection implements AutoCloseable {
         return ((InetSocketAddress) node.getEndPoint().resolve()).getAddress();
     }
 
-    /** Prepares {@code cql}, blocking the caller. */
-    public PreparedStatement prepare(String cql) {
-        return session.prepare(cql);
+    /** Prepares {@code cql}, in which {@code $keyspace} is the keyspace of {@code data}. Blocks the caller. */
+    public PreparedStatement prepare(DataOptions data, String cql) {
+        return session.prepare(data.qualify(cql));
     }
 
     CqlSession getSession() {

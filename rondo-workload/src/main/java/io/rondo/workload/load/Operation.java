@@ -1,8 +1,10 @@
 package io.rondo.workload.load;
 
+import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.Statement;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,17 @@ public record Operation(
     public static Operation withFollowUp(
             OperationType type, Statement<?> statement, Function<Response, @Nullable Operation> responseHandler) {
         return new Operation(type, statement, responseHandler, _ -> {});
+    }
+
+    /** Returns an unmeasured read that passes each row of each page to {@code visitor} and then runs {@code followUp}. */
+    public static Operation readAllPages(
+            Statement<?> statement, Consumer<Row> visitor, Supplier<@Nullable Operation> followUp) {
+        return withFollowUp(OperationType.BULK_READ, statement, response -> {
+            response.rows().forEach(visitor);
+            return response.pagingState() == null
+                    ? followUp.get()
+                    : readAllPages(statement.setPagingState(response.pagingState()), visitor, followUp);
+        });
     }
 
     public Operation withErrorHandler(ErrorHandler handler) {

@@ -22,4 +22,20 @@ public record Response(
         result.currentPage().forEach(rows::add);
         return new Response(applied, rows, result.getExecutionInfo().getPagingState());
     }
+
+    public boolean hasRows() {
+        return !rows.isEmpty();
+    }
+
+    /** Returns a {@code bigint} column of the first row, or null if the row, the column or the value is absent. */
+    public @Nullable Long findLong(int column) {
+        return hasRows() && column < rows.getFirst().size() && !rows.getFirst().isNull(column)
+                ? rows.getFirst().getLong(column)
+                : null;
+    }
+
+    /** Returns the current value that a rejected CAS on one {@code bigint} column reports after {@code [applied]}. */
+    public @Nullable Long findConditionValue() {
+        return findLong(1);
+    }
 }

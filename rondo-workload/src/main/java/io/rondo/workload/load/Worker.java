@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Sends one connection's share of the load. All of its state but the wake-up fields belongs to one event loop. */
 final class Worker {
@@ -30,13 +29,13 @@ final class Worker {
     record Transport(Executor eventLoop, Function<Operation, CompletionStage<Response>> sender) {}
 
     private final Transport transport;
-    private final Supplier<@Nullable Operation> source;
+    private final Supplier<Operation> source;
     private final Schedule schedule;
     private final Measurements measurements;
     private final int concurrency;
     private final double meanIntervalNanos;
     private final SplittableRandom random = new SplittableRandom();
-    private final CompletableFuture<Long> completion = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private final AtomicBoolean wakeUpPending = new AtomicBoolean();
 
     private volatile long nextDueNanos;
@@ -46,7 +45,7 @@ final class Worker {
     /** {@code ratePerSecond} is 0 for a closed loop. */
     Worker(
             Transport transport,
-            Supplier<@Nullable Operation> source,
+            Supplier<Operation> source,
             Schedule schedule,
             Measurements measurements,
             int concurrency,
@@ -60,8 +59,8 @@ final class Worker {
         this.nextDueNanos = schedule.startNanos() + drawIntervalNanos();
     }
 
-    /** Completes, with the time, when the last request has been answered. */
-    CompletableFuture<Long> getCompletion() {
+    /** Completes with true when the last request has been answered. */
+    CompletableFuture<Boolean> getCompletion() {
         return completion;
     }
 
@@ -86,15 +85,15 @@ final class Worker {
         }
         while (!exhausted && inFlightCount < concurrency) {
             long dueNanos = isOpenLoop ? nextDueNanos : nowNanos;
-            if (dueNanos < schedule.endNanos() && dueNanos > nowNanos + SEND_AHEAD_NANOS) {
-                return;
-            }
-            Operation operation = dueNanos < schedule.endNanos() ? source.get() : null;
-            if (operation == null) {
+            if (dueNanos >= schedule.endNanos()) {
                 exhausted = true;
                 nextDueNanos = Long.MAX_VALUE;
                 break;
             }
+            if (dueNanos > nowNanos + SEND_AHEAD_NANOS) {
+                return;
+            }
+            Operation operation = source.get();
             long sendNanos = System.nanoTime();
             if (isOpenLoop) {
                 measurements.recordSendLag(dueNanos, sendNanos);
@@ -103,7 +102,7 @@ final class Worker {
             send(operation, Math.min(dueNanos, sendNanos));
         }
         if (exhausted && inFlightCount == 0) {
-            completion.complete(nowNanos);
+            completion.complete(true);
         }
     }
 

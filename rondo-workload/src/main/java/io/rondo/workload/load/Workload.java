@@ -1,7 +1,8 @@
 package io.rondo.workload.load;
 
+import io.rondo.workload.check.Violations;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A schema, a stream of operations and the checks of their answers. An instance serves one run. */
 public interface Workload {
@@ -12,19 +13,14 @@ public interface Workload {
         return false;
     }
 
-    /** Returns the number of closed-loop clients to use if the user names none. */
-    default int getDefaultConcurrency() {
-        return 256;
-    }
-
     /** Creates the schema and loads the data. */
     void setUp(Cluster cluster);
 
     /**
-     * Returns the operations for one connection. The supplier is called from one thread, and returns null when the
-     * workload has no more operations. Handlers of different connections run concurrently.
+     * Returns the operations for one connection. The supplier and {@code random} belong to one thread. Handlers of
+     * different connections run concurrently.
      */
-    Supplier<@Nullable Operation> newOperationSource(Connection connection);
+    Supplier<Operation> newOperationSource(Connection connection, SplittableRandom random);
 
     /** Compares the stored data with the acknowledged writes, after the last operation has completed. */
     void checkFinalState(Cluster cluster);

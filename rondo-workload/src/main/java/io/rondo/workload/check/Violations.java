@@ -1,4 +1,4 @@
-package io.rondo.workload.load;
+package io.rondo.workload.check;
 
 import java.util.ArrayList;
 import java.util.List;
