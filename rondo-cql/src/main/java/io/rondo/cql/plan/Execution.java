@@ -1,0 +1,37 @@
+package io.rondo.cql.plan;
+
+import io.rondo.cql.CqlException;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.Ranges;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a {@link Plan}: its inputs, its environment and the receiver of its answer. */
+public interface Execution {
+    /** The value of a marker that the client left unset. Compare by identity. */
+    @SuppressWarnings("MutablePublicArray") // It has no elements.
+    byte[] UNSET = new byte[0];
+
+    /** One serialized value, null or {@link #UNSET} for each variable of the plan. Not yet validated against its type. */
+    byte[] @Nullable [] getValues();
+
+    /** The maximum number of rows in the result; {@code Integer.MAX_VALUE} if the client does not page. */
+    int getPageSize();
+
+    /** Untrusted bytes that claim to be the {@link Result.Rows#pagingState} of the previous page. */
+    byte @Nullable [] getPagingState();
+
+    /** The unvalidated custom payload {@code request-id}. */
+    byte @Nullable [] getRequestId();
+
+    Database getDatabase();
+
+    /** The ranges of {@link #getDatabase}. */
+    Ranges getRanges();
+
+    Clock getClock();
+
+    void complete(Result result);
+
+    void fail(CqlException error);
+}

@@ -1,0 +1,2 @@
+/** Turns native-protocol requests into responses. */
+package io.rondo.cql.request;

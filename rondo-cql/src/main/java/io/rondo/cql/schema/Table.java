@@ -1,0 +1,72 @@
+package io.rondo.cql.schema;
+
+import io.rondo.cql.CqlException;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table.
+ *
+ * @param id unique in the cluster and never reused, so that a table that is dropped and created again starts empty.
+ *     Positive; 0 is free for rows that belong to no table.
+ * @param columns in the order of {@code SELECT *}: partition key, clustering key, then static and regular columns by name
+ * @param nextColumnId above the ID of every column that the table has ever had
+ */
+public record Table(
+        String keyspace,
+        String name,
+        int id,
+        List<Column> columns,
+        int nextColumnId,
+        int defaultTtlSeconds,
+        String comment) {
+    private static final Comparator<Column> COLUMN_ORDER = Comparator.comparing(Column::kind)
+            .thenComparingInt(Column::position)
+            .thenComparing(Column::name);
+
+    public Table {
+        columns = columns.stream().sorted(COLUMN_ORDER).toList();
+    }
+
+    public List<Column> getColumns(Column.Kind kind) {
+        return columns.stream().filter(column -> column.kind() == kind).toList();
+    }
+
+    public List<Column> getPartitionKey() {
+        return getColumns(Column.Kind.PARTITION_KEY);
+    }
+
+    public List<Column> getClusteringKey() {
+        return getColumns(Column.Kind.CLUSTERING);
+    }
+
+    public @Nullable Column findColumn(String columnName) {
+        for (Column column : columns) {
+            if (column.name().equals(columnName)) {
+                return column;
+            }
+        }
+        return null;
+    }
+
+    /** The column, or a {@link CqlException} if there is none. */
+    public Column getColumn(String columnName) {
+        Column column = findColumn(columnName);
+        if (column == null) {
+            throw CqlException.invalid("Undefined column name " + columnName + " in table " + this);
+        }
+        return column;
+    }
+
+    public Table withColumns(List<Column> newColumns) {
+        int highestId = newColumns.stream().mapToInt(Column::id).max().orElseThrow();
+        return new Table(
+                keyspace, name, id, newColumns, Math.max(nextColumnId, highestId + 1), defaultTtlSeconds, comment);
+    }
+
+    @Override
+    public String toString() {
+        return keyspace + "." + name;
+    }
+}

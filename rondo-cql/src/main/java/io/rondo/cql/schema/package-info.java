@@ -1,0 +1,2 @@
+/** The immutable schema and its stored form. */
+package io.rondo.cql.schema;
