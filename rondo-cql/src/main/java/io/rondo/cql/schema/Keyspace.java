@@ -1,25 +1,30 @@
 package io.rondo.cql.schema;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.type.UserType;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
-/**
- * A keyspace.
- *
- * @param types in creation order, by name
- */
+/** A keyspace, with its types and tables ordered by name. */
 public record Keyspace(String name, Map<String, UserType> types, Map<String, Table> tables) {
     public Keyspace {
-        types = Collections.unmodifiableMap(new LinkedHashMap<>(types));
+        types = Collections.unmodifiableMap(new TreeMap<>(types));
         tables = Collections.unmodifiableMap(new TreeMap<>(tables));
     }
 
     public Keyspace(String name) {
         this(name, Map.of(), Map.of());
+    }
+
+    /** The type, or a {@link CqlException} if there is none. */
+    public UserType getType(String typeName) {
+        UserType type = types.get(typeName);
+        if (type == null) {
+            throw CqlException.invalid("Unknown type " + name + "." + typeName);
+        }
+        return type;
     }
 
     public Keyspace withTable(Table table) {

@@ -1,0 +1,147 @@
+package io.rondo.cql.ddl;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.schema.Keyspace;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaScope;
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.syntax.QualifiedName;
+import io.rondo.cql.syntax.SchemaStatement;
+import io.rondo.cql.syntax.SchemaStatement.AlterKeyspace;
+import io.rondo.cql.syntax.SchemaStatement.AlterTable;
+import io.rondo.cql.syntax.SchemaStatement.AlterType;
+import io.rondo.cql.syntax.SchemaStatement.CreateKeyspace;
+import io.rondo.cql.syntax.SchemaStatement.CreateTable;
+import io.rondo.cql.syntax.SchemaStatement.CreateType;
+import io.rondo.cql.syntax.SchemaStatement.DropKeyspace;
+import io.rondo.cql.syntax.SchemaStatement.DropTable;
+import io.rondo.cql.syntax.SchemaStatement.DropType;
+import io.rondo.cql.type.UserType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the schema that results from applying a statement to a given one. */
+public final class SchemaEditor {
+    private static final Pattern OBJECT_NAME = Pattern.compile("\\w{1,192}");
+
+    private final Schema schema;
+    private final SchemaScope scope;
+    private final Replication replication;
+    private final List<String> warnings = new ArrayList<>();
+
+    public SchemaEditor(Schema schema, @Nullable String sessionKeyspace, Replication replication) {
+        this.schema = schema;
+        this.scope = new SchemaScope(schema, sessionKeyspace);
+        this.replication = replication;
+    }
+
+    /** Returns the new schema, or throws a {@link CqlException}. */
+    public Schema apply(SchemaStatement statement) {
+        return switch (statement) {
+            case CreateKeyspace create -> createKeyspace(create);
+            case AlterKeyspace alter -> {
+                Options.checkKeyspaceOptions(alter.options(), replication, warnings);
+                yield editKeyspace(alter.keyspace(), alter.isConditional(), keyspace -> keyspace);
+            }
+            case DropKeyspace drop ->
+                editKeyspace(drop.keyspace(), drop.isConditional(), keyspace -> keyspace)
+                        .withoutKeyspace(drop.keyspace());
+            case CreateTable create ->
+                editKeyspace(scope.getKeyspaceName(create.table()), false, keyspace -> createTable(keyspace, create));
+            case AlterTable alter ->
+                editTable(
+                        alter.table(),
+                        alter.isConditional(),
+                        (keyspace, table) ->
+                                keyspace.withTable(TableEditor.alter(table, alter.alteration(), keyspace, warnings)));
+            case DropTable drop ->
+                editTable(drop.table(), drop.isConditional(), (keyspace, table) -> keyspace.withoutTable(table.name()));
+            case CreateType create ->
+                editKeyspace(scope.getKeyspaceName(create.type()), false, keyspace -> createType(keyspace, create));
+            case AlterType alter ->
+                editType(
+                        alter.type(),
+                        alter.isConditional(),
+                        (keyspace, type) -> TypeEditor.alter(keyspace, type, alter.alteration()));
+            case DropType drop -> editType(drop.type(), drop.isConditional(), TypeEditor::drop);
+        };
+    }
+
+    /** What the client should know about the statements applied so far. */
+    public List<String> getWarnings() {
+        return warnings;
+    }
+
+    private Schema createKeyspace(CreateKeyspace statement) {
+        checkName("Keyspace", statement.keyspace());
+        if (!statement.options().containsKey("replication")) {
+            throw CqlException.configuration("Missing mandatory option 'replication'");
+        }
+        Options.checkKeyspaceOptions(statement.options(), replication, warnings);
+        if (!schema.keyspaces().containsKey(statement.keyspace())) {
+            return schema.withKeyspace(new Keyspace(statement.keyspace()));
+        }
+        if (!statement.isConditional()) {
+            throw new AlreadyExistsException(statement.keyspace(), "");
+        }
+        return schema;
+    }
+
+    private Keyspace createTable(Keyspace keyspace, CreateTable statement) {
+        String name = statement.table().name();
+        checkName("Table", name);
+        if (!keyspace.tables().containsKey(name)) {
+            return keyspace.withTable(TableEditor.create(statement, keyspace, schema.nextTableId(), warnings));
+        }
+        if (!statement.isConditional()) {
+            throw new AlreadyExistsException(keyspace.name(), name);
+        }
+        return keyspace;
+    }
+
+    private static Keyspace createType(Keyspace keyspace, CreateType statement) {
+        String name = statement.type().name();
+        if (!keyspace.types().containsKey(name)) {
+            return TypeEditor.create(keyspace, name, statement.fields());
+        }
+        if (!statement.isConditional()) {
+            throw CqlException.invalid("Type " + keyspace.name() + "." + name + " already exists");
+        }
+        return keyspace;
+    }
+
+    private Schema editKeyspace(String name, boolean mayBeMissing, UnaryOperator<Keyspace> edit) {
+        return mayBeMissing && !schema.keyspaces().containsKey(name)
+                ? schema
+                : schema.withKeyspace(edit.apply(scope.getKeyspace(name)));
+    }
+
+    private Schema editTable(QualifiedName name, boolean mayBeMissing, BiFunction<Keyspace, Table, Keyspace> edit) {
+        return editKeyspace(
+                scope.getKeyspaceName(name),
+                mayBeMissing,
+                keyspace -> mayBeMissing && !keyspace.tables().containsKey(name.name())
+                        ? keyspace
+                        : edit.apply(keyspace, scope.getTable(name)));
+    }
+
+    private Schema editType(QualifiedName name, boolean mayBeMissing, BiFunction<Keyspace, UserType, Keyspace> edit) {
+        return editKeyspace(
+                scope.getKeyspaceName(name),
+                mayBeMissing,
+                keyspace -> mayBeMissing && !keyspace.types().containsKey(name.name())
+                        ? keyspace
+                        : edit.apply(keyspace, keyspace.getType(name.name())));
+    }
+
+    private static void checkName(String kind, String name) {
+        if (!OBJECT_NAME.matcher(name).matches()) {
+            throw CqlException.invalid(
+                    kind + " name '" + name + "' must be 1 to 192 ASCII letters, digits or underscores");
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package io.rondo.cql.ddl;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.Keyspace;
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.schema.TypeResolver;
+import io.rondo.cql.syntax.DataStatement.Ordering;
+import io.rondo.cql.syntax.SchemaStatement.Alteration;
+import io.rondo.cql.syntax.SchemaStatement.CreateTable;
+import io.rondo.cql.syntax.SchemaStatement.Definition;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.NativeType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Builds and alters the definition of a table. */
+final class TableEditor {
+    private static final int MAX_COLUMN_COUNT = 1024;
+
+    private TableEditor() {}
+
+    static Table create(CreateTable statement, Keyspace keyspace, int id, Collection<String> warnings) {
+        checkKey(statement);
+        List<Column> columns = new ArrayList<>();
+        for (Definition definition : statement.columns()) {
+            columns.add(createColumn(definition, columns.size(), keyspace, statement));
+        }
+        Table table = new Table(keyspace.name(), statement.table().name(), id, columns, columns.size(), 0, "");
+        return validate(Options.applyTableOptions(table, statement.options(), warnings));
+    }
+
+    static Table alter(Table table, Alteration alteration, Keyspace keyspace, Collection<String> warnings) {
+        return validate(
+                switch (alteration) {
+                    case Alteration.Add add -> addColumns(table, add, keyspace);
+                    case Alteration.Drop drop -> dropColumns(table, drop);
+                    case Alteration.Rename rename -> renameColumns(table, rename);
+                    case Alteration.SetOptions change -> Options.applyTableOptions(table, change.options(), warnings);
+                });
+    }
+
+    private static void checkKey(CreateTable statement) {
+        checkColumnCount(statement.columns().size());
+        Set<String> defined = statement.columns().stream().map(Definition::name).collect(Collectors.toSet());
+        Set<String> seen = new HashSet<>();
+        for (String name : Stream.concat(statement.partitionKey().stream(), statement.clusteringKey().stream())
+                .toList()) {
+            if (!defined.contains(name)) {
+                throw CqlException.invalid("Unknown column '" + name + "' referenced in PRIMARY KEY");
+            }
+            if (!seen.add(name)) {
+                throw CqlException.invalid("Duplicate column '" + name + "' in PRIMARY KEY");
+            }
+        }
+        List<String> ordered =
+                statement.clusteringOrder().stream().map(Ordering::column).toList();
+        if (!ordered.equals(
+                statement.clusteringKey().stream().limit(ordered.size()).toList())) {
+            throw CqlException.invalid("CLUSTERING ORDER names " + ordered
+                    + ", which is not a prefix of the clustering key " + statement.clusteringKey());
+        }
+    }
+
+    private static Column createColumn(Definition definition, int id, Keyspace keyspace, CreateTable statement) {
+        String name = definition.name();
+        int partitionIndex = statement.partitionKey().indexOf(name);
+        int clusteringIndex = statement.clusteringKey().indexOf(name);
+        if (partitionIndex < 0 && clusteringIndex < 0) {
+            return createValueColumn(definition, id, keyspace);
+        }
+        if (definition.isStatic()) {
+            throw CqlException.invalid("Static column '" + name + "' cannot be part of the PRIMARY KEY");
+        }
+        DataType type = TypeResolver.resolve(definition.type(), keyspace);
+        return partitionIndex >= 0
+                ? new Column(name, id, type, Column.Kind.PARTITION_KEY, partitionIndex, false)
+                : new Column(
+                        name,
+                        id,
+                        type,
+                        Column.Kind.CLUSTERING,
+                        clusteringIndex,
+                        statement.clusteringOrder().contains(new Ordering(name, true)));
+    }
+
+    private static Column createValueColumn(Definition definition, int id, Keyspace keyspace) {
+        Column.Kind kind = definition.isStatic() ? Column.Kind.STATIC : Column.Kind.REGULAR;
+        return new Column(definition.name(), id, TypeResolver.resolve(definition.type(), keyspace), kind, -1, false);
+    }
+
+    private static Table addColumns(Table table, Alteration.Add add, Keyspace keyspace) {
+        List<Column> columns = new ArrayList<>(table.columns());
+        int id = table.nextColumnId();
+        for (Definition definition : add.definitions()) {
+            if (!add.isConditional() || table.findColumn(definition.name()) == null) {
+                columns.add(createValueColumn(definition, id++, keyspace));
+            }
+        }
+        return table.withColumns(columns);
+    }
+
+    private static Table dropColumns(Table table, Alteration.Drop drop) {
+        List<Column> columns = new ArrayList<>(table.columns());
+        for (String name : drop.names()) {
+            if (!drop.isConditional() || table.findColumn(name) != null) {
+                Column column = table.getColumn(name);
+                if (column.isPrimaryKey()) {
+                    throw CqlException.invalid("Cannot drop PRIMARY KEY column " + name);
+                }
+                columns.remove(column);
+            }
+        }
+        return table.withColumns(columns);
+    }
+
+    private static Table renameColumns(Table table, Alteration.Rename rename) {
+        List<Column> columns = new ArrayList<>(table.columns());
+        rename.newNames().forEach((name, newName) -> {
+            if (!rename.isConditional() || table.findColumn(name) != null) {
+                Column column = table.getColumn(name);
+                if (!column.isPrimaryKey()) {
+                    throw CqlException.invalid("Cannot rename column " + name + ", which is not in the PRIMARY KEY");
+                }
+                columns.set(
+                        columns.indexOf(column),
+                        new Column(
+                                newName,
+                                column.id(),
+                                column.type(),
+                                column.kind(),
+                                column.position(),
+                                column.isDescending()));
+            }
+        });
+        return table.withColumns(columns);
+    }
+
+    static Table validate(Table table) {
+        checkColumnCount(table.columns().size());
+        Set<String> names = new HashSet<>();
+        for (Column column : table.columns()) {
+            if (!names.add(column.name())) {
+                throw CqlException.invalid("Duplicate column '" + column.name() + "' in table " + table);
+            }
+            validateColumn(column);
+        }
+        if (!table.getColumns(Column.Kind.STATIC).isEmpty()
+                && table.getClusteringKey().isEmpty()) {
+            throw CqlException.invalid(
+                    "Static columns need at least one clustering column, and table " + table + " has none");
+        }
+        if (table.columns().stream().anyMatch(column -> column.type() == NativeType.COUNTER)) {
+            if (!table.columns().stream()
+                    .allMatch(column -> column.isPrimaryKey() || column.type() == NativeType.COUNTER)) {
+                throw CqlException.invalid("Cannot mix counter and non counter columns in table " + table);
+            }
+            if (table.defaultTtlSeconds() > 0) {
+                throw CqlException.invalid("Cannot set default_time_to_live on counter table " + table);
+            }
+        }
+        return table;
+    }
+
+    private static void validateColumn(Column column) {
+        DataType type = column.type();
+        TypeResolver.checkSize(type);
+        if (column.isPrimaryKey() && type.isMultiCell()) {
+            throw CqlException.invalid(
+                    "PRIMARY KEY column '" + column.name() + "' needs a frozen type, but has type " + type);
+        }
+        if (column.isPrimaryKey() && (type == NativeType.COUNTER || TypeResolver.containsDuration(type))) {
+            throw CqlException.invalid("PRIMARY KEY column '" + column.name() + "' cannot have type " + type);
+        }
+        if (type.getSubtypes().stream().anyMatch(DataType::isMultiCell)) {
+            throw CqlException.invalid("Column '" + column.name() + "' needs frozen<" + type
+                    + ">, because a field of that type is a non-frozen collection");
+        }
+    }
+
+    private static void checkColumnCount(int columnCount) {
+        if (columnCount > MAX_COLUMN_COUNT) {
+            throw CqlException.invalid(
+                    "The table would have " + columnCount + " columns; the limit is " + MAX_COLUMN_COUNT);
+        }
+    }
+}

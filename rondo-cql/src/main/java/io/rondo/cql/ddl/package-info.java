@@ -1,0 +1,2 @@
+/** Schema changes, as functions from one schema to the next. */
+package io.rondo.cql.ddl;

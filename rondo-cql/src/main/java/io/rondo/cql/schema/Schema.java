@@ -1,0 +1,66 @@
+package io.rondo.cql.schema;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keyspaces that users have created.
+ *
+ * @param nextTableId above the ID of every table that has ever existed
+ * @param redefinedNames a Bloom filter of the table names whose columns have ever changed or been dropped. Not modified.
+ */
+public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, BitSet redefinedNames) {
+    public static final Schema EMPTY = new Schema(Map.of(), 1, new BitSet());
+
+    private static final int FILTER_BIT_COUNT = 1 << 14;
+
+    public Schema {
+        keyspaces = Collections.unmodifiableMap(new TreeMap<>(keyspaces));
+    }
+
+    public Stream<Table> getTables() {
+        return keyspaces.values().stream().flatMap(keyspace -> keyspace.tables().values().stream());
+    }
+
+    /**
+     * Whether a client may hold metadata of an earlier definition of {@code table}. Protocol v4 cannot tell it so, and
+     * results must then carry their metadata even when the client asks to skip it.
+     */
+    public boolean mayBeRedefined(Table table) {
+        return redefinedNames.get(getFilterIndex(table));
+    }
+
+    public Schema withKeyspace(Keyspace keyspace) {
+        return replaceKeyspace(keyspace.name(), keyspace);
+    }
+
+    public Schema withoutKeyspace(String name) {
+        return replaceKeyspace(name, null);
+    }
+
+    private Schema replaceKeyspace(String name, @Nullable Keyspace replacement) {
+        Map<String, Keyspace> newKeyspaces = new HashMap<>(keyspaces);
+        Keyspace previous = replacement == null ? newKeyspaces.remove(name) : newKeyspaces.put(name, replacement);
+        Map<String, Table> newTables = replacement == null ? Map.of() : replacement.tables();
+        BitSet newRedefinedNames = (BitSet) redefinedNames.clone();
+        for (Table table :
+                previous == null ? List.<Table>of() : previous.tables().values()) {
+            Table newTable = newTables.get(table.name());
+            if (newTable == null || !newTable.columns().equals(table.columns())) {
+                newRedefinedNames.set(getFilterIndex(table));
+            }
+        }
+        int highestId = newTables.values().stream().mapToInt(Table::id).max().orElse(0);
+        return new Schema(newKeyspaces, Math.max(nextTableId, highestId + 1), newRedefinedNames);
+    }
+
+    private static int getFilterIndex(Table table) {
+        return Math.floorMod(table.toString().hashCode(), FILTER_BIT_COUNT);
+    }
+}

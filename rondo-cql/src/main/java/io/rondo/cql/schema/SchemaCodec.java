@@ -1,0 +1,150 @@
+package io.rondo.cql.schema;
+
+import io.rondo.cql.StoredValue;
+import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.ListType;
+import io.rondo.cql.type.MapType;
+import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.SetType;
+import io.rondo.cql.type.TupleType;
+import io.rondo.cql.type.UserType;
+import io.rondo.cql.type.Values;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The stored form of a {@link Schema}. Enum ordinals are part of the format. */
+public final class SchemaCodec implements StoredValue.Codec<Schema> {
+    private static final int NATIVE = 0;
+    private static final int LIST = 1;
+    private static final int SET = 2;
+    private static final int MAP = 3;
+    private static final int TUPLE = 4;
+    private static final int USER = 5;
+
+    @Override
+    public int getFormatVersion() {
+        return 1;
+    }
+
+    @Override
+    public Schema getInitialValue() {
+        return Schema.EMPTY;
+    }
+
+    @Override
+    public void write(Schema schema, ByteWriter writer) {
+        writer.writeList(List.copyOf(schema.keyspaces().values()), SchemaCodec::writeKeyspace)
+                .writeVarint(schema.nextTableId())
+                .writeBytes(schema.redefinedNames().toByteArray());
+    }
+
+    @Override
+    public Schema read(ByteReader reader) {
+        return new Schema(
+                indexByName(reader.readList(SchemaCodec::readKeyspace), Keyspace::name),
+                reader.readVarint(),
+                BitSet.valueOf(reader.readBytes()));
+    }
+
+    private static void writeKeyspace(Keyspace keyspace, ByteWriter writer) {
+        writeString(keyspace.name(), writer);
+        writer.writeList(List.copyOf(keyspace.types().values()), SchemaCodec::writeType)
+                .writeList(List.copyOf(keyspace.tables().values()), SchemaCodec::writeTable);
+    }
+
+    private static Keyspace readKeyspace(ByteReader reader) {
+        String name = readString(reader);
+        return new Keyspace(
+                name,
+                indexByName(reader.readList(input -> (UserType) readType(input, name)), UserType::name),
+                indexByName(reader.readList(input -> readTable(input, name)), Table::name));
+    }
+
+    private static void writeTable(Table table, ByteWriter writer) {
+        writeString(table.name(), writer);
+        writer.writeVarint(table.id())
+                .writeList(table.columns(), SchemaCodec::writeColumn)
+                .writeVarint(table.nextColumnId())
+                .writeVarint(table.defaultTtlSeconds());
+        writeString(table.comment(), writer);
+    }
+
+    private static Table readTable(ByteReader reader, String keyspace) {
+        return new Table(
+                keyspace,
+                readString(reader),
+                reader.readVarint(),
+                reader.readList(input -> readColumn(input, keyspace)),
+                reader.readVarint(),
+                reader.readVarint(),
+                readString(reader));
+    }
+
+    private static void writeColumn(Column column, ByteWriter writer) {
+        writeString(column.name(), writer);
+        writer.writeVarint(column.id());
+        writeType(column.type(), writer);
+        writer.writeByte(column.kind().ordinal())
+                .writeVarint(column.position() + 1L)
+                .writeBoolean(column.isDescending());
+    }
+
+    private static Column readColumn(ByteReader reader, String keyspace) {
+        return new Column(
+                readString(reader),
+                reader.readVarint(),
+                readType(reader, keyspace),
+                Column.Kind.values()[reader.readByte()],
+                reader.readVarint() - 1,
+                reader.readBoolean());
+    }
+
+    private static void writeType(DataType type, ByteWriter writer) {
+        writer.writeBoolean(!type.isMultiCell()).writeList(type.getSubtypes(), SchemaCodec::writeType);
+        switch (type) {
+            case NativeType scalar -> writer.writeByte(NATIVE).writeByte(scalar.ordinal());
+            case ListType _ -> writer.writeByte(LIST);
+            case SetType _ -> writer.writeByte(SET);
+            case MapType _ -> writer.writeByte(MAP);
+            case TupleType _ -> writer.writeByte(TUPLE);
+            case UserType userType -> {
+                writeString(userType.name(), writer.writeByte(USER));
+                writer.writeList(userType.fieldNames(), SchemaCodec::writeString);
+            }
+        }
+    }
+
+    private static DataType readType(ByteReader reader, String keyspace) {
+        boolean isFrozen = reader.readBoolean();
+        List<DataType> subtypes = reader.readList(input -> readType(input, keyspace));
+        int tag = reader.readByte();
+        return switch (tag) {
+            case NATIVE -> NativeType.values()[reader.readByte()];
+            case LIST -> new ListType(subtypes.getFirst(), isFrozen);
+            case SET -> new SetType(subtypes.getFirst(), isFrozen);
+            case MAP -> new MapType(subtypes.getFirst(), subtypes.getLast(), isFrozen);
+            case TUPLE -> new TupleType(subtypes);
+            case USER ->
+                new UserType(
+                        keyspace, readString(reader), reader.readList(SchemaCodec::readString), subtypes, isFrozen);
+            default -> throw new IllegalArgumentException("Unknown type tag " + tag);
+        };
+    }
+
+    private static void writeString(String text, ByteWriter writer) {
+        writer.writeBytes(Values.ofText(text));
+    }
+
+    private static String readString(ByteReader reader) {
+        return Values.toText(reader.readBytes());
+    }
+
+    private static <T> Map<String, T> indexByName(List<T> elements, Function<T, String> getName) {
+        return elements.stream().collect(Collectors.toMap(getName, Function.identity()));
+    }
+}

@@ -1,0 +1,73 @@
+package io.rondo.cql.schema;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.plan.PlanContext;
+import io.rondo.cql.syntax.QualifiedName;
+import io.rondo.cql.syntax.TypeName;
+import io.rondo.cql.type.DataType;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the names of one statement, and records what they referred to. Not thread-safe. */
+public final class SchemaScope implements PlanContext {
+    private final Function<String, @Nullable Keyspace> findKeyspace;
+    private final @Nullable String sessionKeyspace;
+    private final Set<Table> usedTables = new HashSet<>();
+    private boolean usesSessionKeyspace;
+
+    public SchemaScope(Function<String, @Nullable Keyspace> findKeyspace, @Nullable String sessionKeyspace) {
+        this.findKeyspace = findKeyspace;
+        this.sessionKeyspace = sessionKeyspace;
+    }
+
+    public SchemaScope(Schema schema, @Nullable String sessionKeyspace) {
+        this(schema.keyspaces()::get, sessionKeyspace);
+    }
+
+    /** The keyspace that {@code name} gives, or else the session's. It need not exist. */
+    public String getKeyspaceName(QualifiedName name) {
+        if (name.keyspace() != null) {
+            return name.keyspace();
+        }
+        if (sessionKeyspace == null) {
+            throw CqlException.invalid(
+                    "No keyspace has been specified for " + name + "; run USE, or write keyspace." + name);
+        }
+        usesSessionKeyspace = true;
+        return sessionKeyspace;
+    }
+
+    public Keyspace getKeyspace(String name) {
+        Keyspace keyspace = findKeyspace.apply(name);
+        if (keyspace == null) {
+            throw CqlException.invalid("Keyspace '" + name + "' does not exist");
+        }
+        return keyspace;
+    }
+
+    @Override
+    public Table getTable(QualifiedName name) {
+        Keyspace keyspace = getKeyspace(getKeyspaceName(name));
+        Table table = keyspace.tables().get(name.name());
+        if (table == null) {
+            throw CqlException.invalid("Table '" + keyspace.name() + "." + name.name() + "' does not exist");
+        }
+        usedTables.add(table);
+        return table;
+    }
+
+    @Override
+    public DataType resolveType(TypeName type, String keyspace) {
+        return TypeResolver.resolve(type, getKeyspace(keyspace));
+    }
+
+    public Set<Table> getUsedTables() {
+        return usedTables;
+    }
+
+    public boolean usesSessionKeyspace() {
+        return usesSessionKeyspace;
+    }
+}
