@@ -15,5 +15,9 @@
       <groupId>io.rondo</groupId>
       <artifactId>rondo-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

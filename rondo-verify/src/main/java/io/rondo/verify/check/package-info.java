@@ -1,0 +1,2 @@
+/** Judges a recorded history against each promise. No checker does I/O or searches over orders. */
+package io.rondo.verify.check;

@@ -1,0 +1,69 @@
+package io.rondo.verify.workload;
+
+/** The keyspace of one run. Every table has the partition key {@code id bigint}. */
+public final class Keyspace {
+    /** A node that has just started compiles its parser on the first statement. */
+    private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(30);
+
+    private final CqlSession session;
+    private final String name;
+    private final AtomicLong lastId = new AtomicLong();
+    private final Map<String, PreparedStatement> statusByTable = new ConcurrentHashMap<>();
+    private final PreparedStatement statusByTransactionId;
+
+    public Keyspace(CqlSession session, String name) {
+        this.session = session;
+        this.name = name;
+        session.execute(createStatement(
+                "CREATE KEYSPACE $ WITH replication = {'class': 'NetworkTopologyStrategy', 'replication_factor': 3}"));
+        statusByTransactionId = prepareStatement("SELECT status FROM system.transactions WHERE id = ?");
+    }
+
+    /** A number that no other request or partition of the run has, so that workloads share no token. */
+    public long allocateId() {
+        return lastId.incrementAndGet();
+    }
+
+    List<Long> allocateIds(int count) {
+        return Stream.generate(this::allocateId).limit(count).toList();
+    }
+
+    /** Creates {@code table}, unless another workload has. */
+    void createTable(String table, String columns) {
+        if (!statusByTable.containsKey(table)) {
+            session.execute(createStatement("CREATE TABLE $." + table + " (id bigint, " + columns + ")"));
+            statusByTable.put(table, prepareStatement("SELECT transaction_status(?) FROM $." + table + " WHERE id = ?"));
+        }
+    }
+
+    /** Prepares {@code cql}, in which {@code $} stands for the keyspace. */
+    PreparedStatement prepareStatement(String cql) {
+        return session.prepare(createStatement(cql));
+    }
+
+    /** Binds a status query for {@code call}, in a random one of its two forms and on a random token. */
+    public BoundStatement bindStatusQuery(Call call, UUID requestId, RandomGenerator random) {
+        if (random.nextBoolean()) {
+            return requireNonNull(statusByTable.get(call.table())).bind(requestId, call.partitions().getFirst());
+        }
+        TokenMap tokenMap = getTokenMap();
+        ByteBuffer key = encodeKey(call.partitions().get(random.nextInt(call.partitions().size())));
+        return statusByTransactionId.bind(tokenMap.format(tokenMap.newToken(key)) + ":" + requestId);
+    }
+
+    public Set<Node> getReplicas(long partition) {
+        return getTokenMap().getReplicas(name, encodeKey(partition));
+    }
+
+    private TokenMap getTokenMap() {
+        return session.getMetadata().getTokenMap().orElseThrow();
+    }
+
+    private ByteBuffer encodeKey(long partition) {
+        return requireNonNull(TypeCodecs.BIGINT.encode(partition, session.getContext().getProtocolVersion()));
+    }
+
+    private SimpleStatement createStatement(String cql) {
+        return SimpleStatement.newInstance(cql.replace("$", name)).setTimeout(SETUP_TIMEOUT);
+    }
+}

@@ -1,0 +1,97 @@
+package io.rondo.verify.workload;
+
+/** Rows whose every column follows from a unique version, so that a mix of two writes is visible. */
+final class RegisterTable {
+    private static final String TABLE = "registers";
+    private static final String UPDATE = "UPDATE $.registers SET version = ?, sparse = ?, tail = ? WHERE id = ?";
+    private static final String INSERT = "INSERT INTO $.registers (version, sparse, tail, id) VALUES (?, ?, ?, ?)";
+    private static final int TAIL_LENGTH = 200;
+
+    private final Keyspace keyspace;
+    private final PreparedStatement select;
+    private final PreparedStatement insert;
+    private final PreparedStatement update;
+    private final PreparedStatement insertIfAbsent;
+    private final PreparedStatement updateIfEqual;
+    private final Map<Long, Long> seenVersions = new ConcurrentHashMap<>();
+
+    RegisterTable(Keyspace keyspace) {
+        this.keyspace = keyspace;
+        keyspace.createTable(TABLE, "version bigint, sparse bigint, tail text, PRIMARY KEY (id)");
+        select = keyspace.prepareStatement("SELECT version, sparse, tail FROM $.registers WHERE id = ?");
+        insert = keyspace.prepareStatement(INSERT);
+        update = keyspace.prepareStatement(UPDATE);
+        insertIfAbsent = keyspace.prepareStatement(INSERT + " IF NOT EXISTS");
+        updateIfEqual = keyspace.prepareStatement(UPDATE + " IF version = ?");
+    }
+
+    Call createRead(long partition) {
+        return new Call(
+                keyspace.allocateId(), Model.REGISTER, "read", TABLE, List.of(partition), Map.of(), Map.of(),
+                select.bind(partition), rows -> parseRead(partition, rows));
+    }
+
+    Call createPlainWrite(long partition, RandomGenerator random) {
+        long version = keyspace.allocateId();
+        return createWrite("write", partition, version, Map.of(), bindRow(random.nextBoolean() ? insert : update, partition, version));
+    }
+
+    /** A write that expects the version that the last answer showed. */
+    Call createCompareAndSet(long partition, RandomGenerator random) {
+        long version = keyspace.allocateId();
+        long expected = seenVersions.getOrDefault(partition, Request.ABSENT);
+        BoundStatement statement;
+        if (expected != Request.ABSENT) {
+            statement = bindRow(updateIfEqual, partition, version).setLong(4, expected);
+        } else if (random.nextBoolean()) {
+            statement = bindRow(updateIfEqual, partition, version).setToNull(4);
+        } else {
+            statement = bindRow(insertIfAbsent, partition, version);
+        }
+        return createWrite("compare-and-set", partition, version, Map.of(String.valueOf(partition), expected), statement);
+    }
+
+    private Call createWrite(String action, long partition, long version, Map<String, Long> expected, BoundStatement statement) {
+        return new Call(
+                version, Model.REGISTER, action, TABLE, List.of(partition), expected, Map.of(String.valueOf(partition), version),
+                statement, rows -> parseWrite(partition, version, rows));
+    }
+
+    private Answer parseRead(long partition, ResultSet rows) {
+        Row row = rows.one();
+        long version = row == null ? Request.ABSENT : row.getLong("version");
+        if (row != null
+                && !(Objects.equals(row.getObject("sparse"), computeSparse(version))
+                        && computeTail(version).equals(row.getString("tail")))) {
+            return Answer.createWithoutRows(Result.MALFORMED, "no write produced the row " + row.getFormattedContents());
+        }
+        return Answer.createRead(observeVersion(partition, version));
+    }
+
+    private Answer parseWrite(long partition, long version, ResultSet rows) {
+        if (rows.wasApplied()) {
+            seenVersions.put(partition, version);
+            return Answer.createWrite(true, Map.of());
+        }
+        Row row = requireNonNull(rows.one());
+        long current = row.getColumnDefinitions().contains("version") ? row.getLong("version") : Request.ABSENT;
+        return Answer.createWrite(false, observeVersion(partition, current));
+    }
+
+    private Map<String, Long> observeVersion(long partition, long version) {
+        seenVersions.put(partition, version);
+        return Map.of(String.valueOf(partition), version);
+    }
+
+    private static BoundStatement bindRow(PreparedStatement statement, long partition, long version) {
+        return statement.bind(version, computeSparse(version), computeTail(version), partition);
+    }
+
+    private static @Nullable Long computeSparse(long version) {
+        return version % 2 == 0 ? null : Long.valueOf(-version);
+    }
+
+    private static String computeTail(long version) {
+        return ".".repeat(TAIL_LENGTH) + version;
+    }
+}

@@ -1,0 +1,153 @@
+package io.rondo.verify.workload;
+
+/** Trades of an item for coins, over two tables and two partitions, within closed groups of players. */
+final class TradeWorkload implements Workload {
+    private static final int GROUP_COUNT = 4;
+    private static final int GROUP_SIZE = 4;
+    private static final long INITIAL_COINS = 100;
+    private static final long MAX_PRICE = 60;
+
+    /** Each player starts with one item, whose ID is the player's. */
+    private record Group(List<Long> players) {
+        String getCoinAsset() {
+            return "coins" + players.getFirst();
+        }
+
+        String getCoinKey(long player) {
+            return getCoinAsset() + "@" + player;
+        }
+    }
+
+    private final Keyspace keyspace;
+    private final PreparedStatement insertPlayer;
+    private final PreparedStatement trade;
+    private final PreparedStatement selectWallet;
+    private final PreparedStatement selectWallets;
+    private final PreparedStatement selectInventory;
+    private final PreparedStatement selectInventories;
+    private final List<Group> groups;
+    private final Map<Long, Long> seenOwners = new ConcurrentHashMap<>();
+
+    TradeWorkload(Keyspace keyspace) {
+        this.keyspace = keyspace;
+        keyspace.createTable("wallets", "coins bigint, PRIMARY KEY (id)");
+        keyspace.createTable("inventory", "item bigint, kind text, PRIMARY KEY (id, item)");
+        insertPlayer = keyspace.prepareStatement("""
+                BEGIN BATCH
+                  INSERT INTO $.wallets (id, coins) VALUES (?, ?);
+                  INSERT INTO $.inventory (id, item, kind) VALUES (?, ?, 'sword');
+                APPLY BATCH""");
+        trade = keyspace.prepareStatement("""
+                BEGIN BATCH
+                  DELETE FROM $.inventory WHERE id = :seller AND item = :item IF kind = 'sword';
+                  INSERT INTO $.inventory (id, item, kind) VALUES (:buyer, :item, 'sword') IF NOT EXISTS;
+                  UPDATE $.wallets SET coins = coins - :price WHERE id = :buyer IF coins >= :price;
+                  UPDATE $.wallets SET coins = coins + :price WHERE id = :seller IF EXISTS;
+                APPLY BATCH""");
+        selectWallet = keyspace.prepareStatement("SELECT id, coins FROM $.wallets WHERE id = ?");
+        selectWallets = keyspace.prepareStatement("SELECT id, coins FROM $.wallets WHERE id IN (?, ?, ?, ?)");
+        selectInventory = keyspace.prepareStatement("SELECT id, item FROM $.inventory WHERE id = ?");
+        selectInventories = keyspace.prepareStatement("SELECT id, item FROM $.inventory WHERE id IN (?, ?, ?, ?)");
+        groups = Stream.generate(() -> new Group(keyspace.allocateIds(GROUP_SIZE))).limit(GROUP_COUNT).toList();
+    }
+
+    @Override
+    public List<Call> createSetupCalls() {
+        List<Call> calls = new ArrayList<>();
+        for (Group group : groups) {
+            for (long player : group.players()) {
+                calls.add(createCall(
+                        "setup", List.of(player), Map.of(), Map.of(group.getCoinKey(player), INITIAL_COINS, getItemKey(player, player), 1L),
+                        insertPlayer.bind(player, INITIAL_COINS, player, player), _ -> Answer.createWrite(true, Map.of())));
+            }
+        }
+        return calls;
+    }
+
+    @Override
+    public List<Call> createCalls(RandomGenerator random) {
+        Group group = groups.get(random.nextInt(GROUP_COUNT));
+        long player = group.players().get(random.nextInt(GROUP_SIZE));
+        return switch (random.nextInt(6)) {
+            case 0 -> List.of(createWalletRead(group, List.of(player)), createInventoryRead(group, List.of(player)));
+            case 1 -> List.of(createTrade(group, player, random), createWalletRead(group, group.players()));
+            case 2 -> List.of(createTrade(group, player, random), createInventoryRead(group, group.players()));
+            // One item is sold to two buyers at once.
+            case 3 -> List.of(createTrade(group, player, random), createTrade(group, player, random));
+            default -> List.of(createTrade(group, player, random));
+        };
+    }
+
+    @Override
+    public List<Call> createFinalReads() {
+        List<Call> calls = new ArrayList<>();
+        for (Group group : groups) {
+            Stream.concat(Stream.of(group.players()), group.players().stream().map(List::of)).forEach(players -> {
+                calls.add(createWalletRead(group, players));
+                calls.add(createInventoryRead(group, players));
+            });
+        }
+        return calls;
+    }
+
+    private Call createTrade(Group group, long item, RandomGenerator random) {
+        long seller = seenOwners.getOrDefault(item, item);
+        long buyer = group.players().get((group.players().indexOf(seller) + random.nextInt(1, GROUP_SIZE)) % GROUP_SIZE);
+        long price = random.nextLong(1, MAX_PRICE);
+        Map<String, Long> differences = Map.of(
+                getItemKey(item, seller), -1L, getItemKey(item, buyer), 1L, group.getCoinKey(buyer), -price, group.getCoinKey(seller), price);
+        BoundStatement statement = trade.bind()
+                .setLong("seller", seller).setLong("buyer", buyer).setLong("item", item).setLong("price", price);
+        return createCall("trade", List.of(seller, buyer), Map.of(), differences, statement, rows -> {
+            if (rows.wasApplied()) {
+                seenOwners.put(item, buyer);
+            }
+            return Answer.createWrite(rows.wasApplied(), Map.of());
+        });
+    }
+
+    private Call createWalletRead(Group group, List<Long> players) {
+        boolean snapshot = players.size() == GROUP_SIZE;
+        Map<String, Long> totals = snapshot ? Map.of(group.getCoinAsset(), GROUP_SIZE * INITIAL_COINS) : Map.of();
+        BoundStatement statement = (snapshot ? selectWallets : selectWallet).bind(players.toArray());
+        return createCall("read-wallets", players, totals, Map.of(), statement, rows -> {
+            Map<String, Long> amounts = new HashMap<>();
+            rows.forEach(row -> amounts.merge(group.getCoinKey(row.getLong("id")), row.getLong("coins"), Long::sum));
+            if (amounts.size() != players.size()) {
+                return Answer.createWithoutRows(Result.MALFORMED, "expected the wallets of " + players + ", got " + amounts);
+            }
+            return Answer.createRead(amounts);
+        });
+    }
+
+    private Call createInventoryRead(Group group, List<Long> players) {
+        boolean snapshot = players.size() == GROUP_SIZE;
+        Map<String, Long> totals = snapshot
+                ? group.players().stream().collect(Collectors.toMap(TradeWorkload::getItemAsset, _ -> 1L))
+                : Map.of();
+        BoundStatement statement = (snapshot ? selectInventories : selectInventory).bind(players.toArray());
+        return createCall("read-inventories", players, totals, Map.of(), statement, rows -> {
+            Map<String, Long> amounts = new HashMap<>();
+            group.players().forEach(item -> players.forEach(player -> amounts.put(getItemKey(item, player), 0L)));
+            for (Row row : rows) {
+                amounts.merge(getItemKey(row.getLong("item"), row.getLong("id")), 1L, Long::sum);
+                seenOwners.put(row.getLong("item"), row.getLong("id"));
+            }
+            return Answer.createRead(amounts);
+        });
+    }
+
+    private Call createCall(
+            String action, List<Long> players, Map<String, Long> totals, Map<String, Long> differences,
+            BoundStatement statement, Function<ResultSet, Answer> parser) {
+        return new Call(keyspace.allocateId(), Model.BALANCE, action, "wallets", players, totals, differences, statement, parser);
+    }
+
+    private static String getItemAsset(long item) {
+        return "item" + item;
+    }
+
+    private static String getItemKey(long item, long player) {
+        return getItemAsset(item) + "@" + player;
+    }
+}
