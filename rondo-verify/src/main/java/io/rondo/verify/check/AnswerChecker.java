@@ -22,8 +22,9 @@ final class AnswerChecker {
         }
         if (request.requestId() != null || request.phase() == Request.Phase.FINAL) {
             findings.countChecked(Promise.RECOVERY, 1);
-            if (!request.hasFinalResult()) {
-                Attempt last = request.attempts().getLast();
+            Attempt last = request.attempts().getLast();
+            // The audit repeats every request ID that met an error, so the last attempt of each must succeed.
+            if (!last.result().isFinal()) {
                 findings.addViolation(
                         Promise.RECOVERY,
                         "no answer from node %d after all faults ended: %s".formatted(last.node(), last.error()),

@@ -60,8 +60,7 @@ final class AvailabilityChecker {
         if (attempt.node() == Attempt.ANY_NODE) {
             return;
         }
-        if (attempt.result().isFinal()
-                && lacksMajority(request, attempt.node(), listFaultsThroughout(attempt, 0))) {
+        if (attempt.result().isFinal() && lacksMajority(request, attempt.node(), listFaultsThroughout(attempt, 0))) {
             findings.addViolation(
                     Promise.REFUSAL, "node " + attempt.node() + " answered without a majority", List.of(request.id()));
         }

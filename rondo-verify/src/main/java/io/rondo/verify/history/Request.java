@@ -38,8 +38,4 @@ public record Request(
     public boolean isRead() {
         return written.isEmpty();
     }
-
-    public boolean hasFinalResult() {
-        return attempts.stream().anyMatch(attempt -> attempt.result().isFinal());
-    }
 }

@@ -1,5 +1,8 @@
 package io.rondo.verify.workload;
 
+import io.rondo.verify.history.Result;
+import java.util.Map;
+
 /** The parts of an {@link Attempt} that come from the response. */
 public record Answer(Result result, Map<String, Long> observed, String error) {
     public static Answer createRead(Map<String, Long> observed) {
@@ -12,5 +15,10 @@ public record Answer(Result result, Map<String, Long> observed, String error) {
 
     public static Answer createWithoutRows(Result result, String error) {
         return new Answer(result, Map.of(), error);
+    }
+
+    /** Whether the rows that a write returned say that it applied. An unconditional write returns none. */
+    static boolean isApplied(List<Row> rows) {
+        return rows.isEmpty() || rows.getFirst().getBoolean("[applied]");
     }
 }

@@ -1,10 +1,16 @@
 package io.rondo.verify.workload;
 
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import io.rondo.verify.history.Model;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
 /**
  * A statement and its meaning. The other components are those of {@link Request}.
  *
  * @param table a table that the statement touches in its first partition
- * @param parser translates the result of any attempt
+ * @param parser translates the rows of any attempt's result, and throws if they have the wrong shape
  */
 public record Call(
         long id,
@@ -15,7 +21,7 @@ public record Call(
         Map<String, Long> expected,
         Map<String, Long> written,
         BoundStatement statement,
-        Function<ResultSet, Answer> parser) {
+        Function<List<Row>, Answer> parser) {
 
     /** Arithmetic is refused without a request ID. */
     public boolean needsRequestId() {

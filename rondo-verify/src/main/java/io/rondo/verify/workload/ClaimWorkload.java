@@ -1,5 +1,10 @@
 package io.rondo.verify.workload;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
 /** Bursts of clients that claim one new row at once, and between them clients that read the row and replace it. */
 final class ClaimWorkload implements Workload {
     private static final int BURST_SIZE = 300;

@@ -1,5 +1,18 @@
 package io.rondo.verify.workload;
 
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import io.rondo.verify.history.Model;
+import io.rondo.verify.history.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
 /** Inserts each row once, and later deletes some by row, range or partition, often long after the insert. */
 final class DeletionWorkload implements Workload {
     private static final String TABLE = "entries";
@@ -56,11 +69,18 @@ final class DeletionWorkload implements Workload {
         Slot slot = new Slot(partitions.getLast(), insertCount++ % SLOT_COUNT);
         long version = keyspace.allocateId();
         return new Call(
-                version, Model.DELETION, "insert", TABLE, List.of(slot.partition()), Map.of(), Map.of(slot.getKey(), version),
-                insert.bind(slot.partition(), slot.index(), version), createInsertParser(slot));
+                version,
+                Model.DELETION,
+                "insert",
+                TABLE,
+                List.of(slot.partition()),
+                Map.of(),
+                Map.of(slot.getKey(), version),
+                insert.bind(slot.partition(), slot.index(), version),
+                createInsertParser(slot));
     }
 
-    private Function<ResultSet, Answer> createInsertParser(Slot slot) {
+    private Function<List<Row>, Answer> createInsertParser(Slot slot) {
         AtomicBoolean acknowledged = new AtomicBoolean();
         return _ -> {
             // The answer to a resend must not offer a row for a second delete.
@@ -80,13 +100,27 @@ final class DeletionWorkload implements Workload {
             default -> deleteRange.bind(first.partition(), first.index(), first.index() + slots.size());
         };
         return new Call(
-                keyspace.allocateId(), Model.DELETION, "delete", TABLE, List.of(first.partition()), Map.of(),
-                Slot.mapToVersion(slots, Request.ABSENT), statement, _ -> Answer.createWrite(true, Map.of()));
+                keyspace.allocateId(),
+                Model.DELETION,
+                "delete",
+                TABLE,
+                List.of(first.partition()),
+                Map.of(),
+                Slot.mapToVersion(slots, Request.ABSENT),
+                statement,
+                _ -> Answer.createWrite(true, Map.of()));
     }
 
     private Call createRead(long partition) {
         return new Call(
-                keyspace.allocateId(), Model.DELETION, "read", TABLE, List.of(partition), Map.of(), Map.of(), select.bind(partition),
+                keyspace.allocateId(),
+                Model.DELETION,
+                "read",
+                TABLE,
+                List.of(partition),
+                Map.of(),
+                Map.of(),
+                select.bind(partition),
                 rows -> Answer.createRead(Slot.parseVersions(rows, Slot.listSlots(partition, 0, SLOT_COUNT))));
     }
 }

@@ -1,5 +1,18 @@
 package io.rondo.verify.workload;
 
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
+import io.rondo.verify.history.Model;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
 /**
  * Sells one hot row's stock until it runs out, then the next row's, which is twice as large. A sale is a conditional
  * decrement, or a purchase that also debits a wallet and inserts a receipt.
@@ -46,12 +59,20 @@ final class DropWorkload implements Workload {
     @Override
     public List<Call> createSetupCalls() {
         return Stream.concat(
-                        drops.stream().map(drop -> createWrite(
-                                "setup", "drops", List.of(drop), Map.of(getStockKey(drop), getInitialStock(drop)),
-                                insertDrop.bind(drop, getInitialStock(drop)))),
-                        buyers.stream().map(buyer -> createWrite(
-                                "setup", "buyers", List.of(buyer), Map.of(getCoinKey(buyer), INITIAL_COINS),
-                                insertBuyer.bind(buyer, INITIAL_COINS))))
+                        drops.stream()
+                                .map(drop -> createWrite(
+                                        "setup",
+                                        "drops",
+                                        List.of(drop),
+                                        Map.of(getStockKey(drop), getInitialStock(drop)),
+                                        insertDrop.bind(drop, getInitialStock(drop)))),
+                        buyers.stream()
+                                .map(buyer -> createWrite(
+                                        "setup",
+                                        "buyers",
+                                        List.of(buyer),
+                                        Map.of(getCoinKey(buyer), INITIAL_COINS),
+                                        insertBuyer.bind(buyer, INITIAL_COINS))))
                 .toList();
     }
 
@@ -63,29 +84,38 @@ final class DropWorkload implements Workload {
             case 0 -> List.of(createDropRead(drop));
             case 1 -> createBuyerReads(buyer);
             case 2, 3, 4 -> List.of(createPurchase(drop, buyer));
-            default -> List.of(createWrite(
-                    "decrement", "drops", List.of(drop), Map.of(getStockKey(drop), -1L, getSoldKey(drop), 1L),
-                    decrement.bind().setLong("drop_id", drop)));
+            default ->
+                List.of(createWrite(
+                        "decrement",
+                        "drops",
+                        List.of(drop),
+                        Map.of(getStockKey(drop), -1L, getSoldKey(drop), 1L),
+                        decrement.bind().setLong("drop_id", drop)));
         };
     }
 
     @Override
     public List<Call> createFinalReads() {
-        return Stream.concat(drops.stream().map(this::createDropRead), buyers.stream().flatMap(buyer -> createBuyerReads(buyer).stream()))
+        return Stream.concat(
+                        drops.stream().map(this::createDropRead),
+                        buyers.stream().flatMap(buyer -> createBuyerReads(buyer).stream()))
                 .toList();
     }
 
     private Call createPurchase(long drop, long buyer) {
-        Map<String, Long> differences =
-                Map.of(getStockKey(drop), -1L, getSoldKey(drop), 1L, getCoinKey(buyer), -PRICE, getReceiptKey(buyer), 1L);
+        Map<String, Long> differences = Map.of(
+                getStockKey(drop), -1L, getSoldKey(drop), 1L, getCoinKey(buyer), -PRICE, getReceiptKey(buyer), 1L);
         BoundStatement statement = purchase.bind()
-                .setLong("drop_id", drop).setLong("buyer", buyer).setLong("price", PRICE).setLong("receipt", keyspace.allocateId());
+                .setLong("drop_id", drop)
+                .setLong("buyer", buyer)
+                .setLong("price", PRICE)
+                .setLong("receipt", keyspace.allocateId());
         return createWrite("purchase", "drops", List.of(drop, buyer), differences, statement);
     }
 
     private Call createDropRead(long drop) {
         return createRead("drops", drop, Map.of(getUnitAsset(drop), getInitialStock(drop)), selectDrop, rows -> {
-            Row row = requireNonNull(rows.one(), "the drop row is missing");
+            Row row = rows.getFirst();
             if (row.getLong("stock") == 0) {
                 currentDropIndex.accumulateAndGet(drops.indexOf(drop) + 1, Math::max);
             }
@@ -95,22 +125,57 @@ final class DropWorkload implements Workload {
 
     private List<Call> createBuyerReads(long buyer) {
         return List.of(
-                createRead("buyers", buyer, Map.of(), selectBuyer,
-                        rows -> Map.of(getCoinKey(buyer), requireNonNull(rows.one(), "the buyer row is missing").getLong("coins"))),
-                createRead("receipts", buyer, Map.of(), selectReceipts, rows -> Map.of(getReceiptKey(buyer), (long) rows.all().size())));
+                createRead(
+                        "buyers",
+                        buyer,
+                        Map.of(),
+                        selectBuyer,
+                        rows -> Map.of(
+                                getCoinKey(buyer),
+                                rows.getFirst()
+                                        .getLong("coins"))),
+                createRead(
+                        "receipts",
+                        buyer,
+                        Map.of(),
+                        selectReceipts,
+                        rows -> Map.of(getReceiptKey(buyer), (long) rows.size())));
     }
 
     private Call createRead(
-            String table, long partition, Map<String, Long> totals, PreparedStatement statement, Function<ResultSet, Map<String, Long>> parser) {
+            String table,
+            long partition,
+            Map<String, Long> totals,
+            PreparedStatement statement,
+            Function<List<Row>, Map<String, Long>> parser) {
         return new Call(
-                keyspace.allocateId(), Model.BALANCE, "read-" + table, table, List.of(partition), totals, Map.of(),
-                statement.bind(partition), parser.andThen(Answer::createRead));
+                keyspace.allocateId(),
+                Model.BALANCE,
+                "read-" + table,
+                table,
+                List.of(partition),
+                totals,
+                Map.of(),
+                statement.bind(partition),
+                parser.andThen(Answer::createRead));
     }
 
-    private Call createWrite(String action, String table, List<Long> partitions, Map<String, Long> differences, BoundStatement statement) {
+    private Call createWrite(
+            String action,
+            String table,
+            List<Long> partitions,
+            Map<String, Long> differences,
+            BoundStatement statement) {
         return new Call(
-                keyspace.allocateId(), Model.BALANCE, action, table, partitions, Map.of(), differences, statement,
-                rows -> Answer.createWrite(rows.wasApplied(), Map.of()));
+                keyspace.allocateId(),
+                Model.BALANCE,
+                action,
+                table,
+                partitions,
+                Map.of(),
+                differences,
+                statement,
+                rows -> Answer.createWrite(Answer.isApplied(rows), Map.of()));
     }
 
     private long getInitialStock(long drop) {

@@ -1,5 +1,25 @@
 package io.rondo.verify.workload;
 
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.metadata.TokenMap;
+import com.datastax.oss.driver.api.core.type.codec.TypeCodecs;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
 /** The keyspace of one run. Every table has the partition key {@code id bigint}. */
 public final class Keyspace {
     /** A node that has just started compiles its parser on the first statement. */
@@ -32,7 +52,8 @@ public final class Keyspace {
     void createTable(String table, String columns) {
         if (!statusByTable.containsKey(table)) {
             session.execute(createStatement("CREATE TABLE $." + table + " (id bigint, " + columns + ")"));
-            statusByTable.put(table, prepareStatement("SELECT transaction_status(?) FROM $." + table + " WHERE id = ?"));
+            statusByTable.put(
+                    table, prepareStatement("SELECT transaction_status(?) FROM $." + table + " WHERE id = ?"));
         }
     }
 
@@ -44,10 +65,12 @@ public final class Keyspace {
     /** Binds a status query for {@code call}, in a random one of its two forms and on a random token. */
     public BoundStatement bindStatusQuery(Call call, UUID requestId, RandomGenerator random) {
         if (random.nextBoolean()) {
-            return requireNonNull(statusByTable.get(call.table())).bind(requestId, call.partitions().getFirst());
+            return requireNonNull(statusByTable.get(call.table()))
+                    .bind(requestId, call.partitions().getFirst());
         }
         TokenMap tokenMap = getTokenMap();
-        ByteBuffer key = encodeKey(call.partitions().get(random.nextInt(call.partitions().size())));
+        ByteBuffer key =
+                encodeKey(call.partitions().get(random.nextInt(call.partitions().size())));
         return statusByTransactionId.bind(tokenMap.format(tokenMap.newToken(key)) + ":" + requestId);
     }
 
@@ -59,8 +82,9 @@ public final class Keyspace {
         return session.getMetadata().getTokenMap().orElseThrow();
     }
 
-    private ByteBuffer encodeKey(long partition) {
-        return requireNonNull(TypeCodecs.BIGINT.encode(partition, session.getContext().getProtocolVersion()));
+    public ByteBuffer encodeKey(long partition) {
+        return requireNonNull(
+                TypeCodecs.BIGINT.encode(partition, session.getContext().getProtocolVersion()));
     }
 
     private SimpleStatement createStatement(String cql) {

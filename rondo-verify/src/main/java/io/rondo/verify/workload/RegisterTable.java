@@ -1,5 +1,20 @@
 package io.rondo.verify.workload;
 
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
+import io.rondo.verify.history.Model;
+import io.rondo.verify.history.Request;
+import io.rondo.verify.history.Result;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
 /** Rows whose every column follows from a unique version, so that a mix of two writes is visible. */
 final class RegisterTable {
     private static final String TABLE = "registers";
@@ -27,13 +42,25 @@ final class RegisterTable {
 
     Call createRead(long partition) {
         return new Call(
-                keyspace.allocateId(), Model.REGISTER, "read", TABLE, List.of(partition), Map.of(), Map.of(),
-                select.bind(partition), rows -> parseRead(partition, rows));
+                keyspace.allocateId(),
+                Model.REGISTER,
+                "read",
+                TABLE,
+                List.of(partition),
+                Map.of(),
+                Map.of(),
+                select.bind(partition),
+                rows -> parseRead(partition, rows));
     }
 
     Call createPlainWrite(long partition, RandomGenerator random) {
         long version = keyspace.allocateId();
-        return createWrite("write", partition, version, Map.of(), bindRow(random.nextBoolean() ? insert : update, partition, version));
+        return createWrite(
+                "write",
+                partition,
+                version,
+                Map.of(),
+                bindRow(random.nextBoolean() ? insert : update, partition, version));
     }
 
     /** A write that expects the version that the last answer showed. */
@@ -48,32 +75,42 @@ final class RegisterTable {
         } else {
             statement = bindRow(insertIfAbsent, partition, version);
         }
-        return createWrite("compare-and-set", partition, version, Map.of(String.valueOf(partition), expected), statement);
+        return createWrite(
+                "compare-and-set", partition, version, Map.of(String.valueOf(partition), expected), statement);
     }
 
-    private Call createWrite(String action, long partition, long version, Map<String, Long> expected, BoundStatement statement) {
+    private Call createWrite(
+            String action, long partition, long version, Map<String, Long> expected, BoundStatement statement) {
         return new Call(
-                version, Model.REGISTER, action, TABLE, List.of(partition), expected, Map.of(String.valueOf(partition), version),
-                statement, rows -> parseWrite(partition, version, rows));
+                version,
+                Model.REGISTER,
+                action,
+                TABLE,
+                List.of(partition),
+                expected,
+                Map.of(String.valueOf(partition), version),
+                statement,
+                rows -> parseWrite(partition, version, rows));
     }
 
-    private Answer parseRead(long partition, ResultSet rows) {
-        Row row = rows.one();
+    private Answer parseRead(long partition, List<Row> rows) {
+        Row row = rows.isEmpty() ? null : rows.getFirst();
         long version = row == null ? Request.ABSENT : row.getLong("version");
         if (row != null
                 && !(Objects.equals(row.getObject("sparse"), computeSparse(version))
                         && computeTail(version).equals(row.getString("tail")))) {
-            return Answer.createWithoutRows(Result.MALFORMED, "no write produced the row " + row.getFormattedContents());
+            return Answer.createWithoutRows(
+                    Result.MALFORMED, "no write produced the row " + row.getFormattedContents());
         }
         return Answer.createRead(observeVersion(partition, version));
     }
 
-    private Answer parseWrite(long partition, long version, ResultSet rows) {
-        if (rows.wasApplied()) {
+    private Answer parseWrite(long partition, long version, List<Row> rows) {
+        if (Answer.isApplied(rows)) {
             seenVersions.put(partition, version);
             return Answer.createWrite(true, Map.of());
         }
-        Row row = requireNonNull(rows.one());
+        Row row = rows.getFirst();
         long current = row.getColumnDefinitions().contains("version") ? row.getLong("version") : Request.ABSENT;
         return Answer.createWrite(false, observeVersion(partition, current));
     }
@@ -84,7 +121,7 @@ final class RegisterTable {
     }
 
     private static BoundStatement bindRow(PreparedStatement statement, long partition, long version) {
-        return statement.bind(version, computeSparse(version), computeTail(version), partition);
+        return statement.bind().setLong(0, version).set(1, computeSparse(version), Long.class).setString(2, computeTail(version)).setLong(3, partition);
     }
 
     private static @Nullable Long computeSparse(long version) {

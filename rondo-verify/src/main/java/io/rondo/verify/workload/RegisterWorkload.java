@@ -1,5 +1,9 @@
 package io.rondo.verify.workload;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
 /**
  * Reads, plain writes and conditional writes on the same rows. Half go to a few hot rows, for conflicts. The others go
  * to a growing set of cold rows, where a lost write stays visible until the final read.
@@ -28,10 +32,11 @@ final class RegisterWorkload implements Workload {
             case 0, 1, 2, 3 -> List.of(table.createRead(partition));
             case 4, 5 -> List.of(table.createPlainWrite(partition, random));
             case 6, 7, 8 -> List.of(table.createCompareAndSet(partition, random));
-            default -> List.of(
-                    table.createCompareAndSet(partition, random),
-                    table.createCompareAndSet(partition, random),
-                    table.createRead(partition));
+            default ->
+                List.of(
+                        table.createCompareAndSet(partition, random),
+                        table.createCompareAndSet(partition, random),
+                        table.createRead(partition));
         };
     }
 

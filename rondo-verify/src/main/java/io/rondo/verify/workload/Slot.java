@@ -1,5 +1,13 @@
 package io.rondo.verify.workload;
 
+import com.datastax.oss.driver.api.core.cql.Row;
+import io.rondo.verify.history.Request;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** A row of a table with the columns {@link #COLUMNS}. */
 record Slot(long partition, int index) {
     static final String COLUMNS = "slot int, version bigint, PRIMARY KEY (id, slot)";
@@ -9,7 +17,7 @@ record Slot(long partition, int index) {
     }
 
     /** The version in each of {@code rows}, and {@link Request#ABSENT} for the other {@code coveredSlots}. */
-    static Map<String, Long> parseVersions(ResultSet rows, List<Slot> coveredSlots) {
+    static Map<String, Long> parseVersions(List<Row> rows, List<Slot> coveredSlots) {
         Map<String, Long> versions = new HashMap<>();
         for (Row row : rows) {
             String key = new Slot(row.getLong("id"), row.getInt("slot")).getKey();
@@ -23,7 +31,9 @@ record Slot(long partition, int index) {
 
     /** The slots from {@code firstIndex} up to, but without, {@code endIndex}. */
     static List<Slot> listSlots(long partition, int firstIndex, int endIndex) {
-        return IntStream.range(firstIndex, endIndex).mapToObj(index -> new Slot(partition, index)).toList();
+        return IntStream.range(firstIndex, endIndex)
+                .mapToObj(index -> new Slot(partition, index))
+                .toList();
     }
 
     static Map<String, Long> mapToVersion(List<Slot> slots, long version) {

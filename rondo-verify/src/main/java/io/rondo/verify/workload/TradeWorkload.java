@@ -1,5 +1,20 @@
 package io.rondo.verify.workload;
 
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
+import io.rondo.verify.history.Model;
+import io.rondo.verify.history.Result;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** Trades of an item for coins, over two tables and two partitions, within closed groups of players. */
 final class TradeWorkload implements Workload {
     private static final int GROUP_COUNT = 4;
@@ -48,7 +63,9 @@ final class TradeWorkload implements Workload {
         selectWallets = keyspace.prepareStatement("SELECT id, coins FROM $.wallets WHERE id IN (?, ?, ?, ?)");
         selectInventory = keyspace.prepareStatement("SELECT id, item FROM $.inventory WHERE id = ?");
         selectInventories = keyspace.prepareStatement("SELECT id, item FROM $.inventory WHERE id IN (?, ?, ?, ?)");
-        groups = Stream.generate(() -> new Group(keyspace.allocateIds(GROUP_SIZE))).limit(GROUP_COUNT).toList();
+        groups = Stream.generate(() -> new Group(keyspace.allocateIds(GROUP_SIZE)))
+                .limit(GROUP_COUNT)
+                .toList();
     }
 
     @Override
@@ -57,8 +74,12 @@ final class TradeWorkload implements Workload {
         for (Group group : groups) {
             for (long player : group.players()) {
                 calls.add(createCall(
-                        "setup", List.of(player), Map.of(), Map.of(group.getCoinKey(player), INITIAL_COINS, getItemKey(player, player), 1L),
-                        insertPlayer.bind(player, INITIAL_COINS, player, player), _ -> Answer.createWrite(true, Map.of())));
+                        "setup",
+                        List.of(player),
+                        Map.of(),
+                        Map.of(group.getCoinKey(player), INITIAL_COINS, getItemKey(player, player), 1L),
+                        insertPlayer.bind(player, INITIAL_COINS, player, player),
+                        _ -> Answer.createWrite(true, Map.of())));
             }
         }
         return calls;
@@ -82,27 +103,39 @@ final class TradeWorkload implements Workload {
     public List<Call> createFinalReads() {
         List<Call> calls = new ArrayList<>();
         for (Group group : groups) {
-            Stream.concat(Stream.of(group.players()), group.players().stream().map(List::of)).forEach(players -> {
-                calls.add(createWalletRead(group, players));
-                calls.add(createInventoryRead(group, players));
-            });
+            Stream.concat(Stream.of(group.players()), group.players().stream().map(List::of))
+                    .forEach(players -> {
+                        calls.add(createWalletRead(group, players));
+                        calls.add(createInventoryRead(group, players));
+                    });
         }
         return calls;
     }
 
     private Call createTrade(Group group, long item, RandomGenerator random) {
         long seller = seenOwners.getOrDefault(item, item);
-        long buyer = group.players().get((group.players().indexOf(seller) + random.nextInt(1, GROUP_SIZE)) % GROUP_SIZE);
+        long buyer =
+                group.players().get((group.players().indexOf(seller) + random.nextInt(1, GROUP_SIZE)) % GROUP_SIZE);
         long price = random.nextLong(1, MAX_PRICE);
         Map<String, Long> differences = Map.of(
-                getItemKey(item, seller), -1L, getItemKey(item, buyer), 1L, group.getCoinKey(buyer), -price, group.getCoinKey(seller), price);
+                getItemKey(item, seller),
+                -1L,
+                getItemKey(item, buyer),
+                1L,
+                group.getCoinKey(buyer),
+                -price,
+                group.getCoinKey(seller),
+                price);
         BoundStatement statement = trade.bind()
-                .setLong("seller", seller).setLong("buyer", buyer).setLong("item", item).setLong("price", price);
+                .setLong("seller", seller)
+                .setLong("buyer", buyer)
+                .setLong("item", item)
+                .setLong("price", price);
         return createCall("trade", List.of(seller, buyer), Map.of(), differences, statement, rows -> {
-            if (rows.wasApplied()) {
+            if (Answer.isApplied(rows)) {
                 seenOwners.put(item, buyer);
             }
-            return Answer.createWrite(rows.wasApplied(), Map.of());
+            return Answer.createWrite(Answer.isApplied(rows), Map.of());
         });
     }
 
@@ -114,7 +147,8 @@ final class TradeWorkload implements Workload {
             Map<String, Long> amounts = new HashMap<>();
             rows.forEach(row -> amounts.merge(group.getCoinKey(row.getLong("id")), row.getLong("coins"), Long::sum));
             if (amounts.size() != players.size()) {
-                return Answer.createWithoutRows(Result.MALFORMED, "expected the wallets of " + players + ", got " + amounts);
+                return Answer.createWithoutRows(
+                        Result.MALFORMED, "expected the wallets of " + players + ", got " + amounts);
             }
             return Answer.createRead(amounts);
         });
@@ -138,9 +172,22 @@ final class TradeWorkload implements Workload {
     }
 
     private Call createCall(
-            String action, List<Long> players, Map<String, Long> totals, Map<String, Long> differences,
-            BoundStatement statement, Function<ResultSet, Answer> parser) {
-        return new Call(keyspace.allocateId(), Model.BALANCE, action, "wallets", players, totals, differences, statement, parser);
+            String action,
+            List<Long> players,
+            Map<String, Long> totals,
+            Map<String, Long> differences,
+            BoundStatement statement,
+            Function<List<Row>, Answer> parser) {
+        return new Call(
+                keyspace.allocateId(),
+                Model.BALANCE,
+                action,
+                "wallets",
+                players,
+                totals,
+                differences,
+                statement,
+                parser);
     }
 
     private static String getItemAsset(long item) {

@@ -1,5 +1,19 @@
 package io.rondo.verify.workload;
 
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
+import io.rondo.verify.history.Model;
+import io.rondo.verify.history.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+
 /**
  * Batches, transactions, snapshots and single-partition reads on small groups of partitions. A row's first write is
  * unconditional, and every other write is conditional on a version that has been seen, so each write replaces a known
@@ -51,7 +65,8 @@ final class TransactionWorkload implements Workload {
         List<Long> group = groups.get(groups.size() - 1 - random.nextInt(ACTIVE_GROUP_COUNT));
         int firstIndex = random.nextInt(GROUP_SIZE);
         Slot first = new Slot(group.get(firstIndex), random.nextInt(SLOT_COUNT));
-        Slot second = new Slot(group.get((firstIndex + random.nextInt(1, GROUP_SIZE)) % GROUP_SIZE), random.nextInt(SLOT_COUNT));
+        Slot second = new Slot(
+                group.get((firstIndex + random.nextInt(1, GROUP_SIZE)) % GROUP_SIZE), random.nextInt(SLOT_COUNT));
         long firstVersion = seenVersions.getOrDefault(first.getKey(), Request.ABSENT);
         long secondVersion = seenVersions.getOrDefault(second.getKey(), Request.ABSENT);
         if (firstVersion == Request.ABSENT || secondVersion == Request.ABSENT) {
@@ -61,18 +76,25 @@ final class TransactionWorkload implements Workload {
             case 0 -> List.of(createRead(group));
             case 1 -> List.of(createRead(List.of(first.partition())), createRead(List.of(second.partition())));
             case 2 -> List.of(createUpdate(updateOne, Map.of(first, firstVersion)));
-            case 3 -> List.of(createUpdate(updatePair, Map.of(first, firstVersion, second, secondVersion)), createRead(group));
+            case 3 ->
+                List.of(
+                        createUpdate(updatePair, Map.of(first, firstVersion, second, secondVersion)),
+                        createRead(group));
             case 4 -> List.of(createTransaction(first, firstVersion, second, secondVersion));
             // Write skew, if both apply.
-            default -> List.of(
-                    createTransaction(first, firstVersion, second, secondVersion),
-                    createTransaction(second, secondVersion, first, firstVersion));
+            default ->
+                List.of(
+                        createTransaction(first, firstVersion, second, secondVersion),
+                        createTransaction(second, secondVersion, first, firstVersion));
         };
     }
 
     @Override
     public List<Call> createFinalReads() {
-        return groups.stream().flatMap(List::stream).map(partition -> createRead(List.of(partition))).toList();
+        return groups.stream()
+                .flatMap(List::stream)
+                .map(partition -> createRead(List.of(partition)))
+                .toList();
     }
 
     private List<Call> createGroup() {
@@ -92,7 +114,13 @@ final class TransactionWorkload implements Workload {
                 .toList();
         boolean snapshot = partitions.size() > 1;
         return new Call(
-                keyspace.allocateId(), Model.TRANSACTION, snapshot ? "snapshot" : "read", TABLE, partitions, Map.of(), Map.of(),
+                keyspace.allocateId(),
+                Model.TRANSACTION,
+                snapshot ? "snapshot" : "read",
+                TABLE,
+                partitions,
+                Map.of(),
+                Map.of(),
                 (snapshot ? selectGroup : selectPartition).bind(partitions.toArray()),
                 rows -> Answer.createRead(observeVersions(Slot.parseVersions(rows, slots))));
     }
@@ -101,8 +129,13 @@ final class TransactionWorkload implements Workload {
         long version = keyspace.allocateId();
         List<Slot> slots = List.of(first, second);
         return new Call(
-                version, Model.TRANSACTION, "batch", TABLE, List.of(first.partition(), second.partition()),
-                Slot.mapToVersion(slots, Request.ABSENT), Slot.mapToVersion(slots, version),
+                version,
+                Model.TRANSACTION,
+                "batch",
+                TABLE,
+                List.of(first.partition(), second.partition()),
+                Slot.mapToVersion(slots, Request.ABSENT),
+                Slot.mapToVersion(slots, version),
                 insertPair.bind(version, first.partition(), first.index(), version, second.partition(), second.index()),
                 _ -> Answer.createWrite(true, Map.of()));
     }
@@ -118,17 +151,24 @@ final class TransactionWorkload implements Workload {
         List<Slot> slots = List.copyOf(expectedVersions.keySet());
         Map<String, Long> written = Slot.mapToVersion(slots, version);
         return new Call(
-                version, Model.TRANSACTION, "compare-and-set", TABLE, slots.stream().map(Slot::partition).toList(), expected, written,
-                statement.bind(values.toArray()), rows -> parseUpdate(rows, slots, written));
+                version,
+                Model.TRANSACTION,
+                "compare-and-set",
+                TABLE,
+                slots.stream().map(Slot::partition).toList(),
+                expected,
+                written,
+                statement.bind(values.toArray()),
+                rows -> parseUpdate(rows, slots, written));
     }
 
-    private Answer parseUpdate(ResultSet rows, List<Slot> slots, Map<String, Long> written) {
-        if (rows.wasApplied()) {
+    private Answer parseUpdate(List<Row> rows, List<Slot> slots, Map<String, Long> written) {
+        if (Answer.isApplied(rows)) {
             observeVersions(written);
             return Answer.createWrite(true, Map.of());
         }
         Map<String, Long> current = slots.size() == 1
-                ? Slot.mapToVersion(slots, requireNonNull(rows.one()).getLong("version"))
+                ? Slot.mapToVersion(slots, rows.getFirst().getLong("version"))
                 : Slot.parseVersions(rows, slots);
         return Answer.createWrite(false, observeVersions(current));
     }
@@ -138,13 +178,28 @@ final class TransactionWorkload implements Workload {
         Map<String, Long> expected = Map.of(source.getKey(), sourceVersion, target.getKey(), targetVersion);
         Map<String, Long> written = Map.of(target.getKey(), version);
         BoundStatement statement = readPairUpdateOne.bind(
-                source.partition(), source.index(), target.partition(), target.index(), sourceVersion, targetVersion,
-                version, target.partition(), target.index());
+                source.partition(),
+                source.index(),
+                target.partition(),
+                target.index(),
+                sourceVersion,
+                targetVersion,
+                version,
+                target.partition(),
+                target.index());
         return new Call(
-                version, Model.TRANSACTION, "transaction", TABLE, List.of(source.partition(), target.partition()), expected, written,
-                statement, rows -> {
-                    Row row = requireNonNull(rows.one());
-                    Map<String, Long> observed = Map.of(source.getKey(), row.getLong(0), target.getKey(), row.getLong(1));
+                version,
+                Model.TRANSACTION,
+                "transaction",
+                TABLE,
+                List.of(source.partition(), target.partition()),
+                expected,
+                written,
+                statement,
+                rows -> {
+                    Row row = rows.getFirst();
+                    Map<String, Long> observed =
+                            Map.of(source.getKey(), row.getLong(0), target.getKey(), row.getLong(1));
                     observeVersions(observed.equals(expected) ? written : observed);
                     return Answer.createWrite(observed.equals(expected), observed);
                 });

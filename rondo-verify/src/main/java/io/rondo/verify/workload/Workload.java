@@ -1,5 +1,8 @@
 package io.rondo.verify.workload;
 
+import java.util.List;
+import java.util.random.RandomGenerator;
+
 /** A source of calls. One thread creates them; their parsers run on any thread. */
 public interface Workload {
     /** Writes that must be applied before any other call. */

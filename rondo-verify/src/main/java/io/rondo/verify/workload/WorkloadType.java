@@ -2,21 +2,22 @@ package io.rondo.verify.workload;
 
 /** The workloads that a scenario can combine. */
 public enum WorkloadType {
-    REGISTER(RegisterWorkload::new),
-    CLAIM(ClaimWorkload::new),
-    DELETION(DeletionWorkload::new),
-    TRANSACTION(TransactionWorkload::new),
-    TRADE(TradeWorkload::new),
-    DROP(DropWorkload::new);
-
-    private final Function<Keyspace, Workload> factory;
-
-    WorkloadType(Function<Keyspace, Workload> factory) {
-        this.factory = factory;
-    }
+    REGISTER,
+    CLAIM,
+    DELETION,
+    TRANSACTION,
+    TRADE,
+    DROP;
 
     /** Creates the workload and its tables. */
     public Workload createWorkload(Keyspace keyspace) {
-        return factory.apply(keyspace);
+        return switch (this) {
+            case REGISTER -> new RegisterWorkload(keyspace);
+            case CLAIM -> new ClaimWorkload(keyspace);
+            case DELETION -> new DeletionWorkload(keyspace);
+            case TRANSACTION -> new TransactionWorkload(keyspace);
+            case TRADE -> new TradeWorkload(keyspace);
+            case DROP -> new DropWorkload(keyspace);
+        };
     }
 }

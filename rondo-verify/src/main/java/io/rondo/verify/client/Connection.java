@@ -1,0 +1,74 @@
+package io.rondo.verify.client;
+
+import com.datastax.oss.driver.api.core.NoNodeAvailableException;
+import io.rondo.client.RondoClient;
+
+/** A session of the stock driver with default settings, the client library on it, and the numbering of the nodes. */
+public final class Connection implements AutoCloseable {
+    private final Supplier<Map<Integer, InetSocketAddress>> members;
+    private final CqlSession session;
+    private final RondoClient library;
+
+    /** Connects to {@code members}, which gives the current nodes by number. */
+    public Connection(Supplier<Map<Integer, InetSocketAddress>> members, String datacenter) {
+        this.members = members;
+        session = CqlSession.builder()
+                .addContactPoints(members.get().values())
+                .withLocalDatacenter(datacenter)
+                .build();
+        try {
+            library = RondoClient.create(session);
+        } catch (RuntimeException e) {
+            session.close();
+            throw e;
+        }
+    }
+
+    CqlSession getSession() {
+        return session;
+    }
+
+    RondoClient getLibrary() {
+        return library;
+    }
+
+    Set<Integer> getMembers() {
+        return members.get().keySet();
+    }
+
+    /** A random member that the driver is connected to, or {@link Attempt#ANY_NODE} if there is none. */
+    int chooseNode(RandomGenerator random) {
+        List<Integer> connected = getMembers().stream().filter(node -> findConnectedNode(node).isPresent()).toList();
+        return connected.isEmpty() ? Attempt.ANY_NODE : connected.get(random.nextInt(connected.size()));
+    }
+
+    Set<Integer> getNumbers(Set<Node> nodes) {
+        return members.get().entrySet().stream()
+                .filter(member -> nodes.stream().anyMatch(node -> hasAddress(node, member.getValue())))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    /** Executes {@code statement} with {@code node} as its coordinator, under the driver's default timeout. */
+    List<Row> executeAt(int node, Statement<?> statement) {
+        Node coordinator = node == Attempt.ANY_NODE ? null : findConnectedNode(node).orElseThrow(NoNodeAvailableException::new);
+        return session.execute(statement.setNode(coordinator).setTimeout(null)).all();
+    }
+
+    @Override
+    public void close() {
+        library.close();
+        session.closeAsync();
+    }
+
+    private Optional<Node> findConnectedNode(int number) {
+        InetSocketAddress address = members.get().get(number);
+        return session.getMetadata().getNodes().values().stream()
+                .filter(node -> node.getOpenConnections() > 0 && hasAddress(node, address))
+                .findFirst();
+    }
+
+    private static boolean hasAddress(Node node, @Nullable InetSocketAddress address) {
+        return node.getEndPoint().resolve().equals(address);
+    }
+}

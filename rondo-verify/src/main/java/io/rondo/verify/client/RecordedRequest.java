@@ -1,0 +1,111 @@
+package io.rondo.verify.client;
+
+import io.rondo.client.RequestIds;
+import io.rondo.client.Write;
+import io.rondo.client.WriteResult;
+
+/** Sends one call in each possible way, and records the attempts. Several attempts may run at once. */
+final class RecordedRequest {
+    /** What the requests of one recording share. */
+    record Context(Connection connection, Keyspace keyspace, Timeline timeline) {}
+
+    private static final String REQUEST_ID_MARKER = "request_id";
+
+    private final Context context;
+    private final Call call;
+    private final Request.Phase phase;
+    private final @Nullable Write write;
+    private final List<Attempt> attempts = new CopyOnWriteArrayList<>();
+
+    RecordedRequest(Context context, Call call, Request.Phase phase, boolean withRequestId) {
+        this.context = context;
+        this.call = call;
+        this.phase = phase;
+        write = withRequestId ? context.connection().getLibrary().newWrite(getRoutedStatement()) : null;
+    }
+
+    boolean hasRequestId() {
+        return write != null;
+    }
+
+    boolean hasFinalResult() {
+        return attempts.stream().anyMatch(attempt -> attempt.result().isFinal());
+    }
+
+    boolean hasFailedAttempt() {
+        return attempts.stream().anyMatch(attempt -> !attempt.result().isFinal());
+    }
+
+    /** The library passes the ID in the custom payload, so it does not fit a statement with a marker for the ID. */
+    boolean fitsLibrary() {
+        return (write != null || call.written().isEmpty()) && !hasRequestIdMarker();
+    }
+
+    Result sendWithDriver(int node) {
+        return recordAttempt(Attempt.Type.DRIVER, node, ErrorClassifier::classifyDriverError,
+                () -> parseRows(call.parser(), context.connection().executeAt(node, attachRequestId())));
+    }
+
+    void sendWithLibrary() {
+        recordAttempt(Attempt.Type.LIBRARY, Attempt.ANY_NODE, ErrorClassifier::classifyLibraryError, () -> {
+            if (write == null) {
+                return parseRows(call.parser(), context.connection().getLibrary().read(getRoutedStatement()));
+            }
+            WriteResult result = context.connection().getLibrary().write(write);
+            return result.rows().isEmpty() ? Answer.createWrite(result.applied(), Map.of()) : parseRows(call.parser(), result.rows());
+        });
+    }
+
+    Result queryStatus(int node, RandomGenerator random) {
+        BoundStatement query = context.keyspace().bindStatusQuery(call, requireNonNull(write).id().requestId(), random);
+        return recordAttempt(Attempt.Type.STATUS, node, ErrorClassifier::classifyDriverError,
+                () -> parseRows(RecordedRequest::parseStatus, context.connection().executeAt(node, query)));
+    }
+
+    Request toRequest() {
+        return new Request(
+                call.id(), call.model(), phase, call.action(), write == null ? null : write.id().requestId(), call.partitions(),
+                call.expected(), call.written(), attempts.stream().sorted(Comparator.comparingLong(Attempt::startMicros)).toList());
+    }
+
+    private Result recordAttempt(Attempt.Type type, int node, Function<RuntimeException, Answer> classifier, Supplier<Answer> action) {
+        long startMicros = context.timeline().getMicros();
+        Answer answer;
+        try {
+            answer = action.get();
+        } catch (RuntimeException e) {
+            answer = classifier.apply(e);
+        }
+        attempts.add(new Attempt(type, node, startMicros, context.timeline().getMicros(), answer.result(), answer.observed(), answer.error()));
+        return answer.result();
+    }
+
+    private Statement<?> attachRequestId() {
+        if (write == null) {
+            return call.statement();
+        }
+        UUID requestId = write.id().requestId();
+        return hasRequestIdMarker() ? call.statement().setUuid(REQUEST_ID_MARKER, requestId) : RequestIds.attachId(call.statement(), requestId);
+    }
+
+    private boolean hasRequestIdMarker() {
+        return call.statement().getPreparedStatement().getVariableDefinitions().contains(REQUEST_ID_MARKER);
+    }
+
+    private BoundStatement getRoutedStatement() {
+        return call.statement().setRoutingKey(context.keyspace().encodeKey(call.partitions().getFirst())).setTimeout(null);
+    }
+
+    private static Answer parseStatus(List<Row> rows) {
+        return Answer.createWithoutRows(Result.valueOf(requireNonNull(rows.getFirst().getString(0))), "");
+    }
+
+    private static Answer parseRows(Function<List<Row>, Answer> parser, List<Row> rows) {
+        try {
+            return parser.apply(rows);
+        } catch (RuntimeException e) {
+            List<String> contents = rows.stream().map(Row::getFormattedContents).toList();
+            return Answer.createWithoutRows(Result.MALFORMED, "unexpected rows " + contents + ": " + e);
+        }
+    }
+}
