@@ -1,6 +1,7 @@
 package io.rondo.cli;
 
 import io.rondo.cli.bench.BenchCommand;
+import io.rondo.cli.verify.VerifyCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
@@ -19,6 +20,7 @@ import picocli.CommandLine.ScopeType;
         usageHelpAutoWidth = true,
         subcommands = {
             BenchCommand.class,
+            VerifyCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class RondoCommand {

@@ -1,7 +1,21 @@
 package io.rondo.verify.client;
 
+import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.NoNodeAvailableException;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.Statement;
+import com.datastax.oss.driver.api.core.metadata.Node;
 import io.rondo.client.RondoClient;
+import io.rondo.verify.history.Attempt;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A session of the stock driver with default settings, the client library on it, and the numbering of the nodes. */
 public final class Connection implements AutoCloseable {
@@ -38,7 +52,9 @@ public final class Connection implements AutoCloseable {
 
     /** A random member that the driver is connected to, or {@link Attempt#ANY_NODE} if there is none. */
     int chooseNode(RandomGenerator random) {
-        List<Integer> connected = getMembers().stream().filter(node -> findConnectedNode(node).isPresent()).toList();
+        List<Integer> connected = getMembers().stream()
+                .filter(node -> findConnectedNode(node).isPresent())
+                .toList();
         return connected.isEmpty() ? Attempt.ANY_NODE : connected.get(random.nextInt(connected.size()));
     }
 
@@ -51,7 +67,8 @@ public final class Connection implements AutoCloseable {
 
     /** Executes {@code statement} with {@code node} as its coordinator, under the driver's default timeout. */
     List<Row> executeAt(int node, Statement<?> statement) {
-        Node coordinator = node == Attempt.ANY_NODE ? null : findConnectedNode(node).orElseThrow(NoNodeAvailableException::new);
+        Node coordinator =
+                node == Attempt.ANY_NODE ? null : findConnectedNode(node).orElseThrow(NoNodeAvailableException::new);
         return session.execute(statement.setNode(coordinator).setTimeout(null)).all();
     }
 

@@ -1,5 +1,10 @@
 package io.rondo.verify.client;
 
+import io.rondo.verify.history.Attempt;
+import io.rondo.verify.history.Result;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+
 /** The ways in which clients send a request: once, several times at once, again later, or racing with its status query. */
 final class Delivery {
     private static final int MAX_FOLLOW_UP_COUNT = 3;
@@ -33,7 +38,9 @@ final class Delivery {
             sendToRandomNode();
             followUpRequest();
         }
-        for (int count = 0; count < MAX_FOLLOW_UP_COUNT && request.hasRequestId() && !request.hasFinalResult(); count++) {
+        for (int count = 0;
+                count < MAX_FOLLOW_UP_COUNT && request.hasRequestId() && !request.hasFinalResult();
+                count++) {
             followUpRequest();
         }
     }

@@ -1,5 +1,6 @@
 package io.rondo.verify.client;
 
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.servererrors.BootstrappingException;
 import com.datastax.oss.driver.api.core.servererrors.OverloadedException;
 import com.datastax.oss.driver.api.core.servererrors.ProtocolError;
@@ -8,6 +9,9 @@ import com.datastax.oss.driver.api.core.servererrors.ServerError;
 import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
 import io.rondo.client.TransactionAbortedException;
 import io.rondo.client.UnknownOutcomeException;
+import io.rondo.verify.history.Result;
+import io.rondo.verify.workload.Answer;
+import java.util.List;
 import java.util.Locale;
 
 /** What an error promises. Written apart from the client library's classification, which is under test. */
@@ -26,7 +30,8 @@ final class ErrorClassifier {
         }
         Result result = switch (error) {
             case UnavailableException _, OverloadedException _, BootstrappingException _ -> Result.REFUSED;
-            case QueryValidationException _ when error.toString().toLowerCase(Locale.ROOT).contains("aborted") -> Result.ABORTED;
+            case QueryValidationException _
+            when error.toString().toLowerCase(Locale.ROOT).contains("aborted") -> Result.ABORTED;
             case QueryValidationException _, ServerError _, ProtocolError _ -> Result.REJECTED;
             default -> Result.UNKNOWN;
         };

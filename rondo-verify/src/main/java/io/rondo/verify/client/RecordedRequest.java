@@ -1,8 +1,29 @@
 package io.rondo.verify.client;
 
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.Statement;
 import io.rondo.client.RequestIds;
 import io.rondo.client.Write;
 import io.rondo.client.WriteResult;
+import io.rondo.verify.history.Attempt;
+import io.rondo.verify.history.Request;
+import io.rondo.verify.history.Result;
+import io.rondo.verify.history.Timeline;
+import io.rondo.verify.workload.Answer;
+import io.rondo.verify.workload.Call;
+import io.rondo.verify.workload.Keyspace;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one call in each possible way, and records the attempts. Several attempts may run at once. */
 final class RecordedRequest {
@@ -42,33 +63,54 @@ final class RecordedRequest {
     }
 
     Result sendWithDriver(int node) {
-        return recordAttempt(Attempt.Type.DRIVER, node, ErrorClassifier::classifyDriverError,
+        return recordAttempt(
+                Attempt.Type.DRIVER,
+                node,
+                ErrorClassifier::classifyDriverError,
                 () -> parseRows(call.parser(), context.connection().executeAt(node, attachRequestId())));
     }
 
     void sendWithLibrary() {
         recordAttempt(Attempt.Type.LIBRARY, Attempt.ANY_NODE, ErrorClassifier::classifyLibraryError, () -> {
             if (write == null) {
-                return parseRows(call.parser(), context.connection().getLibrary().read(getRoutedStatement()));
+                return parseRows(
+                        call.parser(), context.connection().getLibrary().read(getRoutedStatement()));
             }
             WriteResult result = context.connection().getLibrary().write(write);
-            return result.rows().isEmpty() ? Answer.createWrite(result.applied(), Map.of()) : parseRows(call.parser(), result.rows());
+            return result.rows().isEmpty()
+                    ? Answer.createWrite(result.applied(), Map.of())
+                    : parseRows(call.parser(), result.rows());
         });
     }
 
     Result queryStatus(int node, RandomGenerator random) {
-        BoundStatement query = context.keyspace().bindStatusQuery(call, requireNonNull(write).id().requestId(), random);
-        return recordAttempt(Attempt.Type.STATUS, node, ErrorClassifier::classifyDriverError,
-                () -> parseRows(RecordedRequest::parseStatus, context.connection().executeAt(node, query)));
+        BoundStatement query = context.keyspace()
+                .bindStatusQuery(call, requireNonNull(write).id().requestId(), random);
+        return recordAttempt(
+                Attempt.Type.STATUS,
+                node,
+                ErrorClassifier::classifyDriverError,
+                () -> parseRows(
+                        RecordedRequest::parseStatus, context.connection().executeAt(node, query)));
     }
 
     Request toRequest() {
         return new Request(
-                call.id(), call.model(), phase, call.action(), write == null ? null : write.id().requestId(), call.partitions(),
-                call.expected(), call.written(), attempts.stream().sorted(Comparator.comparingLong(Attempt::startMicros)).toList());
+                call.id(),
+                call.model(),
+                phase,
+                call.action(),
+                write == null ? null : write.id().requestId(),
+                call.partitions(),
+                call.expected(),
+                call.written(),
+                attempts.stream()
+                        .sorted(Comparator.comparingLong(Attempt::startMicros))
+                        .toList());
     }
 
-    private Result recordAttempt(Attempt.Type type, int node, Function<RuntimeException, Answer> classifier, Supplier<Answer> action) {
+    private Result recordAttempt(
+            Attempt.Type type, int node, Function<RuntimeException, Answer> classifier, Supplier<Answer> action) {
         long startMicros = context.timeline().getMicros();
         Answer answer;
         try {
@@ -76,7 +118,14 @@ final class RecordedRequest {
         } catch (RuntimeException e) {
             answer = classifier.apply(e);
         }
-        attempts.add(new Attempt(type, node, startMicros, context.timeline().getMicros(), answer.result(), answer.observed(), answer.error()));
+        attempts.add(new Attempt(
+                type,
+                node,
+                startMicros,
+                context.timeline().getMicros(),
+                answer.result(),
+                answer.observed(),
+                answer.error()));
         return answer.result();
     }
 
@@ -85,7 +134,9 @@ final class RecordedRequest {
             return call.statement();
         }
         UUID requestId = write.id().requestId();
-        return hasRequestIdMarker() ? call.statement().setUuid(REQUEST_ID_MARKER, requestId) : RequestIds.attachId(call.statement(), requestId);
+        return hasRequestIdMarker()
+                ? call.statement().setUuid(REQUEST_ID_MARKER, requestId)
+                : RequestIds.attachId(call.statement(), requestId);
     }
 
     private boolean hasRequestIdMarker() {
@@ -93,11 +144,14 @@ final class RecordedRequest {
     }
 
     private BoundStatement getRoutedStatement() {
-        return call.statement().setRoutingKey(context.keyspace().encodeKey(call.partitions().getFirst())).setTimeout(null);
+        return call.statement()
+                .setRoutingKey(context.keyspace().encodeKey(call.partitions().getFirst()))
+                .setTimeout(null);
     }
 
     private static Answer parseStatus(List<Row> rows) {
-        return Answer.createWithoutRows(Result.valueOf(requireNonNull(rows.getFirst().getString(0))), "");
+        return Answer.createWithoutRows(
+                Result.valueOf(requireNonNull(rows.getFirst().getString(0))), "");
     }
 
     private static Answer parseRows(Function<List<Row>, Answer> parser, List<Row> rows) {

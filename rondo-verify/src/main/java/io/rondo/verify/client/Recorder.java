@@ -1,5 +1,29 @@
 package io.rondo.verify.client;
 
+import io.rondo.verify.Tasks;
+import io.rondo.verify.history.Request;
+import io.rondo.verify.history.Result;
+import io.rondo.verify.history.Timeline;
+import io.rondo.verify.workload.Call;
+import io.rondo.verify.workload.Keyspace;
+import io.rondo.verify.workload.Workload;
+import io.rondo.verify.workload.WorkloadType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
 /** Runs the three phases of a recording: set-up, open-loop load, and a final audit of every status and row. */
 public final class Recorder {
     private static final int MAX_REQUESTS_IN_FLIGHT = 8192;
@@ -15,14 +39,19 @@ public final class Recorder {
     private final List<RecordedRequest> requests = new ArrayList<>();
 
     /** Creates a new keyspace with the workloads' tables and initial rows. */
-    public Recorder(Connection connection, Timeline timeline, List<WorkloadType> workloadTypes, SplittableRandom random) throws InterruptedException {
+    public Recorder(Connection connection, Timeline timeline, List<WorkloadType> workloadTypes, SplittableRandom random)
+            throws IOException, InterruptedException {
         Keyspace keyspace = new Keyspace(connection.getSession(), "verify_" + System.currentTimeMillis());
         this.context = new RecordedRequest.Context(connection, keyspace, timeline);
         this.random = random;
-        workloads = workloadTypes.stream().map(type -> type.createWorkload(keyspace)).toList();
+        workloads = workloadTypes.stream()
+                .map(type -> type.createWorkload(keyspace))
+                .toList();
         List<Supplier<Result>> attempts = new ArrayList<>();
         for (Workload workload : workloads) {
-            workload.createSetupCalls().forEach(call -> attempts.add(createDelivery(addRequest(call, Request.Phase.SETUP, true))::sendToRandomNode));
+            workload.createSetupCalls()
+                    .forEach(call -> attempts.add(
+                            createDelivery(addRequest(call, Request.Phase.SETUP, true))::sendToRandomNode));
         }
         retryUntilFinal(attempts);
     }
@@ -32,7 +61,8 @@ public final class Recorder {
      *
      * @param stepsPerSecond how often a workload is asked for calls
      */
-    public void runLoad(Request.Phase phase, int stepsPerSecond, BooleanSupplier finished) throws InterruptedException {
+    public void runLoad(Request.Phase phase, int stepsPerSecond, BooleanSupplier finished)
+            throws IOException, InterruptedException {
         Semaphore permits = new Semaphore(MAX_REQUESTS_IN_FLIGHT);
         long startMicros = context.timeline().getMicros();
         List<Future<?>> deliveries = new ArrayList<>();
@@ -40,7 +70,8 @@ public final class Recorder {
             for (long step = 0; !finished.getAsBoolean(); step++) {
                 context.timeline().sleepUntil(startMicros + TimeUnit.SECONDS.toMicros(step) / stepsPerSecond);
                 for (Call call : workloads.get(random.nextInt(workloads.size())).createCalls(random)) {
-                    boolean withRequestId = !call.written().isEmpty() && (call.needsRequestId() || random.nextInt(100) < REQUEST_ID_PERCENT);
+                    boolean withRequestId = !call.written().isEmpty()
+                            && (call.needsRequestId() || random.nextInt(100) < REQUEST_ID_PERCENT);
                     Delivery delivery = createDelivery(addRequest(call, phase, withRequestId));
                     deliveries.add(Tasks.submitWithPermit(clients, permits, delivery::deliverRequest));
                 }
@@ -53,11 +84,12 @@ public final class Recorder {
      * Resolves every open request ID, asks again for the answer of those that met an error and of a sample of the
      * others, and then reads every partition through every node.
      */
-    public void auditCluster() throws InterruptedException {
+    public void auditCluster() throws IOException, InterruptedException {
         List<Supplier<Result>> resolutions = new ArrayList<>();
         List<Supplier<Result>> repetitions = new ArrayList<>();
         for (RecordedRequest request : requests) {
-            if (request.hasRequestId() && (request.hasFailedAttempt() || random.nextInt(100) < AUDITED_STATUS_PERCENT)) {
+            if (request.hasRequestId()
+                    && (request.hasFailedAttempt() || random.nextInt(100) < AUDITED_STATUS_PERCENT)) {
                 Delivery delivery = createDelivery(request);
                 if (!request.hasFinalResult()) {
                     resolutions.add(delivery::queryStatus);
@@ -82,7 +114,10 @@ public final class Recorder {
 
     /** The requests that have been attempted. */
     public List<Request> listRequests() {
-        return requests.stream().map(RecordedRequest::toRequest).filter(request -> !request.attempts().isEmpty()).toList();
+        return requests.stream()
+                .map(RecordedRequest::toRequest)
+                .filter(request -> !request.attempts().isEmpty())
+                .toList();
     }
 
     /** The replicas of each partition in {@code recorded}, according to the driver. */
@@ -90,7 +125,10 @@ public final class Recorder {
         return recorded.stream()
                 .flatMap(request -> request.partitions().stream())
                 .distinct()
-                .collect(Collectors.toMap(partition -> partition, partition -> context.connection().getNumbers(context.keyspace().getReplicas(partition))));
+                .collect(Collectors.toMap(
+                        partition -> partition,
+                        partition -> context.connection()
+                                .getNumbers(context.keyspace().getReplicas(partition))));
     }
 
     private RecordedRequest addRequest(Call call, Request.Phase phase, boolean withRequestId) {
@@ -106,7 +144,7 @@ public final class Recorder {
      * Repeats each of {@code attempts} until it has a final result. Once one has timed out, the others are skipped, so that a
      * stalled cluster does not stall the run.
      */
-    private void retryUntilFinal(List<Supplier<Result>> attempts) throws InterruptedException {
+    private void retryUntilFinal(List<Supplier<Result>> attempts) throws IOException, InterruptedException {
         Semaphore permits = new Semaphore(MAX_AUDITS_IN_FLIGHT);
         AtomicBoolean expired = new AtomicBoolean();
         List<Future<?>> tasks = new ArrayList<>();

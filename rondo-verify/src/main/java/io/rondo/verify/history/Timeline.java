@@ -1,5 +1,7 @@
 package io.rondo.verify.history;
 
+import java.util.concurrent.TimeUnit;
+
 /** The one clock of a recording: monotonic, and zero at its creation. */
 public final class Timeline {
     private final long originNanos = System.nanoTime();

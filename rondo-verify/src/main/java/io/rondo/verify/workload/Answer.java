@@ -1,6 +1,8 @@
 package io.rondo.verify.workload;
 
+import com.datastax.oss.driver.api.core.cql.Row;
 import io.rondo.verify.history.Result;
+import java.util.List;
 import java.util.Map;
 
 /** The parts of an {@link Attempt} that come from the response. */

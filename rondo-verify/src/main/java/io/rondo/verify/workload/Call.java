@@ -1,6 +1,7 @@
 package io.rondo.verify.workload;
 
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
 import io.rondo.verify.history.Model;
 import java.util.List;
 import java.util.Map;

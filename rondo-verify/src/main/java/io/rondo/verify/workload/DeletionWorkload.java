@@ -2,6 +2,7 @@ package io.rondo.verify.workload;
 
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
 import io.rondo.verify.history.Model;
 import io.rondo.verify.history.Request;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package io.rondo.verify.workload;
 
-import static java.util.Objects.requireNonNull;
-
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
@@ -130,10 +128,7 @@ final class DropWorkload implements Workload {
                         buyer,
                         Map.of(),
                         selectBuyer,
-                        rows -> Map.of(
-                                getCoinKey(buyer),
-                                rows.getFirst()
-                                        .getLong("coins"))),
+                        rows -> Map.of(getCoinKey(buyer), rows.getFirst().getLong("coins"))),
                 createRead(
                         "receipts",
                         buyer,

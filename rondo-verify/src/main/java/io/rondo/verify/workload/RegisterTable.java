@@ -1,7 +1,5 @@
 package io.rondo.verify.workload;
 
-import static java.util.Objects.requireNonNull;
-
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
@@ -121,7 +119,12 @@ final class RegisterTable {
     }
 
     private static BoundStatement bindRow(PreparedStatement statement, long partition, long version) {
-        return statement.bind().setLong(0, version).set(1, computeSparse(version), Long.class).setString(2, computeTail(version)).setLong(3, partition);
+        return statement
+                .bind()
+                .setLong(0, version)
+                .set(1, computeSparse(version), Long.class)
+                .setString(2, computeTail(version))
+                .setLong(3, partition);
     }
 
     private static @Nullable Long computeSparse(long version) {

@@ -35,7 +35,7 @@ final class HistoryBuilder {
     }
 
     long getNextId() {
-        return requests.size() + 1;
+        return requests.size() + 1L;
     }
 
     /** Adds a write, which has a request ID if it has several attempts, and returns its version. */

@@ -1,4 +1,11 @@
-package io.rondo.verify.client;
+package io.rondo.verify;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 
 /** Concurrent work whose failure must end the run instead of passing unnoticed. */
 public final class Tasks {
@@ -17,7 +24,8 @@ public final class Tasks {
     }
 
     /** Waits for one of {@code permits}, which {@code task} holds while it runs. */
-    static Future<?> submitWithPermit(ExecutorService executor, Semaphore permits, Task task) throws InterruptedException {
+    public static Future<?> submitWithPermit(ExecutorService executor, Semaphore permits, Task task)
+            throws InterruptedException {
         permits.acquire();
         return submitTask(executor, () -> {
             try {
@@ -28,11 +36,14 @@ public final class Tasks {
         });
     }
 
-    public static void awaitAll(List<Future<?>> tasks) throws InterruptedException {
+    public static void awaitAll(List<Future<?>> tasks) throws IOException, InterruptedException {
         for (Future<?> task : tasks) {
             try {
                 task.get();
             } catch (ExecutionException e) {
+                if (e.getCause() instanceof IOException cause) {
+                    throw cause;
+                }
                 throw new IllegalStateException("a task of the verification failed", e);
             }
         }

@@ -1,0 +1,2 @@
+/** The {@code verify} command. */
+package io.rondo.cli.verify;

@@ -1,0 +1,59 @@
+package io.rondo.verify.fault;
+
+import io.rondo.verify.history.Fault;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Wrong and jumping clocks, which justify no failed request. */
+public final class ClockFaults {
+    private static final List<Duration> ZONE_OFFSETS =
+            List.of(Duration.ofMillis(300), Duration.ofSeconds(10), Duration.ofHours(1), Duration.ofDays(365));
+    private static final int MAX_INDEPENDENT_OFFSET_MILLIS = 5000;
+
+    private ClockFaults() {}
+
+    /** Sets the clock of one node or one zone ahead or behind, by up to a year, and lets it jump back. */
+    public static void offsetClocks(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = injector.getCluster();
+        long offsetMillis =
+                ZONE_OFFSETS.get(random.nextInt(ZONE_OFFSETS.size())).toMillis() * (random.nextBoolean() ? 1 : -1);
+        Set<Integer> nodes = injector.chooseNodes(1, random);
+        boolean wholeZone = random.nextBoolean();
+        String selector = wholeZone ? "--zone" : "--node";
+        Object target = wholeZone ? "z" + LocalCluster.getZone(nodes.iterator().next()) : nodes;
+        injector.recordFault(
+                "skew " + selector + " " + target + " by " + offsetMillis + " ms",
+                Fault.Effect.NONE,
+                nodes,
+                () -> cluster.runCommand("skew", selector, target, "--ms=" + offsetMillis),
+                () -> Thread.sleep(2L * FaultInjector.chooseHoldMillis(random)),
+                () -> cluster.runCommand("skew", selector, target, "--ms=0"));
+    }
+
+    /** Makes the clocks of all zones jump independently, so that no two agree. */
+    public static void jumpAllClocks(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = injector.getCluster();
+        injector.recordFault(
+                "clock jumps",
+                Fault.Effect.NONE,
+                injector.chooseNodes(Integer.MAX_VALUE, random),
+                () -> jumpZoneClock(cluster, random),
+                () -> {
+                    for (int count = random.nextInt(5, 15); count > 0; count--) {
+                        Thread.sleep(random.nextInt(500));
+                        jumpZoneClock(cluster, random);
+                    }
+                },
+                () -> cluster.runCommand("skew", "--all", "--ms=0"));
+    }
+
+    private static void jumpZoneClock(LocalCluster cluster, RandomGenerator random) throws IOException {
+        int offsetMillis = random.nextInt(-MAX_INDEPENDENT_OFFSET_MILLIS, MAX_INDEPENDENT_OFFSET_MILLIS);
+        cluster.runCommand("skew", "--zone", "z" + ProcessFaults.chooseZone(random), "--ms=" + offsetMillis);
+    }
+}

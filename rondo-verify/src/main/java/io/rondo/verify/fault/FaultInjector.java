@@ -1,0 +1,156 @@
+package io.rondo.verify.fault;
+
+import io.rondo.verify.Tasks.Task;
+import io.rondo.verify.history.Fault;
+import io.rondo.verify.history.Timeline;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/**
+ * Runs sequences of faults side by side, and records when each was in effect. A sequence reserves the nodes whose
+ * processes it controls, so that two sequences never start or stop the same one.
+ */
+public final class FaultInjector {
+    private static final int MIN_GAP_MILLIS = 200;
+    private static final int MAX_GAP_MILLIS = 3500;
+    private static final int MIN_HOLD_MILLIS = 300;
+    private static final int MAX_HOLD_MILLIS = 4000;
+
+    private final LocalCluster cluster;
+    private final Timeline timeline;
+    private final List<Fault> faults = new CopyOnWriteArrayList<>();
+    private final List<String> incidents = new CopyOnWriteArrayList<>();
+    private final Set<Integer> reservedNodes = new HashSet<>();
+    private final Set<Integer> rejoiningNodes = ConcurrentHashMap.newKeySet();
+
+    public FaultInjector(LocalCluster cluster, Timeline timeline) {
+        this.cluster = cluster;
+        this.timeline = timeline;
+    }
+
+    /** Runs {@code actions} one after another, in shuffled rounds, and starts none after {@code endMicros}. */
+    public void runSequence(List<FaultAction> actions, long endMicros, RandomGenerator random)
+            throws InterruptedException {
+        List<FaultAction> round = new ArrayList<>();
+        try {
+            while (timeline.getMicros() < endMicros) {
+                if (round.isEmpty()) {
+                    round.addAll(actions);
+                    Collections.shuffle(round, random);
+                }
+                round.removeLast().injectFault(this, random);
+                Thread.sleep(random.nextInt(MIN_GAP_MILLIS, MAX_GAP_MILLIS));
+            }
+        } catch (IOException e) {
+            incidents.add(e.toString());
+        }
+    }
+
+    /** Reports each member that is not running, after every sequence has ended. */
+    public void checkProcesses() throws IOException {
+        checkProcesses(cluster.getMembers().keySet());
+    }
+
+    public List<Fault> getFaults() {
+        return faults;
+    }
+
+    public List<String> getIncidents() {
+        return incidents;
+    }
+
+    /** Whether a node has lost its disk, and so may not hold the ranges that a driver expects. */
+    public boolean hasLostDisk() {
+        return !rejoiningNodes.isEmpty();
+    }
+
+    LocalCluster getCluster() {
+        return cluster;
+    }
+
+    static int chooseHoldMillis(RandomGenerator random) {
+        return random.nextInt(MIN_HOLD_MILLIS, MAX_HOLD_MILLIS);
+    }
+
+    /** Runs {@code inject}, {@code hold} and {@code heal}, and records their times. */
+    void recordFault(String description, Fault.Effect effect, Set<Integer> nodes, Task inject, Task hold, Task heal)
+            throws IOException, InterruptedException {
+        long startMicros = timeline.getMicros();
+        cluster.appendToLog("at " + startMicros + " us: " + description + " " + nodes);
+        long injectedMicros = Long.MAX_VALUE / 2;
+        long healingMicros = startMicros;
+        long endMicros = Long.MAX_VALUE;
+        try {
+            inject.run();
+            injectedMicros = timeline.getMicros();
+            hold.run();
+            healingMicros = timeline.getMicros();
+            heal.run();
+            endMicros = timeline.getMicros();
+        } finally {
+            // A fault whose command failed never ends.
+            faults.add(new Fault(description, effect, nodes, startMicros, injectedMicros, healingMicros, endMicros));
+        }
+    }
+
+    /** Records that {@code node} may lack its ranges for the rest of the run. */
+    void recordLostDisk(int node) {
+        long nowMicros = timeline.getMicros();
+        if (rejoiningNodes.add(node)) {
+            faults.add(new Fault(
+                    "rejoin", Fault.Effect.DEGRADED, Set.of(node), nowMicros, nowMicros, nowMicros, Long.MAX_VALUE));
+        }
+    }
+
+    Optional<Integer> findNodeWithLostDisk() {
+        return rejoiningNodes.stream().findAny();
+    }
+
+    /** A random subset of the members, of at most {@code count} nodes. */
+    Set<Integer> chooseNodes(int count, RandomGenerator random) {
+        return chooseNodes(count, _ -> true, random);
+    }
+
+    /** Reserves up to {@code count} random members that pass {@code filter}, which must still be running. */
+    synchronized Set<Integer> reserveNodes(int count, Predicate<Integer> filter, RandomGenerator random)
+            throws IOException {
+        Set<Integer> nodes = chooseNodes(count, filter.and(node -> !reservedNodes.contains(node)), random);
+        reservedNodes.addAll(nodes);
+        checkProcesses(nodes);
+        return nodes;
+    }
+
+    synchronized Set<Integer> reserveNewNodes(int count) throws IOException {
+        Set<Integer> nodes = cluster.addMembers(count);
+        reservedNodes.addAll(nodes);
+        return nodes;
+    }
+
+    synchronized void releaseNodes(Set<Integer> nodes) {
+        reservedNodes.removeAll(nodes);
+    }
+
+    private Set<Integer> chooseNodes(int count, Predicate<Integer> filter, RandomGenerator random) {
+        List<Integer> candidates = new ArrayList<>(cluster.getMembers().keySet());
+        Collections.shuffle(candidates, random);
+        return candidates.stream().filter(filter).limit(count).collect(Collectors.toSet());
+    }
+
+    private void checkProcesses(Set<Integer> nodes) throws IOException {
+        for (int node : nodes) {
+            if (!cluster.isRunning(node)) {
+                incidents.add("node " + node + " exited by itself; see " + cluster.getNodeDirectory(node));
+            }
+        }
+    }
+}

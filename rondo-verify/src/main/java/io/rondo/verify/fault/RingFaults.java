@@ -1,0 +1,112 @@
+package io.rondo.verify.fault;
+
+import io.rondo.verify.Tasks;
+import io.rondo.verify.Tasks.Task;
+import io.rondo.verify.history.Fault;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.random.RandomGenerator;
+
+/** Joins and removals. By themselves they justify no failed request. */
+public final class RingFaults {
+    private static final int MAX_NODE_COUNT = 7;
+    private static final int MAX_INTERRUPTION_DELAY_MILLIS = 3000;
+    private static final int POLL_INTERVAL_MILLIS = 50;
+    private static final Task NOTHING = () -> {};
+
+    private RingFaults() {}
+
+    /** Adds nodes, or decommissions one. */
+    public static void resizeRing(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
+        Set<Integer> leaver = reserveLeaver(injector, random);
+        if (leaver.isEmpty()) {
+            Set<Integer> joiners = reserveJoiners(injector, random);
+            addNodes(injector, joiners);
+            injector.releaseNodes(joiners);
+        } else {
+            removeNode(injector, leaver);
+        }
+    }
+
+    /** Kills or pauses a node while it joins, or removes a node that is dead. */
+    public static void resizeRingWithFailure(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
+        Set<Integer> leaver = reserveLeaver(injector, random);
+        if (!leaver.isEmpty()) {
+            injector.recordFault(
+                    "kill for good",
+                    Fault.Effect.DOWN,
+                    leaver,
+                    () -> injector.getCluster().runCommand("kill", "--node", leaver),
+                    NOTHING,
+                    () -> removeNode(injector, leaver));
+            return;
+        }
+        Set<Integer> joiners = reserveJoiners(injector, random);
+        int victim = Collections.min(joiners);
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> join = Tasks.submitTask(executor, () -> addNodes(injector, joiners));
+            while (!join.isDone() && !injector.getCluster().isRunning(victim)) {
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+            }
+            Thread.sleep(random.nextInt(MAX_INTERRUPTION_DELAY_MILLIS));
+            boolean pause = random.nextBoolean();
+            ProcessFaults.signalNodes(
+                    injector,
+                    pause ? "pause" : "kill",
+                    pause ? "resume" : "restart",
+                    Set.of(victim),
+                    FaultInjector.chooseHoldMillis(random));
+            Tasks.awaitAll(List.of(join));
+        }
+        injector.releaseNodes(joiners);
+    }
+
+    /** Reserves a node whose zone has another, or none if the ring is to grow. */
+    private static Set<Integer> reserveLeaver(FaultInjector injector, RandomGenerator random) throws IOException {
+        Set<Integer> members = injector.getCluster().getMembers().keySet();
+        if (members.size() < MAX_NODE_COUNT && random.nextInt(3) == 0) {
+            return Set.of();
+        }
+        return injector.reserveNodes(
+                1,
+                node -> members.stream()
+                                .filter(other -> LocalCluster.getZone(other) == LocalCluster.getZone(node))
+                                .count()
+                        > 1,
+                random);
+    }
+
+    private static Set<Integer> reserveJoiners(FaultInjector injector, RandomGenerator random) throws IOException {
+        return injector.reserveNewNodes(random.nextInt(LocalCluster.ZONE_COUNT) + 1);
+    }
+
+    private static void addNodes(FaultInjector injector, Set<Integer> joiners)
+            throws IOException, InterruptedException {
+        injector.recordFault(
+                "join",
+                Fault.Effect.NONE,
+                joiners,
+                NOTHING,
+                () -> injector.getCluster().runCommand("add", "--nodes", joiners.size()),
+                NOTHING);
+    }
+
+    private static void removeNode(FaultInjector injector, Set<Integer> leaver)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = injector.getCluster();
+        injector.recordFault(
+                "remove",
+                Fault.Effect.NONE,
+                leaver,
+                NOTHING,
+                () -> cluster.runCommand("remove", "--node", leaver),
+                () -> leaver.forEach(cluster::removeMember));
+    }
+}

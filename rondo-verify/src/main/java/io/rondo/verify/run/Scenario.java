@@ -1,0 +1,95 @@
+package io.rondo.verify.run;
+
+import io.rondo.verify.fault.ClockFaults;
+import io.rondo.verify.fault.DiskFaults;
+import io.rondo.verify.fault.FaultAction;
+import io.rondo.verify.fault.NetworkFaults;
+import io.rondo.verify.fault.ProcessFaults;
+import io.rondo.verify.fault.RingFaults;
+import io.rondo.verify.workload.WorkloadType;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A cluster, its load and its faults.
+ *
+ * @param faultSequences the sequences run side by side; each draws its faults from its own list
+ * @param resizesRing whether nodes join or leave
+ * @param startOptions further options of {@code cluster start}
+ */
+public record Scenario(
+        String name,
+        int nodeCount,
+        List<WorkloadType> workloads,
+        List<List<FaultAction>> faultSequences,
+        boolean resizesRing,
+        List<String> startOptions) {
+
+    private static final List<WorkloadType> GENERAL = List.of(
+            WorkloadType.REGISTER,
+            WorkloadType.REGISTER,
+            WorkloadType.DELETION,
+            WorkloadType.DELETION,
+            WorkloadType.TRANSACTION,
+            WorkloadType.TRADE,
+            WorkloadType.DROP);
+    private static final List<WorkloadType> TRADES = List.of(WorkloadType.TRADE, WorkloadType.TRANSACTION);
+    private static final List<WorkloadType> DROPS =
+            List.of(WorkloadType.DROP, WorkloadType.DROP, WorkloadType.CLAIM, WorkloadType.DELETION);
+
+    private static final List<FaultAction> KILLS = List.of(
+            ProcessFaults::killNode,
+            ProcessFaults::killNode,
+            ProcessFaults::killNodeDuringRestart,
+            ProcessFaults::killTwoNodes);
+    private static final List<FaultAction> PAUSES = List.of(ProcessFaults::pauseNode);
+    private static final List<FaultAction> PROCESS = concat(KILLS, PAUSES, PAUSES);
+    private static final List<FaultAction> PARTITIONS =
+            List.of(NetworkFaults::isolateNode, NetworkFaults::isolateNodeOneWay);
+    private static final List<FaultAction> NETWORK =
+            concat(PARTITIONS, List.of(NetworkFaults::dropMessages, NetworkFaults::delayMessages));
+    private static final List<FaultAction> CLOCKS =
+            List.of(ClockFaults::offsetClocks, ClockFaults::offsetClocks, ClockFaults::jumpAllClocks);
+    private static final List<FaultAction> DISKS =
+            List.of(DiskFaults::wipeDisk, DiskFaults::rollBackDisk, DiskFaults::corruptDisk);
+    private static final List<FaultAction> LONG_ABSENCE = List.of(ProcessFaults::stopNodeForLong);
+    private static final List<FaultAction> RING = List.of(RingFaults::resizeRing, RingFaults::resizeRingWithFailure);
+    /** Leaves a returning replica no journal to catch up from. */
+    private static final List<String> SHORT_JOURNAL = List.of();
+
+    public static final List<Scenario> ALL = List.of(
+            createFixed("kill", 3, GENERAL, List.of(KILLS)),
+            createFixed("pause", 3, GENERAL, List.of(PAUSES)),
+            createFixed("network", 3, GENERAL, List.of(NETWORK)),
+            createFixed("skew", 4, GENERAL, List.of(CLOCKS)),
+            createFixed("disk", 3, GENERAL, List.of(DISKS)),
+            createFixed("zone", 6, GENERAL, List.of(List.of(ProcessFaults::stopZone, NetworkFaults::isolateZone))),
+            createFixed(
+                    "majority",
+                    6,
+                    GENERAL,
+                    List.of(List.of(ProcessFaults::stopTwoZonesPartly, NetworkFaults::splitCluster))),
+            createFixed("all-down", 3, GENERAL, List.of(List.of(ProcessFaults::killAllNodes))),
+            createFixed("catch-up", 3, GENERAL, List.of(LONG_ABSENCE)),
+            new Scenario("snapshot", 3, GENERAL, List.of(LONG_ABSENCE), false, SHORT_JOURNAL),
+            createFixed("mixed", 3, GENERAL, List.of(PROCESS, NETWORK, CLOCKS)),
+            createFixed("trade", 5, TRADES, List.of(PROCESS, NETWORK, CLOCKS)),
+            createFixed("drop", 4, DROPS, List.of(concat(PROCESS, NETWORK))),
+            new Scenario("resize", 4, GENERAL, List.of(List.of(RingFaults::resizeRing)), true, List.of()),
+            new Scenario("ring", 4, GENERAL, List.of(RING, PROCESS, NETWORK, CLOCKS), true, List.of()));
+
+    public static Optional<Scenario> findByName(String name) {
+        return ALL.stream().filter(scenario -> scenario.name().equals(name)).findAny();
+    }
+
+    private static Scenario createFixed(
+            String name, int nodeCount, List<WorkloadType> workloads, List<List<FaultAction>> faultSequences) {
+        return new Scenario(name, nodeCount, workloads, faultSequences, false, List.of());
+    }
+
+    @SafeVarargs
+    private static List<FaultAction> concat(List<FaultAction>... lists) {
+        return Stream.of(lists).flatMap(List::stream).toList();
+    }
+}
