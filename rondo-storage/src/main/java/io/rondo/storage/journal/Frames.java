@@ -1,0 +1,72 @@
+package io.rondo.storage.journal;
+
+import io.rondo.storage.CorruptStorageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * The layout of a segment: frames that are aligned to 8 bytes, one for each group commit. Numbers are big-endian.
+ *
+ * <pre>
+ * frame  = salt:8 checksum:4 frameLength:4 durableOffset:8 chunk*
+ * chunk  = loopIndex:4 recordsLength:4 firstPosition:8 record*
+ * record = payloadLength:4 checksum:4 payload
+ * </pre>
+ *
+ * The salt is random and changes when a file is reused, so neither an old frame nor a payload passes for a frame.
+ */
+final class Frames {
+    static final int ALIGNMENT = 8;
+    static final int CHECKSUM_OFFSET = 8;
+    static final int LENGTH_OFFSET = 12;
+    static final int DURABLE_OFFSET_OFFSET = 16;
+    static final int HEADER_BYTES = 24;
+    static final int CHUNK_HEADER_BYTES = 16;
+    static final int RECORD_HEADER_BYTES = 8;
+
+    /** The position of a loop's first record. */
+    static final long FIRST_POSITION = 1;
+
+    private Frames() {}
+
+    static int alignLength(int length) {
+        return (length + ALIGNMENT - 1) & -ALIGNMENT;
+    }
+
+    static int computeChecksum(byte[] bytes, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, length);
+        return (int) checksum.getValue();
+    }
+
+    /** The checksum of the frame that starts at index 0 of the heap buffer {@code frame}. */
+    static int computeFrameChecksum(ByteBuffer frame, int frameLength) {
+        return computeChecksum(frame.array(), frame.arrayOffset() + LENGTH_OFFSET, frameLength - LENGTH_OFFSET);
+    }
+
+    /** The number of record bytes that all loops have ever appended below {@code endPositions}. */
+    static long computeDurableOffset(long[] endPositions) {
+        long offset = 0;
+        for (long position : endPositions) {
+            offset += position - FIRST_POSITION;
+        }
+        return offset;
+    }
+
+    /** Verifies the record at {@code fileOffset}, which ends at or before {@code endOffset}, and returns its payload. */
+    static ByteBuffer readRecord(SegmentReader reader, int fileOffset, int endOffset) throws IOException {
+        ByteBuffer header = reader.read(fileOffset, RECORD_HEADER_BYTES);
+        int payloadLength = header.getInt();
+        int checksum = header.getInt();
+        int payloadOffset = fileOffset + RECORD_HEADER_BYTES;
+        if (payloadLength >= 0 && payloadLength <= endOffset - payloadOffset) {
+            ByteBuffer payload = reader.read(payloadOffset, payloadLength);
+            if (computeChecksum(payload.array(), payload.arrayOffset(), payloadLength) == checksum) {
+                return payload;
+            }
+        }
+        throw new CorruptStorageException(
+                "journal file " + reader.getFileName() + " has a damaged record at offset " + fileOffset);
+    }
+}

@@ -1,0 +1,245 @@
+package io.rondo.storage.journal;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rondo.protocol.host.Journal;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One event loop's view of the {@link SharedJournal}. Records collect in a buffer that only the loop touches;
+ * {@link #requestSync} moves them to a queue, from which the committing thread takes them.
+ */
+public final class LoopJournal implements Journal {
+    private static final int INITIAL_BUFFER_BYTES = 16 << 10;
+    private static final int MAX_IDLE_BUFFER_BYTES = 1 << 20;
+    private static final int RANDOM_READ_BYTES = 1 << 10;
+
+    private final SharedJournal journal;
+    private final SegmentList segments;
+    private final JournalHost host;
+    private final int loopIndex;
+    private final long replayPosition;
+
+    // Confined to the event loop.
+    private final ByteBuf appendBuffer = Unpooled.buffer(INITIAL_BUFFER_BYTES);
+    private long endPosition;
+    private boolean isReplaying;
+
+    // Guarded by this.
+    private final ByteBuf queue = Unpooled.buffer(INITIAL_BUFFER_BYTES);
+    private final LongArrayList activeReadPositions = new LongArrayList();
+    private long queuePosition;
+    private long releasedPosition;
+    private long pendingReleasePosition;
+    /** The position up to which the log must be synced before {@code pendingReleasePosition} takes effect. */
+    private long pendingReleaseCondition;
+
+    private volatile long syncedPosition;
+
+    LoopJournal(
+            SharedJournal journal,
+            SegmentList segments,
+            JournalHost host,
+            int loopIndex,
+            long startPosition,
+            long endPosition) {
+        this.journal = journal;
+        this.segments = segments;
+        this.host = host;
+        this.loopIndex = loopIndex;
+        this.endPosition = endPosition;
+        replayPosition = startPosition;
+        releasedPosition = startPosition;
+        queuePosition = endPosition;
+        syncedPosition = endPosition;
+    }
+
+    @Override
+    public void replay(RecordReader reader) {
+        RecordCursor cursor =
+                new RecordCursor(segments.getUsedSegments(), loopIndex, SegmentReader.SEQUENTIAL_BUFFER_BYTES);
+        long replayEndPosition = syncedPosition;
+        pinRecords(replayPosition);
+        isReplaying = true;
+        try {
+            for (long position = replayPosition; position < replayEndPosition; ) {
+                ByteBuffer payload = cursor.readRecord(position);
+                reader.readRecord(
+                        position, Unpooled.wrappedBuffer(payload.array(), payload.arrayOffset(), payload.limit()));
+                position += Frames.RECORD_HEADER_BYTES + payload.limit();
+            }
+        } catch (IOException e) {
+            journal.fail(e);
+            throw new UncheckedIOException(e);
+        } finally {
+            isReplaying = false;
+            unpinRecords(replayPosition);
+        }
+    }
+
+    /** Whether the event loop, which is the caller, is inside {@link #replay}. */
+    public boolean isReplaying() {
+        return isReplaying;
+    }
+
+    @Override
+    public long append(RecordWriter writer) {
+        int recordIndex = appendBuffer.writerIndex();
+        int payloadIndex = recordIndex + Frames.RECORD_HEADER_BYTES;
+        appendBuffer.writeLong(0);
+        try {
+            writer.writeTo(appendBuffer);
+        } catch (RuntimeException e) {
+            appendBuffer.writerIndex(recordIndex);
+            throw e;
+        }
+        int payloadLength = appendBuffer.writerIndex() - payloadIndex;
+        appendBuffer.setInt(recordIndex, payloadLength);
+        appendBuffer.setInt(
+                recordIndex + Integer.BYTES, Frames.computeChecksum(appendBuffer.array(), payloadIndex, payloadLength));
+        long position = endPosition;
+        endPosition += Frames.RECORD_HEADER_BYTES + payloadLength;
+        return position;
+    }
+
+    @Override
+    public long getEndPosition() {
+        return endPosition;
+    }
+
+    @Override
+    public void requestSync() {
+        if (!appendBuffer.isReadable()) {
+            return;
+        }
+        if (!journal.hasFailed()) {
+            synchronized (this) {
+                queue.writeBytes(appendBuffer);
+            }
+            host.requestCommit();
+        }
+        clearBuffer(appendBuffer);
+    }
+
+    @Override
+    public long getSyncedPosition() {
+        return syncedPosition;
+    }
+
+    @Override
+    public void read(long[] positions, int byteLimit, Consumer<List<byte[]>> callback) {
+        long[] readPositions = positions.clone();
+        long lowestPosition = findLowestReadablePosition(readPositions);
+        pinRecords(lowestPosition);
+        host.executeRead(() -> {
+            try {
+                List<byte[]> records = readRecords(readPositions, byteLimit);
+                host.executeOnLoop(loopIndex, () -> callback.accept(records));
+            } catch (IOException e) {
+                journal.fail(e);
+            } finally {
+                unpinRecords(lowestPosition);
+            }
+        });
+    }
+
+    private synchronized long findLowestReadablePosition(long[] positions) {
+        long lowestPosition = Long.MAX_VALUE;
+        for (long position : positions) {
+            if (position < releasedPosition || position >= syncedPosition) {
+                throw new IllegalArgumentException("position %d is outside the synced and unreleased interval [%d, %d)"
+                        .formatted(position, releasedPosition, syncedPosition));
+            }
+            lowestPosition = Math.min(lowestPosition, position);
+        }
+        return lowestPosition;
+    }
+
+    private List<byte[]> readRecords(long[] positions, int byteLimit) throws IOException {
+        RecordCursor cursor = new RecordCursor(segments.getUsedSegments(), loopIndex, RANDOM_READ_BYTES);
+        List<byte[]> records = new ArrayList<>();
+        long byteCount = 0;
+        for (long position : positions) {
+            ByteBuffer payload = cursor.readRecord(position);
+            byte[] record = new byte[payload.remaining()];
+            payload.get(record);
+            records.add(record);
+            byteCount += record.length;
+            if (byteCount >= byteLimit) {
+                break;
+            }
+        }
+        return records;
+    }
+
+    private synchronized void pinRecords(long position) {
+        activeReadPositions.add(position);
+    }
+
+    private synchronized void unpinRecords(long position) {
+        activeReadPositions.rem(position);
+    }
+
+    /** Takes effect once every earlier append is synced, because one of them may be the checkpoint that allows it. */
+    @Override
+    public void release(long position) {
+        if (position > endPosition) {
+            throw new IllegalArgumentException("position " + position + " is above the end position " + endPosition);
+        }
+        requestSync();
+        synchronized (this) {
+            pendingReleasePosition = Math.max(pendingReleasePosition, position);
+            pendingReleaseCondition = endPosition;
+        }
+        applyPendingRelease();
+    }
+
+    private void applyPendingRelease() {
+        synchronized (this) {
+            if (pendingReleasePosition <= releasedPosition || syncedPosition < pendingReleaseCondition) {
+                return;
+            }
+            releasedPosition = pendingReleasePosition;
+        }
+        host.requestMaintenance();
+    }
+
+    /** The lowest position that the engine or a read in progress may need. */
+    synchronized long getNeededPosition() {
+        return Math.min(releasedPosition, activeReadPositions.longStream().min().orElse(Long.MAX_VALUE));
+    }
+
+    /** Moves the queued records, if any, to a chunk of {@code frame}, and returns the position after them. */
+    synchronized long moveQueueTo(ByteBuf frame) {
+        int recordsLength = queue.readableBytes();
+        if (recordsLength > 0) {
+            frame.writeInt(loopIndex).writeInt(recordsLength).writeLong(queuePosition);
+            frame.writeBytes(queue);
+            clearBuffer(queue);
+            queuePosition += recordsLength;
+        }
+        return queuePosition;
+    }
+
+    void advanceSyncedPosition(long position) {
+        if (position > syncedPosition) {
+            syncedPosition = position;
+            host.onSynced(loopIndex);
+            applyPendingRelease();
+        }
+    }
+
+    /** Empties {@code buffer} and gives up the memory of a burst. */
+    static void clearBuffer(ByteBuf buffer) {
+        buffer.clear();
+        if (buffer.capacity() > MAX_IDLE_BUFFER_BYTES) {
+            buffer.capacity(MAX_IDLE_BUFFER_BYTES);
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package io.rondo.storage.journal;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rondo.storage.CorruptStorageException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log of a node: the records of all event loops, interleaved so that one sync serves them all.
+ *
+ * <p>One thread at a time alternates {@link #writeFrame} and {@link #syncFrame}. One thread at a time, the same or
+ * another, calls {@link #maintainSegments}. After an I/O error they all do nothing.
+ */
+public final class SharedJournal implements Closeable {
+    private final JournalOptions options;
+    private final FlushTracker flushTracker;
+    private final JournalHost host;
+    private final SegmentList segments;
+    private final LoopJournal[] loops;
+    private final long recoveredOffset;
+    private final AtomicBoolean hasFailed = new AtomicBoolean();
+    private volatile long durableOffset;
+
+    // Confined to the committing thread.
+    private final ByteBuf frame = Unpooled.buffer();
+    private final long[] writtenPositions;
+    private @Nullable Segment unsyncedSegment;
+    private boolean isSealed = true;
+
+    /** Confined to the maintaining thread. */
+    private final long[] startPositions;
+
+    private SharedJournal(
+            JournalOptions options,
+            FlushTracker flushTracker,
+            JournalHost host,
+            SegmentList segments,
+            long[] startPositions,
+            long[] endPositions) {
+        this.options = options;
+        this.flushTracker = flushTracker;
+        this.host = host;
+        this.segments = segments;
+        this.startPositions = startPositions.clone();
+        writtenPositions = endPositions;
+        recoveredOffset = Frames.computeDurableOffset(endPositions);
+        durableOffset = recoveredOffset;
+        loops = new LoopJournal[options.loopCount()];
+        Arrays.setAll(loops, i -> new LoopJournal(this, segments, host, i, startPositions[i], endPositions[i]));
+    }
+
+    /** Opens the journal on the calling thread alone. */
+    public static SharedJournal open(
+            JournalDirectory directory,
+            JournalOptions options,
+            FlushTracker flushTracker,
+            JournalHost host,
+            RandomGenerator random)
+            throws IOException {
+        return open(directory, options, flushTracker, host, random, Runnable::run);
+    }
+
+    /**
+     * Opens the journal, or creates it in an empty directory. A torn tail is ignored; all other records are durable on
+     * return.
+     *
+     * @param random the source of salts, which clients must not be able to predict
+     * @param scanExecutor verifies segments, in parallel if it can
+     * @throws CorruptStorageException if synced records, or flushed rows whose records are deleted, are lost
+     */
+    public static SharedJournal open(
+            JournalDirectory directory,
+            JournalOptions options,
+            FlushTracker flushTracker,
+            JournalHost host,
+            RandomGenerator random,
+            Executor scanExecutor)
+            throws IOException {
+        Manifest manifest = Recovery.loadManifest(directory, options.loopCount());
+        long flushedWriteCount = flushTracker.getFlushedWriteCount();
+        if (flushedWriteCount < manifest.flushedWriteCount()) {
+            throw new CorruptStorageException("the row store holds %d writes, but had flushed %d"
+                    .formatted(flushedWriteCount, manifest.flushedWriteCount()));
+        }
+        SegmentList segments = new SegmentList(directory, options, random);
+        long[] endPositions;
+        try {
+            endPositions = segments.recover(manifest, scanExecutor);
+        } catch (IOException e) {
+            segments.close();
+            throw e;
+        }
+        host.requestMaintenance();
+        return new SharedJournal(options, flushTracker, host, segments, manifest.startPositions(), endPositions);
+    }
+
+    public LoopJournal getJournal(int loopIndex) {
+        return loops[loopIndex];
+    }
+
+    /** The number of record bytes ever synced. Only a loss of synced data makes it fall, and a restart adds nothing. */
+    public long getDurableOffset() {
+        return durableOffset;
+    }
+
+    /** The durable offset at the time of opening. */
+    public long getRecoveredOffset() {
+        return recoveredOffset;
+    }
+
+    public long getDiskBytes() {
+        return segments.getDiskBytes();
+    }
+
+    /** Writes every record whose sync is requested as one frame. Returns whether {@link #syncFrame} must follow. */
+    public boolean writeFrame() {
+        return writeFrame(false);
+    }
+
+    /** Whether recovery would report damage to the last records, and not take it for a torn write. */
+    public boolean isSealed() {
+        return isSealed || hasFailed();
+    }
+
+    /** Like {@link #writeFrame}, but if no record is waiting, writes the empty frame that seals the log. */
+    public boolean writeFrameOrSeal() {
+        return writeFrame(!isSealed);
+    }
+
+    private boolean writeFrame(boolean isEmptyFrameAllowed) {
+        if (unsyncedSegment != null) {
+            throw new IllegalStateException("the previous frame has not been synced");
+        }
+        if (hasFailed()) {
+            return false;
+        }
+        LoopJournal.clearBuffer(frame);
+        frame.writeZero(Frames.HEADER_BYTES);
+        for (int loopIndex = 0; loopIndex < loops.length; loopIndex++) {
+            writtenPositions[loopIndex] = loops[loopIndex].moveQueueTo(frame);
+        }
+        int frameLength = frame.writerIndex();
+        boolean isEmpty = frameLength == Frames.HEADER_BYTES;
+        if (isEmpty && !isEmptyFrameAllowed) {
+            return false;
+        }
+        frame.writeZero(Frames.alignLength(frameLength) - frameLength);
+        try {
+            Segment segment = segments.selectSegment(frame.writerIndex());
+            ByteBuffer bytes = ByteBuffer.wrap(frame.array(), 0, frame.writerIndex());
+            bytes.putLong(0, segment.getEntry().salt());
+            bytes.putInt(Frames.LENGTH_OFFSET, frameLength);
+            bytes.putLong(Frames.DURABLE_OFFSET_OFFSET, Frames.computeDurableOffset(writtenPositions));
+            bytes.putInt(Frames.CHECKSUM_OFFSET, Frames.computeFrameChecksum(bytes, frameLength));
+            int fileOffset = segment.getEndOffset();
+            segment.getFile().write(fileOffset, bytes);
+            segment.addFrame(bytes);
+            unsyncedSegment = segment;
+            isSealed = isEmpty;
+            if (fileOffset == 0) {
+                host.requestMaintenance();
+            }
+            return true;
+        } catch (IOException e) {
+            fail(e);
+            return false;
+        }
+    }
+
+    /** Syncs the frame that was written last, and raises the synced positions. */
+    public void syncFrame() {
+        Segment segment = unsyncedSegment;
+        if (segment == null) {
+            throw new IllegalStateException("no frame has been written");
+        }
+        unsyncedSegment = null;
+        try {
+            segment.getFile().sync();
+        } catch (IOException e) {
+            fail(e);
+        }
+        if (hasFailed()) {
+            return;
+        }
+        // The offset rises first: a message that a synced position releases must carry an offset that covers it.
+        durableOffset = Frames.computeDurableOffset(writtenPositions);
+        for (int loopIndex = 0; loopIndex < loops.length; loopIndex++) {
+            loops[loopIndex].advanceSyncedPosition(writtenPositions[loopIndex]);
+        }
+    }
+
+    /**
+     * Recycles the segments whose records are all released and flushed, and provides a spare segment. Segments need not
+     * be recycled in order, so an idle loop retains only those that hold its own records.
+     */
+    public void maintainSegments() {
+        if (hasFailed()) {
+            return;
+        }
+        try {
+            // A write precedes the release of its record, so the needed position must be read before the unflushed one.
+            long[] neededPositions = Arrays.stream(loops)
+                    .mapToLong(LoopJournal::getNeededPosition)
+                    .toArray();
+            for (int loopIndex = 0; loopIndex < loops.length; loopIndex++) {
+                long position = Math.min(neededPositions[loopIndex], flushTracker.getUnflushedPosition(loopIndex));
+                startPositions[loopIndex] = Math.max(startPositions[loopIndex], position);
+            }
+            List<Segment> freeSegments = segments.findSegmentsBelow(startPositions);
+            if (!freeSegments.isEmpty() || !segments.hasSpareSegment()) {
+                long[] syncedPositions = Arrays.stream(loops)
+                        .mapToLong(LoopJournal::getSyncedPosition)
+                        .toArray();
+                segments.recycleSegments(
+                        freeSegments, startPositions, syncedPositions, flushTracker.getFlushedWriteCount());
+            }
+            long unflushedBytes = segments.findSegmentsBelow(neededPositions).stream()
+                    .mapToLong(Segment::getEndOffset)
+                    .sum();
+            if (unflushedBytes > options.maxUnflushedBytes()) {
+                flushTracker.requestFlush();
+            }
+        } catch (IOException e) {
+            fail(e);
+        }
+    }
+
+    /** Stops the synced positions permanently, and tells the host if this is the first failure. */
+    public void fail(IOException cause) {
+        if (hasFailed.compareAndSet(false, true)) {
+            host.onFailure(cause);
+        }
+    }
+
+    public boolean hasFailed() {
+        return hasFailed.get();
+    }
+
+    /** Closes the files. No other call may be in progress. */
+    @Override
+    public void close() throws IOException {
+        segments.close();
+    }
+}
