@@ -114,6 +114,11 @@ public final class LoopJournal implements Journal {
     }
 
     @Override
+    public long getNodeBytes() {
+        return journal.getDurableOffset();
+    }
+
+    @Override
     public void requestSync() {
         if (!appendBuffer.isReadable()) {
             return;
