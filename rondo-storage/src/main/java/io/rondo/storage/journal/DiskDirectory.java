@@ -28,6 +28,10 @@ public final class DiskDirectory implements JournalDirectory {
         this.path = path;
     }
 
+    public static boolean hasJournal(Path directory) {
+        return Files.exists(directory.resolve(Manifest.FILE_NAME));
+    }
+
     /** Creates {@code directory} and its missing ancestors durably. */
     public static void createDirectories(Path directory) throws IOException {
         Path parent = directory.toAbsolutePath().getParent();

@@ -1,0 +1,312 @@
+package io.rondo.storage;
+
+import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.RowStore;
+import io.rondo.storage.journal.DiskDirectory;
+import io.rondo.storage.journal.JournalHost;
+import io.rondo.storage.journal.SharedJournal;
+import io.rondo.storage.rows.LoopRowStore;
+import io.rondo.storage.rows.ReadSource;
+import io.rondo.storage.rows.RowStoreHost;
+import io.rondo.storage.rows.SharedRowStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+
+/** A node's journal and row store, with the threads that do their blocking work. */
+public final class Storage implements Closeable {
+    private static final String JOURNAL_DIRECTORY = "journal";
+    private static final String ROWS_DIRECTORY = "rows";
+
+    /** How long the journal must be idle before its last frame is sealed. */
+    private static final Duration SEAL_DELAY = Duration.ofMillis(100);
+
+    /** How long row writes collect for a batch. No request waits for it. */
+    private static final Duration ROW_BATCH_INTERVAL = Duration.ofMillis(20);
+
+    private static final int READERS_PER_LOOP = 4;
+    private static final long READER_IDLE_SECONDS = 30;
+
+    private final StorageHost host;
+    private final int loopCount;
+    private final Worker committer;
+    private final Worker maintainer;
+    private final Worker rowWriter;
+    private final ExecutorService readers;
+    private final SharedRowStore rows;
+    private final SharedJournal journal;
+    private final AtomicBoolean hasFailed = new AtomicBoolean();
+    private final LongAdder syncCount = new LongAdder();
+    private final LongAdder syncNanos = new LongAdder();
+    private volatile boolean isClosed;
+
+    private Storage(StorageOptions options, StorageHost host) throws IOException {
+        this.host = host;
+        loopCount = options.loopCount();
+        committer = new Worker(createThreadBuilder().name("journal-commit"), this::commitFrames);
+        maintainer = new Worker(createThreadBuilder().name("journal-segments"), this::maintainSegments);
+        rowWriter = new Worker(createThreadBuilder().name("row-writer"), this::writeRows);
+        readers = createReaders();
+
+        Path journalDirectory = options.dataDirectory().resolve(JOURNAL_DIRECTORY);
+        Path rowsDirectory = options.dataDirectory().resolve(ROWS_DIRECTORY);
+        boolean isNew = !exists(options.dataDirectory());
+        DiskDirectory.createDirectories(rowsDirectory);
+        DiskDirectory.createDirectories(journalDirectory);
+        // A copy in the temporary directory would be left behind by every process that is killed.
+        NativeLibraryLoader.getInstance().loadLibrary(options.dataDirectory().toString());
+        RocksDB.loadLibrary();
+
+        Scheduler scheduler = new Scheduler();
+        rows = SharedRowStore.open(StorageSizes.createRowStoreOptions(options, rowsDirectory), scheduler, isNew);
+        try {
+            journal = SharedJournal.open(
+                    new DiskDirectory(journalDirectory),
+                    StorageSizes.createJournalOptions(options),
+                    rows,
+                    scheduler,
+                    new SecureRandom(),
+                    ForkJoinPool.commonPool());
+        } catch (IOException e) {
+            rows.close();
+            throw e;
+        }
+    }
+
+    /** Whether {@code dataDirectory} holds a journal. Otherwise {@link #open} creates empty storage. */
+    public static boolean exists(Path dataDirectory) {
+        return DiskDirectory.hasJournal(dataDirectory.resolve(JOURNAL_DIRECTORY));
+    }
+
+    /**
+     * Opens or creates the storage in a data directory.
+     *
+     * @throws CorruptStorageException if synced data is damaged or missing
+     * @throws IOException for other errors, such as an unknown format version or another loop count
+     */
+    public static Storage open(StorageOptions options, StorageHost host) throws IOException {
+        Storage storage = new Storage(options, host);
+        for (int loopIndex = 0; loopIndex < options.loopCount(); loopIndex++) {
+            long rowPosition = storage.rows.getRowStore(loopIndex).getRecoveredPosition();
+            long endPosition = storage.getJournal(loopIndex).getEndPosition();
+            if (rowPosition >= endPosition) {
+                storage.closeFiles();
+                throw new CorruptStorageException(
+                        "the journal of loop %d ends at position %d, but the row store holds a write of position %d"
+                                .formatted(loopIndex, endPosition, rowPosition));
+            }
+        }
+        storage.committer.start();
+        storage.maintainer.start();
+        storage.rowWriter.start();
+        return storage;
+    }
+
+    private Thread.Builder createThreadBuilder() {
+        return Thread.ofPlatform().daemon().uncaughtExceptionHandler((_, cause) -> fail(cause));
+    }
+
+    /** The queue holds at most one task for each of the engines' requests, whose number they limit. */
+    private ExecutorService createReaders() {
+        int threadCount = READERS_PER_LOOP * loopCount;
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                READER_IDLE_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                createThreadBuilder().name("storage-read-", 0).factory());
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
+    }
+
+    /** The journal of an event loop, to be used on that loop alone. Loops may replay in parallel. */
+    public Journal getJournal(int loopIndex) {
+        return journal.getJournal(loopIndex);
+    }
+
+    /** The row store of an event loop, to be used on that loop alone. */
+    public RowStore getRowStore(int loopIndex) {
+        return rows.getRowStore(loopIndex);
+    }
+
+    /** The number of journal bytes ever synced. Only a loss of synced data makes it fall. Any thread may call. */
+    public long getDurableOffset() {
+        return journal.getDurableOffset();
+    }
+
+    /** The durable offset at the time of opening. If a peer saw a higher one before, the disk has been rolled back. */
+    public long getRecoveredOffset() {
+        return journal.getRecoveredOffset();
+    }
+
+    /** Any thread may call. After {@link #close}, every metric is 0. */
+    public synchronized long getMetric(StorageMetric metric) {
+        if (isClosed) {
+            return 0;
+        }
+        try {
+            return switch (metric) {
+                case JOURNAL_SYNCS -> syncCount.sum();
+                case JOURNAL_SYNC_MICROS -> TimeUnit.NANOSECONDS.toMicros(syncNanos.sum());
+                case JOURNAL_WRITTEN_BYTES -> getDurableOffset() - getRecoveredOffset();
+                case JOURNAL_DISK_BYTES -> journal.getDiskBytes();
+                case ROW_CACHE_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.ROW_CACHE));
+                case ROW_MEMORY_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.MEMORY));
+                case ROW_FILE_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.FILES));
+                case ROW_BACKLOG_BYTES -> sumLoops(LoopRowStore::getBacklogBytes);
+                case ROW_DISK_BYTES -> rows.getDiskBytes();
+                case ROW_PENDING_COMPACTION_BYTES -> rows.getPendingCompactionBytes();
+            };
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private long sumLoops(ToLongFunction<LoopRowStore> getValue) {
+        return IntStream.range(0, loopCount)
+                .mapToObj(rows::getRowStore)
+                .mapToLong(getValue)
+                .sum();
+    }
+
+    private void commitFrames(Worker worker) {
+        boolean hasRequest = journal.isSealed() ? worker.waitForRequest() : worker.waitForRequest(SEAL_DELAY);
+        commitFrame(!hasRequest);
+    }
+
+    private void commitFrame(boolean isSealDue) {
+        long startNanos = System.nanoTime();
+        if (isSealDue ? journal.writeFrameOrSeal() : journal.writeFrame()) {
+            journal.syncFrame();
+            syncCount.increment();
+            syncNanos.add(System.nanoTime() - startNanos);
+        }
+    }
+
+    private void maintainSegments(Worker worker) {
+        if (worker.waitForRequest()) {
+            journal.maintainSegments();
+        }
+    }
+
+    private void writeRows(Worker worker) {
+        if (worker.waitForRequest()) {
+            LockSupport.parkNanos(ROW_BATCH_INTERVAL.toNanos());
+            boolean hasMoreChanges = true;
+            while (hasMoreChanges) {
+                hasMoreChanges = rows.writeBatch();
+            }
+        }
+    }
+
+    private void fail(Throwable cause) {
+        if (hasFailed.compareAndSet(false, true)) {
+            journal.fail(new IOException("storage has failed", cause));
+            host.onFatalError(cause);
+        }
+    }
+
+    /**
+     * Syncs the records whose sync was requested, flushes the rows and closes the files. The event loops must have
+     * stopped using their journals and row stores.
+     */
+    @Override
+    public synchronized void close() throws IOException {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        try {
+            committer.stop();
+            maintainer.stop();
+            rowWriter.stop();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while stopping the storage threads");
+        }
+        try {
+            if (!hasFailed.get()) {
+                commitFrame(false);
+                commitFrame(true);
+                rows.flush();
+            }
+        } finally {
+            closeFiles();
+        }
+    }
+
+    private void closeFiles() throws IOException {
+        readers.close();
+        rows.close();
+        journal.close();
+    }
+
+    private final class Scheduler implements JournalHost, RowStoreHost {
+        @Override
+        public void requestCommit() {
+            committer.requestWork();
+        }
+
+        @Override
+        public void requestMaintenance() {
+            maintainer.requestWork();
+        }
+
+        @Override
+        public void requestBatch() {
+            rowWriter.requestWork();
+        }
+
+        @Override
+        public void executeRead(Runnable task) {
+            readers.execute(task);
+        }
+
+        @Override
+        public void executeOnLoop(int loopIndex, Runnable task) {
+            if (!isClosed) {
+                host.executeOnLoop(loopIndex, task);
+            }
+        }
+
+        @Override
+        public void onSynced(int loopIndex) {
+            if (!isClosed) {
+                host.wakeLoop(loopIndex);
+            }
+            rowWriter.requestWork();
+        }
+
+        @Override
+        public long getSyncedPosition(int loopIndex) {
+            return journal.getJournal(loopIndex).getSyncedPosition();
+        }
+
+        @Override
+        public boolean isReplaying(int loopIndex) {
+            return journal.getJournal(loopIndex).isReplaying();
+        }
+
+        @Override
+        public void onFailure(IOException cause) {
+            fail(cause);
+        }
+    }
+}

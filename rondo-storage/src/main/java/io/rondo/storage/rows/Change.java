@@ -1,0 +1,26 @@
+package io.rondo.storage.rows;
+
+import io.rondo.protocol.row.Write;
+import java.util.List;
+
+/**
+ * The writes of one {@code RowStore.write} call.
+ *
+ * @param sequence counts the changes of a loop, across restarts
+ * @param sizeBytes an estimate of the heap memory that the change retains
+ */
+record Change(long sequence, long journalPosition, List<Write> writes, long sizeBytes) {
+    /** The size of the objects around each key and value. */
+    private static final int WRITE_OVERHEAD_BYTES = 192;
+
+    static Change of(long sequence, long journalPosition, List<Write> writes) {
+        long sizeBytes = 0;
+        for (Write write : writes) {
+            sizeBytes += WRITE_OVERHEAD_BYTES + write.key().length;
+            if (write instanceof Write.Put put) {
+                sizeBytes += put.value().length;
+            }
+        }
+        return new Change(sequence, journalPosition, List.copyOf(writes), sizeBytes);
+    }
+}

@@ -1,0 +1,68 @@
+package io.rondo.storage.rows;
+
+import io.rondo.protocol.row.Keys;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.TablePropertiesCollectorFactory;
+
+/** The configuration of RocksDB. journal/row-store.md has the measurements behind it. */
+final class DatabaseOptions implements AutoCloseable {
+    private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final int MAX_MEMTABLES = 4;
+    private static final int MAX_MEMTABLE_RANGE_DELETIONS = 1024;
+    private static final int DELETION_WINDOW_KEYS = 8192;
+    private static final int MAX_DELETIONS_IN_WINDOW = 4096;
+
+    private final Cache blockCache;
+    private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    private final Options options = new Options();
+
+    DatabaseOptions(RowStoreOptions storeOptions, boolean isNew) {
+        blockCache = new LRUCache(storeOptions.blockCacheBytes());
+        options.setCreateIfMissing(isNew)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setAvoidFlushDuringShutdown(true)
+                .setAllowFAllocate(false)
+                .setBytesPerSync(1 << 20)
+                .setMaxBackgroundJobs(Math.max(2, storeOptions.loopCount()))
+                .setInfoLogLevel(InfoLogLevel.INFO_LEVEL)
+                .setMaxLogFileSize(1 << 20)
+                .setKeepLogFileNum(4)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0)
+                .setAllowConcurrentMemtableWrite(false)
+                .setWriteBufferSize(storeOptions.memtableBytes())
+                .setMaxWriteBufferNumber(MAX_MEMTABLES)
+                .useFixedLengthPrefixExtractor(Keys.TOKEN_LENGTH)
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_DELETIONS)
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockCache(blockCache)
+                        .setFilterPolicy(filter)
+                        .setCacheIndexAndFilterBlocks(true)
+                        .setPinL0FilterAndIndexBlocksInCache(true));
+        options.setTablePropertiesCollectorFactory(
+                List.of(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                        DELETION_WINDOW_KEYS, MAX_DELETIONS_IN_WINDOW, 0)));
+    }
+
+    Options getOptions() {
+        return options;
+    }
+
+    @Override
+    public void close() {
+        options.close();
+        filter.close();
+        blockCache.close();
+    }
+}

@@ -1,0 +1,128 @@
+package io.rondo.storage.rows;
+
+import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * One event loop's view of the {@link SharedRowStore}. A change stays in the overlay until the database holds it and
+ * every read that began before then has finished.
+ */
+public final class LoopRowStore implements RowStore {
+    private final RowStoreHost host;
+    private final int loopIndex;
+    private final long maxBacklogBytes;
+    private final long recoveredPosition;
+    private final ChangeQueue queue;
+    private final Overlay overlay = new Overlay();
+    private final RowCache cache;
+    private final RowReader reader;
+
+    /** The changes in the overlay, oldest first. */
+    private final ArrayDeque<Change> changes = new ArrayDeque<>();
+
+    private final AtomicLong backlogBytes = new AtomicLong();
+    private long lastSequence;
+    private long lastPosition;
+
+    LoopRowStore(RowStoreOptions options, RowDatabase database, RowStoreHost host, int loopIndex, Watermark watermark) {
+        this.host = host;
+        this.loopIndex = loopIndex;
+        maxBacklogBytes = options.maxBacklogBytes();
+        recoveredPosition = watermark.journalPosition();
+        lastSequence = watermark.sequence();
+        queue = new ChangeQueue(lastSequence);
+        cache = new RowCache(options.rowCacheBytes());
+        reader = new RowReader(database, host, loopIndex, overlay, cache, queue, this::trimOverlay);
+    }
+
+    @Override
+    public void write(long journalPosition, List<Write> writes) {
+        if (journalPosition < lastPosition) {
+            throw new IllegalArgumentException(
+                    "journalPosition " + journalPosition + " is below the previous one, " + lastPosition);
+        }
+        for (Write write : writes) {
+            if (write instanceof Write.DeleteInterval interval
+                    && Keys.ORDER.compare(interval.key(), interval.end()) >= 0) {
+                throw new IllegalArgumentException("the end of a deleted interval must be above its key");
+            }
+        }
+        lastPosition = journalPosition;
+        boolean isReplaying = host.isReplaying(loopIndex);
+        // Several changes can share a position, so those at the recovered position itself may be incomplete.
+        if (writes.isEmpty() || (isReplaying && journalPosition < recoveredPosition)) {
+            return;
+        }
+        Change change = Change.of(++lastSequence, journalPosition, writes);
+        overlay.add(change);
+        for (Write write : change.writes()) {
+            cache.apply(write);
+        }
+        changes.add(change);
+        backlogBytes.setRelease(backlogBytes.getPlain() + change.sizeBytes());
+        queue.add(change);
+        host.requestBatch();
+        if (isReplaying && isBacklogged()) {
+            limitReplayBacklog();
+        }
+    }
+
+    /** A replaying loop runs no tasks and cannot refuse writes, but it serves nobody either, so it may wait. */
+    private void limitReplayBacklog() {
+        Change oldestChange = changes.getFirst();
+        if (oldestChange.journalPosition() < host.getSyncedPosition(loopIndex)) {
+            queue.waitUntilWritten(oldestChange.sequence());
+            trimOverlay();
+        }
+    }
+
+    @Override
+    public void read(List<Span> spans, Consumer<List<Page>> callback) {
+        reader.read(spans, callback);
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return backlogBytes.getPlain() > maxBacklogBytes;
+    }
+
+    /** Removes the changes that the database holds and no read needs. Runs on the event loop. */
+    void trimOverlay() {
+        long sequence = reader.getRemovableSequence();
+        long byteCount = backlogBytes.getPlain();
+        while (!changes.isEmpty() && changes.getFirst().sequence() <= sequence) {
+            Change change = changes.removeFirst();
+            overlay.remove(change);
+            byteCount -= change.sizeBytes();
+        }
+        backlogBytes.setRelease(byteCount);
+    }
+
+    /** The journal position of the last write that the database held when it was opened. */
+    public long getRecoveredPosition() {
+        return recoveredPosition;
+    }
+
+    public long getBacklogBytes() {
+        return backlogBytes.get();
+    }
+
+    public long getReadCount(ReadSource source) {
+        return reader.getReadCount(source);
+    }
+
+    ChangeQueue getQueue() {
+        return queue;
+    }
+
+    void close() {
+        cache.close();
+    }
+}

@@ -1,0 +1,47 @@
+package io.rondo.storage.rows;
+
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the rows of a span until they reach one of its limits. */
+final class PageBuilder {
+    private final Span span;
+    private final List<Row> rows = new ArrayList<>();
+    private long byteCount;
+    private boolean isFull;
+
+    PageBuilder(Span span) {
+        this.span = span;
+    }
+
+    /** The page of a span that is a single key. */
+    static Page createKeyPage(Span span, byte @Nullable [] value) {
+        if (value == null) {
+            return Page.EMPTY;
+        }
+        boolean isTruncated = hasReachedLimit(span, 1, (long) span.start().length + value.length);
+        return new Page(List.of(new Row(span.start(), value)), isTruncated);
+    }
+
+    private static boolean hasReachedLimit(Span span, int rowCount, long byteCount) {
+        return rowCount >= span.rowLimit() || byteCount >= span.byteLimit();
+    }
+
+    void add(Row row) {
+        rows.add(row);
+        byteCount += row.key().length + row.value().length;
+        isFull = hasReachedLimit(span, rows.size(), byteCount);
+    }
+
+    boolean isFull() {
+        return isFull;
+    }
+
+    Page build() {
+        return new Page(rows, isFull);
+    }
+}

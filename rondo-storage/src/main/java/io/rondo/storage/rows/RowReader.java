@@ -1,0 +1,217 @@
+package io.rondo.storage.rows;
+
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads of one event loop. What memory cannot answer goes to reader threads, and is merged with the overlay when it
+ * returns. The instant of a read is therefore that of its callback, and it needs no database snapshot.
+ */
+final class RowReader {
+    /** The reads of a task share two thread wake-ups, but each waits for the disk reads of the others. */
+    private static final int MAX_READS_PER_TASK = 8;
+
+    private final RowDatabase database;
+    private final RowStoreHost host;
+    private final int loopIndex;
+    private final Overlay overlay;
+    private final RowCache cache;
+    private final ChangeQueue queue;
+    private final Runnable completionListener;
+    private final AtomicLongArray readCounts = new AtomicLongArray(ReadSource.values().length);
+
+    /** Oldest first. Finished reads stay until they are first. */
+    private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
+
+    private List<PendingRead> unsubmittedReads = new ArrayList<>();
+
+    private static final class PendingRead {
+        final List<SpanRead> spanReads;
+        final Consumer<List<Page>> callback;
+        /** The last change that the database held when the read began. */
+        final long writtenSequence;
+
+        /** The spans that need the database next. */
+        final List<SpanRead> incompleteReads = new ArrayList<>();
+
+        boolean isFinished;
+
+        PendingRead(List<SpanRead> spanReads, Consumer<List<Page>> callback, long writtenSequence) {
+            this.spanReads = spanReads;
+            this.callback = callback;
+            this.writtenSequence = writtenSequence;
+        }
+    }
+
+    RowReader(
+            RowDatabase database,
+            RowStoreHost host,
+            int loopIndex,
+            Overlay overlay,
+            RowCache cache,
+            ChangeQueue queue,
+            Runnable completionListener) {
+        this.database = database;
+        this.host = host;
+        this.loopIndex = loopIndex;
+        this.overlay = overlay;
+        this.cache = cache;
+        this.queue = queue;
+        this.completionListener = completionListener;
+    }
+
+    void read(List<Span> spans, Consumer<List<Page>> callback) {
+        // Read before the database is, so that it does not cover a batch that the reads below have missed.
+        long writtenSequence = queue.getWrittenSequence();
+        List<Page> pages = new ArrayList<>(spans.size());
+        List<SpanRead> spanReads = null;
+        for (Span span : spans) {
+            SpanRead spanRead = span.end() == null ? null : new SpanRead(span);
+            Page page = spanRead == null ? readKey(span) : readInterval(spanRead);
+            if (page != null && spanReads == null) {
+                pages.add(page);
+                continue;
+            }
+            if (spanReads == null) {
+                spanReads = new ArrayList<>(spans.size());
+                for (int i = 0; i < pages.size(); i++) {
+                    spanReads.add(createSpanRead(spans.get(i), pages.get(i)));
+                }
+            }
+            spanReads.add(page == null && spanRead != null ? spanRead : createSpanRead(span, page));
+        }
+        if (spanReads == null) {
+            callback.accept(pages);
+        } else {
+            PendingRead read = new PendingRead(spanReads, callback, writtenSequence);
+            pendingReads.add(read);
+            continueRead(read);
+        }
+    }
+
+    private static SpanRead createSpanRead(Span span, @Nullable Page page) {
+        SpanRead read = new SpanRead(span);
+        if (page != null) {
+            read.addPage(page);
+        }
+        return read;
+    }
+
+    private @Nullable Page readKey(Span span) {
+        Page page = cache.readKey(span);
+        if (page != null) {
+            countRead(ReadSource.ROW_CACHE);
+            return page;
+        }
+        Overlay.Entry entry = overlay.find(span.start());
+        page = entry == null ? database.readKeyFromMemory(span) : PageBuilder.createKeyPage(span, entry.value());
+        if (page != null) {
+            countRead(ReadSource.MEMORY);
+            cache.fill(span, page);
+        }
+        return page;
+    }
+
+    private @Nullable Page readInterval(SpanRead read) {
+        Span span = read.getSpan();
+        if (Keys.ORDER.compare(span.start(), SpanRead.getEnd(span)) >= 0) {
+            return Page.EMPTY;
+        }
+        Page page = cache.readInterval(read);
+        if (page != null) {
+            countRead(ReadSource.ROW_CACHE);
+        }
+        return page;
+    }
+
+    private void continueRead(PendingRead read) {
+        read.incompleteReads.clear();
+        List<Page> pages = new ArrayList<>(read.spanReads.size());
+        for (SpanRead spanRead : read.spanReads) {
+            Page page = spanRead.merge(overlay);
+            if (page == null) {
+                read.incompleteReads.add(spanRead);
+                countRead(ReadSource.FILES);
+            } else {
+                pages.add(page);
+            }
+        }
+        if (!read.incompleteReads.isEmpty()) {
+            scheduleRead(read);
+            return;
+        }
+        for (int i = 0; i < pages.size(); i++) {
+            SpanRead spanRead = read.spanReads.get(i);
+            if (spanRead.hasReadDatabase()) {
+                cache.fill(spanRead.getSpan(), pages.get(i));
+            }
+        }
+        read.isFinished = true;
+        while (!pendingReads.isEmpty() && pendingReads.getFirst().isFinished) {
+            pendingReads.removeFirst();
+        }
+        read.callback.accept(pages);
+    }
+
+    /** Collects the reads of one iteration of the event loop. A scan of many tokens is slow, and goes alone. */
+    private void scheduleRead(PendingRead read) {
+        Span span = read.incompleteReads.getFirst().getSpan();
+        if (span.getFirstToken() != span.getLastToken()) {
+            host.executeRead(() -> readDatabase(List.of(read)));
+            return;
+        }
+        unsubmittedReads.add(read);
+        if (unsubmittedReads.size() == 1) {
+            host.executeOnLoop(loopIndex, this::submitReads);
+        } else if (unsubmittedReads.size() == MAX_READS_PER_TASK) {
+            submitReads();
+        }
+    }
+
+    private void submitReads() {
+        List<PendingRead> reads = unsubmittedReads;
+        if (!reads.isEmpty()) {
+            unsubmittedReads = new ArrayList<>();
+            host.executeRead(() -> readDatabase(reads));
+        }
+    }
+
+    /** Runs on a reader thread, which owns {@code reads} until it returns them to the event loop. */
+    private void readDatabase(List<PendingRead> reads) {
+        try {
+            for (PendingRead read : reads) {
+                for (SpanRead spanRead : read.incompleteReads) {
+                    spanRead.addPage(database.readPage(spanRead.createRequest()));
+                }
+            }
+        } catch (IOException e) {
+            host.onFailure(e);
+            return;
+        }
+        host.executeOnLoop(loopIndex, () -> {
+            reads.forEach(this::continueRead);
+            completionListener.run();
+        });
+    }
+
+    /** The last change that the database holds and that no pending read can have missed there. */
+    long getRemovableSequence() {
+        return pendingReads.isEmpty() ? queue.getWrittenSequence() : pendingReads.getFirst().writtenSequence;
+    }
+
+    private void countRead(ReadSource source) {
+        readCounts.setRelease(source.ordinal(), readCounts.getPlain(source.ordinal()) + 1);
+    }
+
+    long getReadCount(ReadSource source) {
+        return readCounts.get(source.ordinal());
+    }
+}

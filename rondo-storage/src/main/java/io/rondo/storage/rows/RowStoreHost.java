@@ -1,0 +1,23 @@
+package io.rondo.storage.rows;
+
+import java.io.IOException;
+
+/** Schedules the work of a {@link SharedRowStore}, and tells it the state of the journal. */
+public interface RowStoreHost {
+    /** Asks for {@link SharedRowStore#writeBatch}. */
+    void requestBatch();
+
+    /** Runs a task that blocks on disk reads. */
+    void executeRead(Runnable task);
+
+    /** Queues {@code task} for an event loop. */
+    void executeOnLoop(int loopIndex, Runnable task);
+
+    long getSyncedPosition(int loopIndex);
+
+    /** Whether the calling event loop is replaying its journal. */
+    boolean isReplaying(int loopIndex);
+
+    /** A read or write of the database has failed. The read's callback never runs. */
+    void onFailure(IOException cause);
+}

@@ -1,0 +1,166 @@
+package io.rondo.storage.rows;
+
+import io.rondo.storage.journal.FlushTracker;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.WriteBatch;
+
+/** The rows of a node. It has no threads of its own; one thread at a time calls {@link #writeBatch}. */
+public final class SharedRowStore implements FlushTracker, AutoCloseable {
+    /** Range tombstones slow every read of their memtable, so an interval with few rows is deleted row by row. */
+    private static final int MAX_POINT_DELETES = 256;
+
+    private static final long MAX_BATCH_BYTES_PER_LOOP = 4 << 20;
+
+    private final RowDatabase database;
+    private final RowStoreHost host;
+    private final List<LoopRowStore> loops;
+    private final long maxBatchBytesPerLoop;
+    private final BatchEncoder encoder = new BatchEncoder();
+
+    /** Set after a batch is lost. A later batch would carry a watermark that covers the lost changes. */
+    private boolean hasFailed;
+
+    private SharedRowStore(RowStoreOptions options, RowDatabase database, RowStoreHost host, List<LoopRowStore> loops) {
+        this.database = database;
+        this.host = host;
+        this.loops = loops;
+        maxBatchBytesPerLoop = Math.min(MAX_BATCH_BYTES_PER_LOOP, options.maxBacklogBytes() / 4 + 1);
+    }
+
+    /** Opens the store. Unless {@code isNew} is set, a missing database is corruption. */
+    public static SharedRowStore open(RowStoreOptions options, RowStoreHost host, boolean isNew) throws IOException {
+        RowDatabase database = RowDatabase.open(options, isNew);
+        List<LoopRowStore> loops = new ArrayList<>();
+        try {
+            for (int loopIndex = 0; loopIndex < options.loopCount(); loopIndex++) {
+                loops.add(
+                        new LoopRowStore(options, database, host, loopIndex, database.readFlushedWatermark(loopIndex)));
+            }
+        } catch (IOException e) {
+            database.close();
+            throw e;
+        }
+        return new SharedRowStore(options, database, host, List.copyOf(loops));
+    }
+
+    public LoopRowStore getRowStore(int loopIndex) {
+        return loops.get(loopIndex);
+    }
+
+    /**
+     * Writes changes whose journal records are synced to the database, as one sorted batch that holds only the last
+     * write to each key. Returns whether more such changes are waiting.
+     */
+    public boolean writeBatch() {
+        if (hasFailed) {
+            return false;
+        }
+        Overlay batch = new Overlay();
+        List<List<Change>> changesByLoop = new ArrayList<>();
+        boolean hasMoreChanges = false;
+        for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
+            List<Change> changes = new ArrayList<>();
+            hasMoreChanges |= loops.get(loopIndex)
+                    .getQueue()
+                    .moveSyncedChanges(host.getSyncedPosition(loopIndex), maxBatchBytesPerLoop, changes);
+            changes.forEach(batch::add);
+            changesByLoop.add(changes);
+        }
+        if (changesByLoop.stream().allMatch(List::isEmpty)) {
+            return false;
+        }
+        try {
+            encodeRows(batch);
+            encodeWatermarks(changesByLoop);
+            try (WriteBatch writeBatch = encoder.build()) {
+                database.write(writeBatch);
+            }
+        } catch (IOException e) {
+            hasFailed = true;
+            loops.forEach(loop -> loop.getQueue().markFailed());
+            host.onFailure(e);
+            return false;
+        }
+        for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
+            if (!changesByLoop.get(loopIndex).isEmpty()) {
+                LoopRowStore loop = loops.get(loopIndex);
+                loop.getQueue()
+                        .setWrittenSequence(
+                                changesByLoop.get(loopIndex).getLast().sequence());
+                host.executeOnLoop(loopIndex, loop::trimOverlay);
+            }
+        }
+        return hasMoreChanges;
+    }
+
+    private void encodeRows(Overlay batch) throws IOException {
+        for (DeletedIntervals.Interval interval : batch.getDeletedIntervals().getAll()) {
+            List<byte[]> keys = database.listKeys(interval.start(), interval.end(), MAX_POINT_DELETES);
+            if (keys == null) {
+                encoder.deleteRange(interval.start(), interval.end());
+            } else {
+                keys.forEach(encoder::delete);
+            }
+        }
+        batch.forEachEntry(entry -> {
+            if (entry.value() == null) {
+                encoder.delete(entry.key());
+            } else {
+                encoder.put(entry.key(), entry.value());
+            }
+        });
+    }
+
+    private void encodeWatermarks(List<List<Change>> changesByLoop) {
+        for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
+            if (!changesByLoop.get(loopIndex).isEmpty()) {
+                Change change = changesByLoop.get(loopIndex).getLast();
+                Watermark watermark = new Watermark(change.sequence(), change.journalPosition());
+                encoder.put(RowDatabase.getWatermarkKey(loopIndex), watermark.encode());
+            }
+        }
+    }
+
+    @Override
+    public long getUnflushedPosition(int loopIndex) throws IOException {
+        long addedSequence = loops.get(loopIndex).getQueue().getAddedSequence();
+        Watermark flushed = database.readFlushedWatermark(loopIndex);
+        return flushed.sequence() >= addedSequence ? Long.MAX_VALUE : flushed.journalPosition();
+    }
+
+    @Override
+    public void requestFlush() throws IOException {
+        database.requestFlush();
+    }
+
+    /** Flushes every written batch and waits for that. */
+    public void flush() throws IOException {
+        database.flush(true);
+    }
+
+    @Override
+    public long getFlushedWriteCount() throws IOException {
+        long writeCount = 0;
+        for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
+            writeCount += database.readFlushedWatermark(loopIndex).sequence();
+        }
+        return writeCount;
+    }
+
+    public long getDiskBytes() throws IOException {
+        return database.getProperty("rocksdb.total-sst-files-size");
+    }
+
+    public long getPendingCompactionBytes() throws IOException {
+        return database.getProperty("rocksdb.estimate-pending-compaction-bytes");
+    }
+
+    /** Closes the store without flushing it. No other call may be in progress. */
+    @Override
+    public void close() {
+        loops.forEach(LoopRowStore::close);
+        database.close();
+    }
+}
