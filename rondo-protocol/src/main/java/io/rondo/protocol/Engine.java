@@ -48,6 +48,7 @@ import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.RestartNotice;
 import io.rondo.protocol.message.Rows;
+import io.rondo.protocol.message.Scrub;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.read.Reader;
 import io.rondo.protocol.recovery.Resolver;
@@ -63,6 +64,7 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.scrub.Scrubber;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import java.util.ArrayDeque;
@@ -100,6 +102,7 @@ public final class Engine implements Database {
     private final CatchUpSource catchUpSource;
     private final CatchUp catchUp;
     private final Checkpointer checkpointer;
+    private final Scrubber scrubber;
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private Scheduler.Timer tick = Scheduler.Timer.NONE;
     private boolean isIdle = true;
@@ -125,6 +128,7 @@ public final class Engine implements Database {
         catchUpSource = new CatchUpSource(context, state, decisions);
         catchUp = new CatchUp(context, state, learner, watermarks);
         checkpointer = new Checkpointer(context, state, catchUpSource);
+        scrubber = new Scrubber(context, state);
     }
 
     /** Replays the journal and starts the restart handshake. */
@@ -158,7 +162,7 @@ public final class Engine implements Database {
         if (message instanceof Message.Reply) {
             context.getPeers().onReply(senderNodeId);
         }
-        if (isIdle && !(message instanceof Ping || message instanceof Pong)) {
+        if (isIdle && !(message instanceof Ping || message instanceof Pong || message instanceof Scrub)) {
             scheduleTick(false);
         }
         dispatch(new Address(senderNodeId, senderLoopIndex), message);
@@ -194,6 +198,11 @@ public final class Engine implements Database {
     @Override
     public void read(List<Span> spans, Callback<ReadResult> callback) {
         reader.read(spans, callback);
+    }
+
+    /** Has the other replicas compare the next {@code chunkBytes} of this engine's rows. The host sets the pace. */
+    public void scrubNextChunk() {
+        scrubber.scrubNextChunk();
     }
 
     /** The status of every range that this loop holds. */
@@ -273,6 +282,7 @@ public final class Engine implements Database {
                 completion.onResult(range, result);
             }
             case Progress progress -> watermarks.onProgress(sender, range, progress);
+            case Scrub scrub -> scrubber.onScrub(sender, range, scrub);
             case RestartNotice notice -> {
                 context.getPeers().onRestart(notice.notice());
                 handshake.onNotice(sender, range, notice.notice());

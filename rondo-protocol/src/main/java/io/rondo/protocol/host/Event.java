@@ -46,6 +46,8 @@ public enum Event {
     CATCH_UP_FROM_SNAPSHOT,
     /** Bytes of rows received in snapshots. */
     SNAPSHOT_BYTES,
+    /** Tokens whose rows a scrub compared with another replica's. */
+    SCRUB_COMPARED,
     CHECKPOINT,
     /** Transactions written again so that old journal segments can be deleted. */
     RECORD_RELOCATED,

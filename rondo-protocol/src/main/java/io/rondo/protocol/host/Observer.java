@@ -25,6 +25,9 @@ public interface Observer {
     /** This replica applied a transaction to one token. Not called for journal replay or catch-up. */
     default void onApplied(TxnId id, Timestamp timestamp, Effect effect) {}
 
+    /** A scrub found that this replica and {@code peerNodeId} hold different rows for {@code token}. */
+    default void onReplicasDiffer(int range, long token, int peerNodeId) {}
+
     /** This replica has applied every transaction of {@code range} below either bound that will ever commit. */
     default void onComplete(int range, long completeMicros, int drainedEpoch) {}
 }

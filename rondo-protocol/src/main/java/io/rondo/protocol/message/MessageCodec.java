@@ -42,7 +42,8 @@ public final class MessageCodec {
             new Type(CatchUpRefusal.class, CatchUpRefusal::readFrom),
             new Type(NewerEpoch.class, NewerEpoch::readFrom),
             new Type(Ping.class, Ping::readFrom),
-            new Type(Pong.class, Pong::readFrom));
+            new Type(Pong.class, Pong::readFrom),
+            new Type(Scrub.class, Scrub::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

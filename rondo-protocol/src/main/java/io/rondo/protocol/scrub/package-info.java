@@ -1,0 +1,2 @@
+/** Compares replicas in the background. */
+package io.rondo.protocol.scrub;
