@@ -146,6 +146,8 @@ final class JournalRecords {
         }
         for (Apply outcome : Wire.readList(buffer, Apply::readFrom)) {
             tables.learnOutcome(txn, outcome);
+            // A relocated record follows the applied part, which alone would imply that the outcome is replicated.
+            txn.outcome = outcome.isReplicated() ? null : outcome;
         }
     }
 
