@@ -111,6 +111,7 @@ public final class CatchUp {
         final long requiredMicros;
         Scheduler.Timer timer = Scheduler.Timer.NONE;
         long deadlineMicros;
+        long copyId;
         int chunkIndex;
         boolean isAwaitingChunk;
 
@@ -139,12 +140,13 @@ public final class CatchUp {
         void storeChunk(CatchUpChunk chunk) {
             timer.cancel();
             isAwaitingChunk = false;
-            if (range.isDropped()) {
+            if (range.isDropped() || (chunkIndex > 0 && chunk.copyId() != copyId)) {
                 abort();
                 return;
             }
             watermarks.adopt(range, chunk.watermarkMicros());
             if (chunkIndex++ == 0) {
+                copyId = chunk.copyId();
                 state.startCopy(range, chunk.isSnapshot());
             }
             chunk.outcomes().forEach(context::deliverLocally);

@@ -79,6 +79,7 @@ public final class CatchUpSource {
     }
 
     private final class Session {
+        final long copyId = context.createRequestId();
         final SessionKey key;
         final RangeState range;
         final int copyCount;
@@ -155,6 +156,7 @@ public final class CatchUpSource {
                         readRows(rows -> {
                             lastChunk = new CatchUpChunk(
                                     key.sessionId(),
+                                    copyId,
                                     chunkIndex,
                                     isSnapshot,
                                     watermarkMicros,

@@ -9,6 +9,7 @@ import java.util.List;
 /**
  * Part of a copy of a range. After the last, the receiver's rows equal the source's at one instant.
  *
+ * @param copyId identifies the source's state of the session, which a repeated first request can create a second time
  * @param outcomes the whole outcomes of those of {@code applied} that are not yet replicated
  * @param applied outcomes on single tokens, in the order of application
  * @param rows the next rows of a snapshot, which are written after {@code applied}
@@ -16,6 +17,7 @@ import java.util.List;
  */
 public record CatchUpChunk(
         long sessionId,
+        long copyId,
         int chunkIndex,
         boolean isSnapshot,
         long watermarkMicros,
@@ -30,6 +32,7 @@ public record CatchUpChunk(
     @Override
     public void writeTo(ByteBuf buffer) {
         buffer.writeLong(sessionId);
+        buffer.writeLong(copyId);
         buffer.writeInt(chunkIndex);
         buffer.writeBoolean(isSnapshot);
         buffer.writeLong(watermarkMicros);
@@ -43,6 +46,7 @@ public record CatchUpChunk(
 
     static CatchUpChunk readFrom(ByteBuf buffer) {
         return new CatchUpChunk(
+                buffer.readLong(),
                 buffer.readLong(),
                 buffer.readInt(),
                 buffer.readBoolean(),
