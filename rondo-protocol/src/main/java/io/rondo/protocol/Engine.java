@@ -115,7 +115,7 @@ public final class Engine implements Database {
         decisions = new DecisionSource(context, state);
         acceptor = new Acceptor(context, state, handshake, decisions);
         replicator = new OutcomeReplicator(context);
-        resolver = new Resolver(context, state, watermarks, replicator, this::executeForCoordinator);
+        resolver = new Resolver(context, state, decisions, watermarks, replicator, this::executeForCoordinator);
         Waits waits = new Waits(context, state, resolver);
         learner = new Learner(context, state, waits);
         rowSource = new RowSource(context, state, waits, decisions);
@@ -326,6 +326,7 @@ public final class Engine implements Database {
         RangeState range = state.findRangeOfToken(fetch.token());
         if (range != null) {
             decisions.onFetch(sender, range, fetch);
+            resolver.onFetch(sender, fetch);
             watermarks.reportTo(sender.nodeId(), range, false);
         }
     }

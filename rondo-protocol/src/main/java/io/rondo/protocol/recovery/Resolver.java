@@ -11,6 +11,7 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
@@ -25,8 +26,8 @@ import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,20 +69,23 @@ public final class Resolver implements Waits.Unblocker {
 
     private final Context context;
     private final ReplicaState state;
+    private final DecisionSource decisions;
     private final Watermarks watermarks;
     private final OutcomeReplicator replicator;
     private final Consumer<Commit> executor;
     private final Map<TxnId, Resolution> resolutions = new HashMap<>();
-    private final LongSet recentlyFetchedTokens = new LongOpenHashSet();
+    private final Long2ObjectMap<Timestamp> recentlyFetchedFrontiers = new Long2ObjectOpenHashMap<>();
 
     public Resolver(
             Context context,
             ReplicaState state,
+            DecisionSource decisions,
             Watermarks watermarks,
             OutcomeReplicator replicator,
             Consumer<Commit> executor) {
         this.context = context;
         this.state = state;
+        this.decisions = decisions;
         this.watermarks = watermarks;
         this.replicator = replicator;
         this.executor = executor;
@@ -127,12 +131,17 @@ public final class Resolver implements Waits.Unblocker {
             watermarks.adopt(range, frontier.micros());
             return;
         }
-        if (!recentlyFetchedTokens.add(token)) {
+        // Waits for higher frontiers must not starve the lowest, on which they all depend.
+        Timestamp fetched = recentlyFetchedFrontiers.get(token);
+        if (fetched != null && !fetched.isAfter(frontier)) {
             return;
         }
+        recentlyFetchedFrontiers.put(token, frontier);
         Shards shards = context.getRing().getBarrierShards(range.getIndex());
         context.getScheduler()
-                .schedule(context.getPeers().getTimeoutMicros(shards) / 2, () -> recentlyFetchedTokens.remove(token));
+                .schedule(
+                        context.getPeers().getTimeoutMicros(shards) / 2,
+                        () -> recentlyFetchedFrontiers.remove(token, frontier));
         sendFetch(shards, new Fetch(token, List.of(), state.getFrontier(range, token), frontier));
         // The peers that applied the missing transactions may have crashed before anything was synced.
         List<TxnId> candidates = new ArrayList<>();
@@ -145,6 +154,25 @@ public final class Resolver implements Waits.Unblocker {
             }
         }
         candidates.forEach(id -> resolveTransaction(id, token));
+    }
+
+    /**
+     * The sender may know the transaction at its frontier only by that timestamp, while everyone who applied it is down.
+     * So a replica that has witnessed it passes on the decision, or obtains one.
+     */
+    public void onFetch(Address sender, Fetch fetch) {
+        TokenState token = fetch.through().isBound() ? null : state.findToken(fetch.token());
+        for (Entry entry = token == null ? null : token.getFirstPending();
+                entry != null;
+                entry = entry.getNextPending()) {
+            TxnId id = entry.getTxn().getId();
+            if (fetch.through().belongsTo(id)) {
+                if (!decisions.sendDecision(sender, id, fetch.tokens())) {
+                    resolveTransaction(id, fetch.token());
+                }
+                return;
+            }
+        }
     }
 
     public void onPromise(Address sender, Promise promise) {
