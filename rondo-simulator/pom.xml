@@ -23,5 +23,10 @@
       <groupId>io.rondo</groupId>
       <artifactId>rondo-membership</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.errorprone</groupId>
+      <artifactId>error_prone_annotations</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

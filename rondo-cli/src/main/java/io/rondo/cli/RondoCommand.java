@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             BenchCommand.class,
             VerifyCommand.class,
+            SimulateCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class RondoCommand {

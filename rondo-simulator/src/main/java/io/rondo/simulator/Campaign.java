@@ -1,0 +1,91 @@
+package io.rondo.simulator;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.simulator.core.Violation;
+import io.rondo.simulator.ring.RingEvent;
+import io.rondo.simulator.run.Fault;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** Runs consecutive seeds in parallel, and adds up their results. */
+public final class Campaign {
+    /** The events that only a range move causes. */
+    private static final Set<Enum<?>> MOVE_EVENTS = Set.of(Event.EPOCH_DRAINED, Event.RANGE_DROPPED);
+
+    private final Map<String, Long> eventCounts = new TreeMap<>();
+    private final NavigableMap<Long, Violation> violationsBySeed = new TreeMap<>();
+    private final int maxFailureCount;
+    private long seedCount;
+    private long operationCount;
+    private long messageCount;
+
+    private Campaign(boolean hasRingChanges, int maxFailureCount) {
+        this.maxFailureCount = maxFailureCount;
+        Stream.of(Event.values(), Fault.values(), RingEvent.values())
+                .flatMap(Stream::of)
+                .filter(event -> hasRingChanges || !(event instanceof RingEvent || MOVE_EVENTS.contains(event)))
+                .forEach(event -> eventCounts.put(event.name(), 0L));
+    }
+
+    /** Runs {@code seedCount} seeds from {@code firstSeed}, and starts no more after {@code maxFailureCount} failures. */
+    public static Campaign run(
+            long firstSeed, long seedCount, boolean hasRingChanges, int threadCount, int maxFailureCount) {
+        Campaign campaign = new Campaign(hasRingChanges, maxFailureCount);
+        AtomicLong nextIndex = new AtomicLong();
+        Runnable worker = () -> {
+            for (long index; !campaign.isAborted() && (index = nextIndex.getAndIncrement()) < seedCount; ) {
+                campaign.addResult(Simulation.runSeed(firstSeed + index, hasRingChanges, null));
+            }
+        };
+        try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+            Stream.generate(() -> CompletableFuture.runAsync(worker, executor))
+                    .limit(threadCount)
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        return campaign;
+    }
+
+    public synchronized NavigableMap<Long, Violation> getViolationsBySeed() {
+        return new TreeMap<>(violationsBySeed);
+    }
+
+    public synchronized Map<String, Long> getEventCounts() {
+        return new TreeMap<>(eventCounts);
+    }
+
+    /** The events and faults that a campaign must reach and that did not occur. */
+    public synchronized List<String> getMissedEvents() {
+        return eventCounts.entrySet().stream()
+                .filter(entry -> entry.getValue() == 0)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    public synchronized String getSummary() {
+        return "%,d seeds, %,d failed; %,d operations, %,d messages"
+                .formatted(seedCount, violationsBySeed.size(), operationCount, messageCount);
+    }
+
+    private synchronized boolean isAborted() {
+        return violationsBySeed.size() >= maxFailureCount;
+    }
+
+    private synchronized void addResult(Simulation.Result result) {
+        seedCount++;
+        operationCount += result.operationCount();
+        messageCount += result.messageCount();
+        result.eventCounts().forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
+        if (result.violation() != null) {
+            violationsBySeed.put(result.seed(), result.violation());
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.rondo.simulator;
+
+import io.rondo.simulator.check.ProtocolChecker;
+import io.rondo.simulator.cluster.Cluster;
+import io.rondo.simulator.cluster.ControlPlane;
+import io.rondo.simulator.cluster.Machine;
+import io.rondo.simulator.core.Environment;
+import io.rondo.simulator.core.Invariant;
+import io.rondo.simulator.core.Parameters;
+import io.rondo.simulator.core.SeededRandom;
+import io.rondo.simulator.core.Violation;
+import io.rondo.simulator.ring.MembershipRing;
+import io.rondo.simulator.ring.RingChanger;
+import io.rondo.simulator.ring.StaticRing;
+import io.rondo.simulator.run.Clients;
+import io.rondo.simulator.run.FaultInjector;
+import io.rondo.simulator.run.FinalChecks;
+import io.rondo.simulator.workload.History;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One seeded run: clients under faults, progress with a majority, and the checks on the healed cluster. */
+public final class Simulation {
+    /**
+     * The result of a run.
+     *
+     * @param messageDigest equal for two runs that sent the same messages in the same order
+     */
+    public record Result(
+            long seed,
+            @Nullable Violation violation,
+            Map<String, Long> eventCounts,
+            int operationCount,
+            long messageCount,
+            long messageDigest) {}
+
+    private final Environment environment;
+    private final SeededRandom random;
+    private final Cluster cluster;
+    private final Clients clients;
+    private final FinalChecks finalChecks;
+
+    private Simulation(long seed, boolean hasRingChanges, @Nullable Consumer<String> traceOutput) {
+        this.random = new SeededRandom(seed);
+        // The timers of membership are fixed, so a slow network is what fits several range moves into a run.
+        Parameters parameters = hasRingChanges
+                ? Parameters.createRandom(random, 2_000, 12_000)
+                : Parameters.createRandom(random, 50, 2_000);
+        this.environment = Environment.create(parameters, random, traceOutput);
+        ProtocolChecker checker = new ProtocolChecker(parameters.ranges(), environment.trace());
+        ControlPlane controlPlane =
+                hasRingChanges ? new MembershipRing(environment) : StaticRing.createRandom(parameters, random);
+        this.cluster = new Cluster(environment, controlPlane, checker);
+        this.clients = new Clients(cluster, new History());
+        this.finalChecks = new FinalChecks(cluster, clients, checker);
+    }
+
+    /** Runs {@code seed}. A null {@code traceOutput} disables the trace. */
+    public static Result runSeed(long seed, boolean hasRingChanges, @Nullable Consumer<String> traceOutput) {
+        Simulation simulation = new Simulation(seed, hasRingChanges, traceOutput);
+        Violation violation = null;
+        try {
+            simulation.runPhases();
+        } catch (Violation caught) {
+            violation = caught;
+        } catch (RuntimeException | AssertionError | StackOverflowError exception) {
+            violation = new Violation(Invariant.NO_INTERNAL_ERROR, exception.toString(), exception);
+        }
+        return new Result(
+                seed,
+                violation,
+                simulation.cluster.getEventCounts(),
+                simulation.clients.getHistory().getOperations().size(),
+                simulation.cluster.getMessageCount(),
+                simulation.cluster.getMessageDigest());
+    }
+
+    private void runPhases() {
+        Parameters parameters = environment.parameters();
+        environment.trace().log("run", "has", parameters);
+        Stream.generate(cluster::addMachine)
+                .limit(parameters.nodeCount())
+                .toList()
+                .forEach(Machine::start);
+        boolean hasLostNode = false;
+        if (cluster.getControlPlane() instanceof MembershipRing ring) {
+            ring.initialize(cluster);
+            long durationMicros = parameters.getRoundMicros() * random.nextLogUniform(400, 2_500);
+            RingChanger changer = new RingChanger(cluster, ring, random.nextInt(2, 12), durationMicros);
+            changer.start();
+            runFaults(durationMicros);
+            changer.stop();
+            hasLostNode = changer.hasLostNode();
+        } else {
+            environment.trace().log("ring", "is", cluster.getControlPlane().getTopology());
+            runFaults(parameters.getRoundMicros() * random.nextLogUniform(100, 1_500));
+        }
+        Machine downMachine = random.choose(cluster.getMachines());
+        if (parameters.replicationFactor() > 1 && !hasLostNode && random.nextBoolean()) {
+            downMachine.crash(Machine.CrashKind.TORN_WRITES);
+        }
+        // Without this traffic, the replicas must find out by themselves what they have missed.
+        if (random.nextChance(0.75)) {
+            finalChecks.checkProgress();
+        }
+        downMachine.start();
+        finalChecks.checkHealedCluster();
+    }
+
+    private void runFaults(long durationMicros) {
+        FaultInjector faults = new FaultInjector(cluster, (int) random.nextLogUniform(4, 120), durationMicros);
+        clients.start((int) random.nextLogUniform(50, 500), durationMicros);
+        faults.start();
+        environment.queue().runFor(durationMicros);
+        clients.stop();
+        faults.stop();
+    }
+}

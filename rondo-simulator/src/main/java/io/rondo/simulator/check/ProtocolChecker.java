@@ -1,0 +1,268 @@
+package io.rondo.simulator.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Effect;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnId;
+import io.rondo.simulator.core.Invariant;
+import io.rondo.simulator.core.Trace;
+import io.rondo.simulator.core.Violation;
+import io.rondo.simulator.workload.TestCommand;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the invariants of the protocol against the events of all engines, as they occur. */
+public final class ProtocolChecker {
+    private record ReplicaToken(Object replica, long token) {}
+
+    private record Completeness(long micros, int drainedEpoch) {
+        boolean covers(CommittedTransaction transaction) {
+            return transaction.timestamp.micros() < micros || transaction.id.getEpoch() < drainedEpoch;
+        }
+    }
+
+    private final Ranges ranges;
+    private final Trace trace;
+    private final Set<TxnId> proposedIds = new HashSet<>();
+    private final Set<TxnId> invalidatedIds = new HashSet<>();
+    private final Map<TxnId, CommittedTransaction> commits = new HashMap<>();
+    private final Set<CommittedTransaction> unexecuted = new LinkedHashSet<>();
+    private final Map<Long, NavigableMap<Timestamp, CommittedTransaction>> commitsByToken = new HashMap<>();
+    private final Map<Long, Timestamp> lastExecutedByToken = new HashMap<>();
+    private final Map<ReplicaToken, Timestamp> lastApplied = new HashMap<>();
+    private final Map<Integer, Completeness> completenessByRange = new HashMap<>();
+
+    public ProtocolChecker(Ranges ranges, Trace trace) {
+        this.ranges = ranges;
+        this.trace = trace;
+    }
+
+    public void checkProposal(TxnId id) {
+        if (!proposedIds.add(id)) {
+            throw createViolation(Invariant.AGREEMENT, id, "was proposed twice");
+        }
+    }
+
+    public void checkCommit(TxnId id, Timestamp timestamp, long[] tokens, List<Dependencies> dependencies) {
+        if (invalidatedIds.contains(id)) {
+            throw createViolation(Invariant.AGREEMENT, id, "was invalidated, and commits at", timestamp);
+        }
+        CommittedTransaction transaction = commits.get(id);
+        if (transaction == null) {
+            transaction = new CommittedTransaction(id, timestamp, tokens);
+            addCommit(transaction);
+        } else if (!transaction.timestamp.equals(timestamp)) {
+            throw createViolation(Invariant.AGREEMENT, id, "commits at", transaction.timestamp, "and at", timestamp);
+        }
+        for (int index = 0; index < tokens.length; index++) {
+            Dependencies set = dependencies.get(index);
+            transaction
+                    .dependencySets
+                    .computeIfAbsent(tokens[index], _ -> new ArrayList<>())
+                    .add(set);
+            for (CommittedTransaction earlier : getCommits(tokens[index])
+                    .headMap(timestamp, false)
+                    .descendingMap()
+                    .values()) {
+                if (!earlier.timestamp.isAfter(set.frontier())) {
+                    break;
+                }
+                checkVisibility(earlier, transaction, set);
+            }
+        }
+    }
+
+    public void checkInvalidation(TxnId id) {
+        if (commits.containsKey(id)) {
+            throw createViolation(Invariant.AGREEMENT, id, "was committed, and is invalidated");
+        }
+        invalidatedIds.add(id);
+    }
+
+    public void checkExecution(TxnId id, List<Effect> effects, List<byte[]> results) {
+        CommittedTransaction transaction = getCommit(id);
+        effects.forEach(effect -> checkPredecessor(transaction, effect));
+        if (transaction.results == null) {
+            transaction.results = List.copyOf(results);
+            unexecuted.remove(transaction);
+            for (Effect effect : effects) {
+                transaction.writes.put(effect.token(), List.copyOf(effect.writes()));
+                lastExecutedByToken.merge(effect.token(), transaction.timestamp, Timestamp::max);
+            }
+        } else if (!Arrays.deepEquals(transaction.results.toArray(), results.toArray())) {
+            throw createViolation(Invariant.EQUAL_EXECUTIONS, id, "has different results in two executions");
+        }
+        effects.forEach(effect -> checkWrites(transaction, effect));
+    }
+
+    /** {@code replica} identifies one incarnation of an engine. */
+    public void checkApply(Object replica, TxnId id, Timestamp timestamp, Effect effect) {
+        CommittedTransaction transaction = getCommit(id);
+        if (!transaction.timestamp.equals(timestamp)) {
+            throw createViolation(
+                    Invariant.AGREEMENT, id, "commits at", transaction.timestamp, "but applies at", timestamp);
+        }
+        checkWrites(transaction, effect);
+        Timestamp previous = lastApplied.put(new ReplicaToken(replica, effect.token()), timestamp);
+        if (previous != null && !timestamp.isAfter(previous)) {
+            throw createViolation(Invariant.ORDER, id, "applies at", replica, "after", previous);
+        }
+    }
+
+    public void checkCompleteness(int range, long completeMicros, int drainedEpoch) {
+        Completeness completeness = completenessByRange.merge(
+                range,
+                new Completeness(completeMicros, drainedEpoch),
+                (first, second) -> new Completeness(
+                        Math.max(first.micros(), second.micros()),
+                        Math.max(first.drainedEpoch(), second.drainedEpoch())));
+        for (CommittedTransaction transaction : unexecuted) {
+            if (completeness.covers(transaction)
+                    && LongStream.of(transaction.tokens).anyMatch(token -> ranges.getRange(token) == range)) {
+                throw createViolation(
+                        Invariant.COMPLETENESS,
+                        transaction.id,
+                        "is not executed, but range",
+                        range,
+                        "has",
+                        completeness);
+            }
+        }
+    }
+
+    /** A transaction that has committed and has not executed, or null. */
+    public @Nullable TxnId findUnexecuted() {
+        return unexecuted.isEmpty() ? null : unexecuted.iterator().next().id;
+    }
+
+    /** The commands of the workload that have executed, in timestamp order. */
+    public List<ExecutedCommand> getSerialOrder() {
+        return commits.values().stream()
+                .filter(transaction -> transaction.isExecuted() && transaction.tokens[0] != Ranges.METADATA_TOKEN)
+                .sorted(Comparator.comparing(transaction -> transaction.timestamp))
+                .flatMap(transaction -> requireNonNull(transaction.results).stream()
+                        .map(result ->
+                                new ExecutedCommand(TestCommand.getCommandId(result), transaction.timestamp.micros())))
+                .toList();
+    }
+
+    private void addCommit(CommittedTransaction transaction) {
+        commits.put(transaction.id, transaction);
+        unexecuted.add(transaction);
+        for (long token : transaction.tokens) {
+            Completeness completeness = completenessByRange.get(ranges.getRange(token));
+            if (completeness != null && completeness.covers(transaction)) {
+                throw createViolation(
+                        Invariant.COMPLETENESS,
+                        transaction.id,
+                        "commits at",
+                        transaction.timestamp,
+                        "below",
+                        completeness);
+            }
+            for (CommittedTransaction later :
+                    getCommits(token).tailMap(transaction.timestamp).values()) {
+                later.dependencySets
+                        .getOrDefault(token, List.of())
+                        .forEach(set -> checkVisibility(transaction, later, set));
+            }
+            Timestamp lastExecuted = lastExecutedByToken.getOrDefault(token, Timestamp.ZERO);
+            if (lastExecuted.isAfter(transaction.timestamp)) {
+                throw createViolation(
+                        Invariant.ORDER,
+                        transaction.id,
+                        "commits at",
+                        transaction.timestamp,
+                        "below the executed",
+                        lastExecuted);
+            }
+            getCommits(token).put(transaction.timestamp, transaction);
+        }
+    }
+
+    private void checkVisibility(CommittedTransaction earlier, CommittedTransaction later, Dependencies set) {
+        if (earlier.timestamp.isAfter(set.frontier()) && !set.pending().contains(earlier.id)) {
+            throw createViolation(
+                    Invariant.VISIBILITY,
+                    later.id,
+                    "at",
+                    later.timestamp,
+                    "has",
+                    set,
+                    "without",
+                    earlier.id,
+                    "at",
+                    earlier.timestamp);
+        }
+    }
+
+    private void checkPredecessor(CommittedTransaction transaction, Effect effect) {
+        Map.Entry<Timestamp, CommittedTransaction> previous =
+                getCommits(effect.token()).lowerEntry(transaction.timestamp);
+        boolean skipsPrevious = previous != null && previous.getKey().isAfter(effect.predecessor());
+        if (skipsPrevious || !transaction.timestamp.isAfter(effect.predecessor())) {
+            throw createViolation(
+                    Invariant.ORDER,
+                    transaction.id,
+                    "at",
+                    transaction.timestamp,
+                    "executes on",
+                    effect.token(),
+                    "after",
+                    effect.predecessor(),
+                    "but follows",
+                    previous == null ? Timestamp.ZERO : previous.getKey());
+        }
+    }
+
+    private void checkWrites(CommittedTransaction transaction, Effect effect) {
+        List<Write> expected = transaction.writes.get(effect.token());
+        if (expected == null || !Arrays.deepEquals(toArrays(expected), toArrays(effect.writes()))) {
+            throw createViolation(
+                    Invariant.EQUAL_EXECUTIONS, transaction.id, "has the writes", expected, "and", effect.writes());
+        }
+    }
+
+    private static Object[] toArrays(List<Write> writes) {
+        return writes.stream()
+                .map(write -> switch (write) {
+                    case Write.Put put -> new Object[] {put.key(), put.value()};
+                    case Write.Delete delete -> new Object[] {delete.key()};
+                    case Write.DeleteInterval interval -> new Object[] {interval.key(), null, interval.end()};
+                })
+                .toArray();
+    }
+
+    private CommittedTransaction getCommit(TxnId id) {
+        CommittedTransaction transaction = commits.get(id);
+        if (transaction == null) {
+            throw createViolation(Invariant.AGREEMENT, id, "executes or applies without a commit");
+        }
+        return transaction;
+    }
+
+    private NavigableMap<Timestamp, CommittedTransaction> getCommits(long token) {
+        return commitsByToken.computeIfAbsent(token, _ -> new TreeMap<>());
+    }
+
+    private Violation createViolation(Invariant invariant, @Nullable Object... parts) {
+        return invariant.createViolation(
+                "%s", Arrays.stream(parts).map(trace::describe).collect(Collectors.joining(" ")));
+    }
+}

@@ -1,0 +1,112 @@
+package io.rondo.simulator.cluster;
+
+import io.rondo.simulator.check.ProtocolChecker;
+import io.rondo.simulator.core.Environment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** The machines and the network of a run. */
+public final class Cluster {
+    private final Environment environment;
+    private final ControlPlane controlPlane;
+    private final ProtocolChecker checker;
+    private final SimulatedNetwork network;
+    private final List<Machine> machines = new ArrayList<>();
+    private final Map<Integer, Machine> machinesByNodeId = new HashMap<>();
+    private final Map<String, Long> eventCounts = new TreeMap<>();
+    private final CRC32C messageDigest = new CRC32C();
+    private BiConsumer<Machine, Object> stepListener = (_, _) -> {};
+    private long messageCount;
+
+    public Cluster(Environment environment, ControlPlane controlPlane, ProtocolChecker checker) {
+        this.environment = environment;
+        this.controlPlane = controlPlane;
+        this.checker = checker;
+        this.network = new SimulatedNetwork(environment);
+    }
+
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    public ControlPlane getControlPlane() {
+        return controlPlane;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    public List<Machine> getMachines() {
+        return Collections.unmodifiableList(machines);
+    }
+
+    /** The processes whose engines have started. */
+    public List<NodeProcess> getServingProcesses() {
+        return machines.stream()
+                .flatMap(machine -> Stream.ofNullable(machine.getProcess()))
+                .filter(NodeProcess::isServing)
+                .toList();
+    }
+
+    /** The machine that last ran {@code nodeId}, or null if none has. */
+    public @Nullable Machine findMachine(int nodeId) {
+        return machinesByNodeId.get(nodeId);
+    }
+
+    /** Adds a machine with an empty disk and no process. */
+    public Machine addMachine() {
+        int loopCount = environment.random().nextInt(environment.parameters().maxLoopCount()) + 1;
+        Machine machine = new Machine(this, machines.size() + 1, loopCount);
+        machines.add(machine);
+        return machine;
+    }
+
+    /** The number of messages that engines have sent. */
+    public long getMessageCount() {
+        return messageCount;
+    }
+
+    /** A checksum of all messages that engines have sent, in order. */
+    public long getMessageDigest() {
+        return messageDigest.getValue();
+    }
+
+    public Map<String, Long> getEventCounts() {
+        return Collections.unmodifiableMap(eventCounts);
+    }
+
+    public void countEvent(Enum<?> event, int count) {
+        eventCounts.merge(event.name(), (long) count, Long::sum);
+    }
+
+    /** Sets the receiver of each step that a machine takes: an event, a {@link Step}, a phase or a message's class. */
+    public void setStepListener(BiConsumer<Machine, Object> stepListener) {
+        this.stepListener = stepListener;
+    }
+
+    public void reportStep(Machine machine, Object step) {
+        stepListener.accept(machine, step);
+    }
+
+    ProtocolChecker getChecker() {
+        return checker;
+    }
+
+    void registerNode(int nodeId, Machine machine) {
+        machinesByNodeId.put(nodeId, machine);
+    }
+
+    void recordMessage(byte[] encoded) {
+        messageCount++;
+        messageDigest.update(encoded);
+    }
+}

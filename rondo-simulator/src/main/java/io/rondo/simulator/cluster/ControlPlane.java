@@ -1,0 +1,15 @@
+package io.rondo.simulator.cluster;
+
+import io.rondo.protocol.ring.Topology;
+
+/** Supplies nodes with their identity, topology and cluster time. */
+public interface ControlPlane {
+    /** Starts the control code of a new process, which calls {@link NodeProcess#startEngines} when it is ready. */
+    void onProcessStart(NodeProcess process);
+
+    /** The newest topology that any node knows. */
+    Topology getTopology();
+
+    /** Whether every ring change has finished. */
+    boolean isSettled();
+}

@@ -1,0 +1,74 @@
+package io.rondo.simulator.cluster;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Effect;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnId;
+import io.rondo.simulator.check.ProtocolChecker;
+import io.rondo.simulator.core.Trace;
+import java.util.List;
+
+/** Passes the events of one engine to the trace, the checker and the fault triggers. */
+final class EngineObserver implements Observer {
+    private final NodeProcess process;
+    private final EngineLoop loop;
+    private final Cluster cluster;
+    private final Trace trace;
+    private final ProtocolChecker checker;
+
+    EngineObserver(NodeProcess process, EngineLoop loop) {
+        this.process = process;
+        this.loop = loop;
+        this.cluster = process.getCluster();
+        this.trace = cluster.getEnvironment().trace();
+        this.checker = cluster.getChecker();
+    }
+
+    @Override
+    public void onEvent(Event event, int count) {
+        trace.log(loop, "counts", event);
+        cluster.countEvent(event, count);
+        cluster.reportStep(process.getMachine(), event);
+    }
+
+    @Override
+    public void onProposed(TxnId id, long[] tokens, int commandCount) {
+        trace.log(loop, "proposes", id, tokens);
+        checker.checkProposal(id);
+        cluster.reportStep(process.getMachine(), Step.PROPOSAL);
+    }
+
+    @Override
+    public void onCommitted(TxnId id, Timestamp timestamp, long[] tokens, List<Dependencies> dependencies) {
+        trace.log(loop, "commits", id, timestamp, tokens, dependencies);
+        checker.checkCommit(id, timestamp, tokens, dependencies);
+        cluster.reportStep(process.getMachine(), Step.COMMIT);
+    }
+
+    @Override
+    public void onInvalidated(TxnId id) {
+        trace.log(loop, "invalidates", id);
+        checker.checkInvalidation(id);
+    }
+
+    @Override
+    public void onExecuted(TxnId id, List<Effect> effects, List<byte[]> results) {
+        trace.log(loop, "executes", id, effects);
+        checker.checkExecution(id, effects, results);
+        cluster.reportStep(process.getMachine(), Step.EXECUTION);
+    }
+
+    @Override
+    public void onApplied(TxnId id, Timestamp timestamp, Effect effect) {
+        trace.log(loop, "applies", id, timestamp, effect.token());
+        checker.checkApply(loop, id, timestamp, effect);
+    }
+
+    @Override
+    public void onComplete(int range, long completeMicros, int drainedEpoch) {
+        trace.log(loop, "is complete in range, up to, drained epoch:", range, completeMicros, drainedEpoch);
+        checker.checkCompleteness(range, completeMicros, drainedEpoch);
+    }
+}

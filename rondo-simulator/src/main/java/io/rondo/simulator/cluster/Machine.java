@@ -1,0 +1,120 @@
+package io.rondo.simulator.cluster;
+
+import io.rondo.simulator.core.Environment;
+import io.rondo.simulator.core.Trace;
+import io.rondo.simulator.disk.DataDirectory;
+import io.rondo.simulator.disk.RowTable;
+import org.jspecify.annotations.Nullable;
+
+/** A disk and a clock, on which at most one {@link NodeProcess} runs. */
+public final class Machine {
+    /** What a crash does to the journal's unsynced writes. */
+    public enum CrashKind {
+        /** The page cache survives, so that the writes remain unsynced. */
+        KILL,
+        POWER_LOSS,
+        /** Each write is kept, lost or partly lost. */
+        TORN_WRITES
+    }
+
+    private final Cluster cluster;
+    private final Environment environment;
+    private final int number;
+    private DataDirectory dataDirectory;
+    private @Nullable NodeProcess process;
+    private long clockOffsetMicros;
+    private long extraSyncMicros;
+    private boolean isBacklogged;
+    private boolean isEnabled = true;
+
+    Machine(Cluster cluster, int number, int loopCount) {
+        this.cluster = cluster;
+        this.environment = cluster.getEnvironment();
+        this.number = number;
+        this.dataDirectory = DataDirectory.createEmpty(loopCount);
+    }
+
+    /** Starts at 1. It is also the node ID, unless the ring changes. */
+    public int getNumber() {
+        return number;
+    }
+
+    public DataDirectory getDataDirectory() {
+        return dataDirectory;
+    }
+
+    public @Nullable NodeProcess getProcess() {
+        return process;
+    }
+
+    public long getWallMicros() {
+        return Trace.START_WALL_MICROS + environment.getNowMicros() + clockOffsetMicros;
+    }
+
+    /** Disabling ends the process and prevents every start. */
+    public void setEnabled(boolean isEnabled) {
+        this.isEnabled = isEnabled;
+        if (!isEnabled) {
+            crash(CrashKind.KILL);
+        }
+    }
+
+    /** Starts a process, unless one is running or the machine is disabled. */
+    public void start() {
+        if (process == null && isEnabled) {
+            environment.trace().log(this, "starts");
+            process = new NodeProcess(cluster, this);
+            cluster.getControlPlane().onProcessStart(process);
+        }
+    }
+
+    /** Ends the process, if one is running. */
+    public void crash(CrashKind kind) {
+        environment.trace().log(this, "crashes:", kind);
+        if (process != null) {
+            process.terminate();
+            process = null;
+        }
+        if (kind != CrashKind.KILL) {
+            dataDirectory.journal().losePower(environment.random(), kind == CrashKind.TORN_WRITES);
+        }
+        dataDirectory.journal().setFailed(false);
+        dataDirectory.rowTables().forEach(RowTable::discardUnflushed);
+    }
+
+    /** Ends the process and erases the disk. */
+    public void wipe() {
+        crash(CrashKind.KILL);
+        environment.trace().log(this, "is wiped");
+        dataDirectory = DataDirectory.createEmpty(dataDirectory.getLoopCount());
+    }
+
+    public void setClockOffsetMicros(long clockOffsetMicros) {
+        environment.trace().log(this, "has clock offset", clockOffsetMicros);
+        this.clockOffsetMicros = clockOffsetMicros;
+    }
+
+    /** Prolongs each sync that starts from now on. */
+    public void setExtraSyncMicros(long extraSyncMicros) {
+        environment.trace().log(this, "has extra sync time", extraSyncMicros);
+        this.extraSyncMicros = extraSyncMicros;
+    }
+
+    public void setBacklogged(boolean isBacklogged) {
+        environment.trace().log(this, "has row store backlog:", isBacklogged);
+        this.isBacklogged = isBacklogged;
+    }
+
+    long getExtraSyncMicros() {
+        return extraSyncMicros;
+    }
+
+    boolean isBacklogged() {
+        return isBacklogged;
+    }
+
+    @Override
+    public String toString() {
+        return "m" + number;
+    }
+}

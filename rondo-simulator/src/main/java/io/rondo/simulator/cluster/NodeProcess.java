@@ -1,0 +1,122 @@
+package io.rondo.simulator.cluster;
+
+import io.rondo.protocol.Engine;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.ring.Topology;
+import io.rondo.simulator.core.Environment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One incarnation of a node: its journal and event loops, and the tasks that end with it. */
+public final class NodeProcess {
+    private final Cluster cluster;
+    private final Environment environment;
+    private final Machine machine;
+    private final long monotonicOriginMicros;
+    private final List<Runnable> pausedTasks = new ArrayList<>();
+    private final List<EngineLoop> loops = new ArrayList<>();
+    private @Nullable NodeContext context;
+    private boolean isAlive = true;
+    private boolean isPaused;
+
+    NodeProcess(Cluster cluster, Machine machine) {
+        this.cluster = cluster;
+        this.environment = cluster.getEnvironment();
+        this.machine = machine;
+        this.monotonicOriginMicros =
+                environment.getNowMicros() - environment.random().nextLogUniform(1, 1L << 40);
+    }
+
+    public Cluster getCluster() {
+        return cluster;
+    }
+
+    public Machine getMachine() {
+        return machine;
+    }
+
+    public boolean isAlive() {
+        return isAlive;
+    }
+
+    public boolean isServing() {
+        return isAlive && context != null;
+    }
+
+    /** The ID with which the engines started, or 0 before that. */
+    public int getNodeId() {
+        return context == null ? 0 : context.nodeId();
+    }
+
+    public List<EngineLoop> getLoops() {
+        return Collections.unmodifiableList(loops);
+    }
+
+    /** The loop that owns {@code token}. */
+    public EngineLoop getLoop(long token) {
+        return loops.get(Ranges.getLoopIndex(environment.parameters().ranges().getRange(token), loops.size()));
+    }
+
+    public long getMonotonicMicros() {
+        return environment.getNowMicros() - monotonicOriginMicros;
+    }
+
+    /** Runs {@code task} after {@code delayMicros}, later if the process is paused then, and never if it has ended. */
+    public void schedule(long delayMicros, Runnable task) {
+        environment.queue().schedule(delayMicros, () -> {
+            if (isPaused) {
+                pausedTasks.add(task);
+            } else if (isAlive) {
+                task.run();
+            }
+        });
+    }
+
+    public void pause() {
+        environment.trace().log(machine, "pauses");
+        isPaused = true;
+    }
+
+    public void resume() {
+        if (isPaused) {
+            environment.trace().log(machine, "resumes");
+            isPaused = false;
+            pausedTasks.forEach(task -> schedule(0, task));
+            pausedTasks.clear();
+        }
+    }
+
+    /** Recovers the journal and starts an engine on each event loop. */
+    public void startEngines(NodeContext context, Topology topology) {
+        this.context = context;
+        environment.trace().log(machine, "runs node, incarnation:", context.nodeId(), context.incarnation());
+        cluster.registerNode(context.nodeId(), machine);
+        NodeStorage storage = new NodeStorage(this);
+        for (int loopIndex = 0; loopIndex < machine.getDataDirectory().getLoopCount(); loopIndex++) {
+            loops.add(new EngineLoop(this, context, loopIndex, storage, topology));
+        }
+        loops.forEach(loop -> loop.execute(Engine::start));
+        cluster.reportStep(machine, Step.ENGINE_START);
+    }
+
+    public void setTopology(Topology topology) {
+        environment.trace().log(machine, "installs", topology);
+        loops.forEach(loop -> loop.execute(engine -> engine.setTopology(topology)));
+        topology.placements().forEach(placement -> cluster.reportStep(machine, placement.phase()));
+    }
+
+    /** Tells the node that a connection to {@code nodeId} was refused. */
+    public void reportUnreachable(int nodeId) {
+        if (context != null && nodeId != context.nodeId()) {
+            context.unreachablePeerListener().accept(nodeId);
+            loops.forEach(loop -> loop.execute(engine -> engine.onPeerUnreachable(nodeId)));
+        }
+    }
+
+    void terminate() {
+        isAlive = false;
+        isPaused = false;
+    }
+}

@@ -1,0 +1,141 @@
+package io.rondo.simulator.cluster;
+
+import io.rondo.protocol.host.Journal;
+import io.rondo.simulator.core.Environment;
+import io.rondo.simulator.core.Parameters;
+import io.rondo.simulator.disk.RowTable;
+import io.rondo.simulator.disk.SimulatedDirectory;
+import io.rondo.storage.journal.FlushTracker;
+import io.rondo.storage.journal.JournalHost;
+import io.rondo.storage.journal.JournalOptions;
+import io.rondo.storage.journal.SharedJournal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** Runs the production journal of one process on the simulated disk, and flushes the rows behind it. */
+final class NodeStorage implements JournalHost, FlushTracker {
+    private final NodeProcess process;
+    private final Machine machine;
+    private final Environment environment;
+    private final Parameters parameters;
+    private final List<RowTable> rowTables;
+    private final SharedJournal journal;
+    private boolean isCommitting;
+    private boolean isMaintenanceScheduled;
+
+    NodeStorage(NodeProcess process) {
+        this.process = process;
+        this.machine = process.getMachine();
+        this.environment = process.getCluster().getEnvironment();
+        this.parameters = environment.parameters();
+        this.rowTables = machine.getDataDirectory().rowTables();
+        JournalOptions options =
+                new JournalOptions(rowTables.size(), parameters.segmentBytes(), 1, parameters.segmentBytes());
+        try {
+            this.journal = SharedJournal.open(
+                    machine.getDataDirectory().journal(),
+                    options,
+                    this,
+                    this,
+                    environment.random().split());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        scheduleFlush();
+    }
+
+    Journal getJournal(int loopIndex) {
+        return journal.getJournal(loopIndex);
+    }
+
+    @Override
+    public void requestCommit() {
+        if (!isCommitting) {
+            isCommitting = true;
+            process.schedule(environment.random().nextLong(parameters.syncMicros() / 4), this::writeFrame);
+        }
+    }
+
+    @Override
+    public void requestMaintenance() {
+        if (!isMaintenanceScheduled) {
+            isMaintenanceScheduled = true;
+            process.schedule(environment.random().nextAround(parameters.syncMicros()), () -> {
+                isMaintenanceScheduled = false;
+                journal.maintainSegments();
+            });
+        }
+    }
+
+    @Override
+    public void executeRead(Runnable task) {
+        process.schedule(environment.random().nextAround(parameters.syncMicros()), task);
+    }
+
+    @Override
+    public void executeOnLoop(int loopIndex, Runnable task) {
+        process.getLoops().get(loopIndex).execute(_ -> task.run());
+    }
+
+    @Override
+    public void onSynced(int loopIndex) {
+        process.getLoops().get(loopIndex).wakeUp();
+    }
+
+    @Override
+    public void onFailure(IOException cause) {
+        if (!(cause instanceof SimulatedDirectory.InjectedFailure)) {
+            throw new UncheckedIOException(cause);
+        }
+        environment.trace().log(machine, "has a failed journal");
+    }
+
+    @Override
+    public long getUnflushedPosition(int loopIndex) {
+        return rowTables.get(loopIndex).getUnflushedPosition();
+    }
+
+    @Override
+    public void requestFlush() {
+        process.schedule(environment.random().nextAround(parameters.getRoundMicros()), this::flushRows);
+    }
+
+    @Override
+    public long getFlushedWriteCount() {
+        return 0;
+    }
+
+    private void writeFrame() {
+        isCommitting = journal.writeFrame();
+        if (isCommitting) {
+            process.getCluster().reportStep(machine, Step.SYNC_START);
+            long durationMicros = environment.random().nextAround(parameters.syncMicros());
+            process.schedule(durationMicros + machine.getExtraSyncMicros(), this::syncFrame);
+        }
+    }
+
+    private void syncFrame() {
+        journal.syncFrame();
+        environment.trace().log(machine, "syncs");
+        process.getCluster().reportStep(machine, Step.SYNC_END);
+        writeFrame();
+    }
+
+    private void scheduleFlush() {
+        process.schedule(environment.random().nextAround(parameters.flushIntervalMicros()), () -> {
+            flushRows();
+            scheduleFlush();
+        });
+    }
+
+    private void flushRows() {
+        for (int loopIndex = 0; loopIndex < rowTables.size(); loopIndex++) {
+            long syncedPosition = journal.getJournal(loopIndex).getSyncedPosition();
+            if (getUnflushedPosition(loopIndex) < syncedPosition) {
+                rowTables.get(loopIndex).flush(syncedPosition);
+                requestMaintenance();
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.rondo.simulator.cluster;
+
+import io.rondo.simulator.core.Environment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Delivers packets in order on each link, except where a {@link NetworkRule} interferes. */
+public final class SimulatedNetwork {
+    private static final long LOOPBACK_LATENCY_MICROS = 10;
+
+    private final Environment environment;
+    private final Map<Integer, Long> lastArrivalMicrosByLink = new HashMap<>();
+    private List<NetworkRule> rules = List.of();
+
+    SimulatedNetwork(Environment environment) {
+        this.environment = environment;
+    }
+
+    public void addRule(NetworkRule rule) {
+        rules = Stream.concat(rules.stream(), Stream.of(rule)).toList();
+    }
+
+    public void removeRule(NetworkRule rule) {
+        rules = rules.stream().filter(other -> !other.equals(rule)).toList();
+    }
+
+    public void removeAllRules() {
+        rules = List.of();
+    }
+
+    /** Runs {@code delivery} each time that {@code packet} arrives. The rules at the time of arrival apply. */
+    public void send(Packet packet, Runnable delivery) {
+        long latencyMicros = packet.sender().equals(packet.receiver())
+                ? LOOPBACK_LATENCY_MICROS
+                : environment.parameters().latencyMicros();
+        long arrivalMicros = lastArrivalMicrosByLink.merge(
+                packet.sender().getNumber() << Short.SIZE | packet.receiver().getNumber(),
+                environment.getNowMicros() + environment.random().nextAround(latencyMicros),
+                Math::max);
+        environment
+                .queue()
+                .schedule(arrivalMicros - environment.getNowMicros(), () -> applyRules(rules, 0, packet, delivery));
+    }
+
+    private static void applyRules(List<NetworkRule> rules, int index, Packet packet, Runnable delivery) {
+        if (index == rules.size()) {
+            delivery.run();
+        } else {
+            rules.get(index).apply(packet, () -> applyRules(rules, index + 1, packet, delivery));
+        }
+    }
+}

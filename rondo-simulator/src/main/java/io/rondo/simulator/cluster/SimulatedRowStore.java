@@ -1,0 +1,59 @@
+package io.rondo.simulator.cluster;
+
+import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import io.rondo.simulator.core.Environment;
+import io.rondo.simulator.disk.RowTable;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A row store that answers a read at once, or at a random instant with a later callback. */
+final class SimulatedRowStore implements RowStore {
+    private final NodeProcess process;
+    private final Environment environment;
+    private final int loopIndex;
+    private final RowTable table;
+
+    SimulatedRowStore(NodeProcess process, int loopIndex) {
+        this.process = process;
+        this.environment = process.getCluster().getEnvironment();
+        this.loopIndex = loopIndex;
+        this.table = process.getMachine().getDataDirectory().rowTables().get(loopIndex);
+    }
+
+    @Override
+    public void write(long journalPosition, List<Write> writes) {
+        table.write(journalPosition, writes);
+    }
+
+    @Override
+    public void read(List<Span> spans, Consumer<List<Page>> callback) {
+        if (!environment.random().nextChance(environment.parameters().delayedReadShare())) {
+            callback.accept(readPages(spans));
+            return;
+        }
+        process.schedule(drawDelayMicros(), () -> {
+            List<Page> pages = readPages(spans);
+            process.schedule(
+                    drawDelayMicros(), () -> process.getLoops().get(loopIndex).execute(_ -> callback.accept(pages)));
+        });
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return process.getMachine().isBacklogged();
+    }
+
+    private List<Page> readPages(List<Span> spans) {
+        return spans.stream().map(span -> span.readFrom(table.getRows())).toList();
+    }
+
+    private long drawDelayMicros() {
+        long maxRoundCount = environment.random().nextChance(0.02) ? 20 : 1;
+        return environment
+                .random()
+                .nextLogUniform(1, maxRoundCount * environment.parameters().getRoundMicros());
+    }
+}

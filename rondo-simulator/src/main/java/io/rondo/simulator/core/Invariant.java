@@ -1,0 +1,48 @@
+package io.rondo.simulator.core;
+
+import com.google.errorprone.annotations.FormatMethod;
+import org.jspecify.annotations.Nullable;
+
+/** The promises that a run checks. */
+public enum Invariant {
+    /** A transaction has at most one decision. */
+    AGREEMENT,
+    /** Every dependency set of a commit covers each conflicting transaction that commits below it. */
+    VISIBILITY,
+    /** A token's transactions execute and apply in timestamp order, without gaps. */
+    ORDER,
+    /** Nothing commits, or remains unexecuted, below a bound up to which a replica is complete. */
+    COMPLETENESS,
+    /** Every execution of a transaction has the same writes and results. */
+    EQUAL_EXECUTIONS,
+    /** One serial order that respects real time explains every answer that a client received. */
+    STRICT_SERIALIZABILITY,
+    /** The timestamps in the result of a read bound those of later requests. */
+    READ_TIMESTAMPS,
+    /** A command executes in at most one transaction, and in none if its client received a definite failure. */
+    AT_MOST_ONCE,
+    /** Every request has exactly one callback, unless its node crashes first. */
+    SINGLE_CALLBACK,
+    /** Requests succeed and ring changes finish while a majority of every range is healthy. */
+    PROGRESS,
+    /** After healing, every replica has the rows of the serial order, and no other node has any. */
+    CONVERGENCE,
+    /** After healing, the engines stop sending messages. */
+    QUIESCENCE,
+    /** After healing, memory holds no transaction and the journal is within its configured size. */
+    BOUNDED_RESOURCES,
+    /** Production code throws no exception and keeps the contracts of its host. */
+    NO_INTERNAL_ERROR;
+
+    @FormatMethod
+    public Violation createViolation(String format, @Nullable Object... arguments) {
+        return new Violation(this, String.format(format, arguments), null);
+    }
+
+    @FormatMethod
+    public void require(boolean condition, String format, @Nullable Object... arguments) {
+        if (!condition) {
+            throw createViolation(format, arguments);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.rondo.simulator.disk;
+
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Everything that a node keeps across restarts. */
+public record DataDirectory(SimulatedDirectory journal, List<RowTable> rowTables, Map<String, byte[]> files) {
+    public static DataDirectory createEmpty(int loopCount) {
+        return new DataDirectory(
+                new SimulatedDirectory(),
+                Stream.generate(RowTable::new).limit(loopCount).toList(),
+                new HashMap<>());
+    }
+
+    public int getLoopCount() {
+        return rowTables.size();
+    }
+
+    /** The current rows in {@code span}, which lies in one of {@code ranges}. */
+    public Page readRows(Ranges ranges, Span span) {
+        int loopIndex = Ranges.getLoopIndex(ranges.getRange(span.getFirstToken()), getLoopCount());
+        return span.readFrom(rowTables.get(loopIndex).getRows());
+    }
+}

@@ -1,0 +1,166 @@
+package io.rondo.simulator.ring;
+
+import io.rondo.membership.Membership;
+import io.rondo.membership.MembershipConfig;
+import io.rondo.membership.host.FileStore;
+import io.rondo.membership.host.MembershipHost;
+import io.rondo.membership.host.MembershipListener;
+import io.rondo.membership.host.SystemClock;
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.ring.RangeStatus;
+import io.rondo.protocol.row.Span;
+import io.rondo.simulator.cluster.EngineLoop;
+import io.rondo.simulator.cluster.Machine;
+import io.rondo.simulator.cluster.NodeContext;
+import io.rondo.simulator.cluster.NodeProcess;
+import io.rondo.simulator.cluster.Packet;
+import io.rondo.simulator.cluster.TaskLoop;
+import io.rondo.simulator.core.Environment;
+import io.rondo.simulator.workload.TestCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the production {@link Membership} of one process, and connects it to the process's engines. */
+final class MembershipNode implements MembershipListener, SystemClock, FileStore, Database {
+    /** The payload of a membership packet. */
+    private record ControlMessage(byte[] bytes) {}
+
+    private final MembershipRing ring;
+    private final NodeProcess process;
+    private final Machine machine;
+    private final Environment environment;
+    private final TaskLoop thread;
+    private final Membership membership;
+
+    MembershipNode(MembershipRing ring, NodeProcess process, MembershipConfig config) {
+        this.ring = ring;
+        this.process = process;
+        this.machine = process.getMachine();
+        this.environment = process.getCluster().getEnvironment();
+        this.thread = new TaskLoop(process, this::poll);
+        MembershipHost host = new MembershipHost(
+                thread::execute,
+                this,
+                environment.random().split(),
+                this::send,
+                this,
+                this,
+                this::collectStatuses,
+                this);
+        this.membership = new Membership(host, config);
+        thread.execute(() -> {});
+    }
+
+    NodeProcess getProcess() {
+        return process;
+    }
+
+    @Nullable
+    ClusterState getState() {
+        return membership.getState();
+    }
+
+    void execute(Consumer<Membership> task) {
+        thread.execute(() -> task.accept(membership));
+    }
+
+    @Override
+    public void onReady(ClusterState state, int nodeId, int incarnation) {
+        ring.onState(state);
+        NodeContext context = new NodeContext(
+                nodeId,
+                incarnation,
+                membership.getClock(),
+                Membership.extendDecoder(TestCommand::decode),
+                membership::requestTopology,
+                membership::onPeerUnreachable);
+        process.startEngines(context, state.topology());
+    }
+
+    @Override
+    public void onStateChange(ClusterState state) {
+        ring.onState(state);
+        process.setTopology(state.topology());
+    }
+
+    @Override
+    public void onLivenessChange(Node node, boolean isUp) {
+        environment.trace().log(machine, "sees node, up:", node.id(), isUp);
+    }
+
+    @Override
+    public void onRemoved() {
+        process.getCluster().countEvent(RingEvent.NODE_DELETED, 1);
+        process.schedule(0, () -> machine.setEnabled(false));
+    }
+
+    @Override
+    public void onWarning(String message) {
+        environment.trace().log(machine, "warns:", message);
+    }
+
+    @Override
+    public long getWallMicros() {
+        return machine.getWallMicros();
+    }
+
+    @Override
+    public long getMonotonicMicros() {
+        return process.getMonotonicMicros();
+    }
+
+    @Override
+    public byte @Nullable [] read(String name) {
+        return machine.getDataDirectory().files().get(name);
+    }
+
+    @Override
+    public void write(String name, byte[] contents) {
+        machine.getDataDirectory().files().put(name, contents);
+    }
+
+    @Override
+    public void submit(Command command, Callback<byte[]> callback) {
+        process.getLoop(command.getTokens()[0]).execute(engine -> engine.submit(command, callback));
+    }
+
+    @Override
+    public void read(List<Span> spans, Callback<ReadResult> callback) {
+        process.getLoop(spans.getFirst().getFirstToken()).execute(engine -> engine.read(spans, callback));
+    }
+
+    private long poll() {
+        return membership.poll();
+    }
+
+    private void collectStatuses(Consumer<List<RangeStatus>> callback) {
+        List<List<RangeStatus>> statuses = new ArrayList<>();
+        for (EngineLoop loop : process.getLoops()) {
+            loop.execute(engine -> {
+                statuses.add(engine.getRangeStatuses());
+                if (statuses.size() == process.getLoops().size()) {
+                    callback.accept(statuses.stream().flatMap(List::stream).toList());
+                }
+            });
+        }
+    }
+
+    private void send(Address address, byte[] message) {
+        Machine receiver = process.getCluster().getMachines().get(MembershipRing.getMachineNumber(address) - 1);
+        process.getCluster().reportStep(machine, ControlMessage.class);
+        process.getCluster().getNetwork().send(new Packet(machine, receiver, new ControlMessage(message)), () -> {
+            MembershipNode node = ring.findNode(receiver);
+            if (node != null) {
+                node.execute(peer -> peer.receive(message));
+            }
+        });
+    }
+}

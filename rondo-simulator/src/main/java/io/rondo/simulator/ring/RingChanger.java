@@ -1,0 +1,166 @@
+package io.rondo.simulator.ring;
+
+import io.rondo.membership.Membership;
+import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeState;
+import io.rondo.simulator.cluster.Cluster;
+import io.rondo.simulator.cluster.Machine;
+import io.rondo.simulator.cluster.NodeProcess;
+import io.rondo.simulator.core.Environment;
+import io.rondo.simulator.core.SeededRandom;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Acts as an operator who adds, decommissions, removes and wipes nodes, and cancels those changes, at random times. At
+ * most one node is lost at a time, so that every range can regain a majority.
+ */
+public final class RingChanger {
+    private static final int MAX_MACHINE_COUNT = 9;
+    private static final int MAX_ATTEMPT_COUNT = 10;
+
+    /** An administrative request of {@link Membership}. */
+    @FunctionalInterface
+    private interface AdminRequest {
+        void send(Membership membership, int nodeId, Consumer<AdminResult> callback);
+    }
+
+    private final Cluster cluster;
+    private final MembershipRing ring;
+    private final Environment environment;
+    private final SeededRandom random;
+    private final long meanIntervalMicros;
+    private int lostNodeId;
+    private boolean isRunning;
+
+    /** Plans about {@code changeCount} changes in {@code durationMicros}. */
+    public RingChanger(Cluster cluster, MembershipRing ring, int changeCount, long durationMicros) {
+        this.cluster = cluster;
+        this.ring = ring;
+        this.environment = cluster.getEnvironment();
+        this.random = environment.random().split();
+        this.meanIntervalMicros = durationMicros / changeCount;
+    }
+
+    public void start() {
+        isRunning = true;
+        scheduleChange(meanIntervalMicros / 4);
+    }
+
+    /** Starts no further change. The changes in progress continue. */
+    public void stop() {
+        isRunning = false;
+    }
+
+    /** Whether the directory still has a node that is wiped or kept down. */
+    public boolean hasLostNode() {
+        return ring.getState().findNode(lostNodeId) != null;
+    }
+
+    private void scheduleChange(long meanDelayMicros) {
+        environment.queue().schedule(random.nextLong(2 * meanDelayMicros), () -> {
+            if (isRunning) {
+                Node node = random.choose(ring.getState().nodes());
+                random.<Runnable>choose(List.of(
+                                this::join,
+                                this::join,
+                                () -> sendRequest(
+                                        Membership::decommission, node.id(), RingEvent.DECOMMISSION_ACCEPTED, 1),
+                                () -> sendRequest(
+                                        Membership::decommission, node.id(), RingEvent.DECOMMISSION_ACCEPTED, 1),
+                                this::cancel,
+                                this::cancel,
+                                () -> remove(node),
+                                () -> wipe(node)))
+                        .run();
+                scheduleChange(meanIntervalMicros);
+            }
+        });
+    }
+
+    private void join() {
+        for (int count = random.nextInt(1, 3);
+                count > 0 && cluster.getMachines().size() < MAX_MACHINE_COUNT;
+                count--) {
+            cluster.countEvent(RingEvent.JOIN_STARTED, 1);
+            cluster.addMachine().start();
+        }
+    }
+
+    private void cancel() {
+        List<Node> changing = ring.getState().nodes().stream()
+                .filter(node -> node.state() != NodeState.ACTIVE)
+                .toList();
+        if (!changing.isEmpty()) {
+            sendRequest(Membership::cancel, random.choose(changing).id(), RingEvent.CANCEL_ACCEPTED, 1);
+        }
+    }
+
+    private void remove(Node node) {
+        Machine machine = tryToLose(node);
+        if (machine != null) {
+            machine.setEnabled(false);
+            sendRequest(Membership::remove, node.id(), RingEvent.REMOVAL_ACCEPTED, 1);
+            superviseRemoval(node.id(), machine, random.nextBoolean());
+        }
+    }
+
+    /** Restarts the node if it is not being removed, and at a random time if {@code isReturning}. */
+    private void superviseRemoval(int nodeId, Machine machine, boolean isReturning) {
+        environment.queue().schedule(random.nextAround(2 * meanIntervalMicros), () -> {
+            Node node = ring.getState().findNode(nodeId);
+            boolean isRemoved = node == null || node.state() == NodeState.REMOVING;
+            if (!isRemoved || (isReturning && isRunning)) {
+                cluster.countEvent(RingEvent.REMOVED_NODE_RESTARTED, isRemoved ? 1 : 0);
+                machine.setEnabled(true);
+                machine.start();
+            } else if (node != null) {
+                superviseRemoval(nodeId, machine, isReturning);
+            }
+        });
+    }
+
+    private void wipe(Node node) {
+        Machine machine = tryToLose(node);
+        if (machine != null) {
+            cluster.countEvent(RingEvent.NODE_WIPED, 1);
+            machine.wipe();
+            machine.start();
+        }
+    }
+
+    /** Returns the machine of {@code node} if the cluster can lose it, and then counts it as lost. */
+    private @Nullable Machine tryToLose(Node node) {
+        Machine machine = cluster.findMachine(node.id());
+        NodeProcess process = machine == null ? null : machine.getProcess();
+        if (environment.parameters().replicationFactor() == 1
+                || hasLostNode()
+                || process == null
+                || process.getNodeId() != node.id()) {
+            return null;
+        }
+        lostNodeId = node.id();
+        return machine;
+    }
+
+    private void sendRequest(AdminRequest request, int nodeId, RingEvent event, int attemptCount) {
+        List<MembershipNode> nodes = ring.getRunningNodes();
+        if (isRunning && !nodes.isEmpty()) {
+            random.choose(nodes)
+                    .execute(membership -> request.send(membership, nodeId, result -> {
+                        environment.trace().log("ring", "request for node:", event, nodeId, result);
+                        if (result.isAccepted()) {
+                            cluster.countEvent(event, 1);
+                        } else if (attemptCount < MAX_ATTEMPT_COUNT) {
+                            environment
+                                    .queue()
+                                    .schedule(
+                                            meanIntervalMicros / 5,
+                                            () -> sendRequest(request, nodeId, event, attemptCount + 1));
+                        }
+                    }));
+        }
+    }
+}

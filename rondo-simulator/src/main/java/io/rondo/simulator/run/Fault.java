@@ -1,0 +1,30 @@
+package io.rondo.simulator.run;
+
+/** The kinds of fault. Each run enables a random subset, because one kind can hide the bugs that another reveals. */
+public enum Fault {
+    LOSS,
+    DUPLICATION,
+    /** Short random delays. */
+    REORDERING,
+    /** A few messages arrive after barriers, evictions and restarts have passed. */
+    LONG_DELAY,
+    /** Messages of one type are lost or delayed, at one node or at all. */
+    MESSAGE_TYPE_OUTAGE,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    /** One direction of one link fails, so that connectivity is not transitive. */
+    LINK_FAILURE,
+    FALSE_SUSPICION,
+    PAUSE,
+    SLOW_SYNC,
+    /** A sync fails, and the process runs on without a journal until it is restarted. */
+    DISK_FAILURE,
+    ROW_STORE_BACKLOG,
+    /** A clock jumps by up to a few barrier intervals. */
+    CLOCK_SKEW,
+    /** A clock jumps by up to a year. */
+    CLOCK_JUMP,
+    CRASH,
+    /** Any number of nodes crash together. */
+    MULTIPLE_CRASH
+}

@@ -1,0 +1,116 @@
+package io.rondo.simulator.workload;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction of the workload. Its result holds its ID, its timestamp, whether its conditions held, and every row
+ * that it read.
+ */
+public record TestCommand(int id, List<Statement> statements) implements Command {
+    private static final int MAX_LIST_BYTES = 8 * Integer.BYTES;
+
+    public static TestCommand decode(byte[] encoded) {
+        ByteBuffer buffer = ByteBuffer.wrap(encoded);
+        int id = buffer.getInt();
+        List<Statement> statements = new ArrayList<>();
+        while (buffer.hasRemaining()) {
+            statements.add(new Statement(
+                    Statement.Kind.values()[buffer.get()], buffer.getLong(), buffer.get(), buffer.getInt()));
+        }
+        return new TestCommand(id, statements);
+    }
+
+    /** The ID of the command that returned {@code result}. */
+    public static int getCommandId(byte[] result) {
+        return ByteBuffer.wrap(result).getInt();
+    }
+
+    /** Whether the conditions of the command that returned {@code result} held. */
+    public static boolean isApplied(byte[] result) {
+        return result[Integer.BYTES + Long.BYTES] != 0;
+    }
+
+    @Override
+    public long[] getTokens() {
+        return statements.stream().mapToLong(Statement::token).distinct().toArray();
+    }
+
+    @Override
+    public List<Span> getReads() {
+        return statements.stream()
+                .flatMap(statement -> Stream.ofNullable(statement.getRead()))
+                .toList();
+    }
+
+    @Override
+    public byte[] execute(Workspace workspace, long timestampMicros) {
+        boolean isApplied = statements.stream()
+                .filter(statement -> statement.kind() == Statement.Kind.COMPARE_AND_SET)
+                .allMatch(statement -> TestRows.getWriterId(workspace.get(statement.getKey())) == statement.argument());
+        ByteBuf result = Unpooled.buffer(Long.SIZE)
+                .writeInt(id)
+                .writeLong(timestampMicros)
+                .writeBoolean(isApplied);
+        for (Span span : getReads()) {
+            result.writeBytes(TestRows.encode(workspace.scan(span).rows()));
+        }
+        for (Statement statement : statements) {
+            Write write = isApplied ? createWrite(statement, workspace) : null;
+            if (write != null) {
+                workspace.write(write);
+                workspace.write(new Write.Put(
+                        TestRows.getKey(statement.token(), TestRows.VERSION_ROW), createValue(new byte[0])));
+            }
+        }
+        return ByteBufUtil.getBytes(result);
+    }
+
+    @Override
+    public byte[] encode() {
+        ByteBuf buffer = Unpooled.buffer(Long.SIZE).writeInt(id);
+        for (Statement statement : statements) {
+            buffer.writeByte(statement.kind().ordinal())
+                    .writeLong(statement.token())
+                    .writeByte(statement.rowIndex())
+                    .writeInt(statement.argument());
+        }
+        return ByteBufUtil.getBytes(buffer);
+    }
+
+    private @Nullable Write createWrite(Statement statement, Workspace workspace) {
+        byte[] key = statement.getKey();
+        return switch (statement.kind()) {
+            case APPEND -> {
+                byte[] list = Objects.requireNonNullElse(workspace.get(key), new byte[0]);
+                yield new Write.Put(key, createValue(Arrays.copyOf(list, Math.min(list.length, MAX_LIST_BYTES))));
+            }
+            case COMPARE_AND_SET -> new Write.Put(key, createValue(new byte[0]));
+            case PUT -> new Write.Put(key, createValue(new byte[statement.argument()]));
+            case DELETE -> new Write.Delete(key);
+            case DELETE_INTERVAL ->
+                new Write.DeleteInterval(
+                        key, TestRows.getKey(statement.token(), statement.rowIndex() + statement.argument() + 1));
+            case GET, SCAN -> null;
+        };
+    }
+
+    private byte[] createValue(byte[] tail) {
+        return ByteBuffer.allocate(Integer.BYTES + tail.length)
+                .putInt(id)
+                .put(tail)
+                .array();
+    }
+}
