@@ -43,6 +43,7 @@ public final class Checkpointer {
         context.count(Event.CHECKPOINT);
         checkpointPosition = journal.getEndPosition();
         advanceLimit(new Mark(nodeBytes, checkpointPosition));
+        catchUpSource.trimSessions(limitPosition);
         dueNodeBytes = nodeBytes + context.getSettings().checkpointBytes();
         for (RangeState range : state.getRanges()) {
             range.getHistory().forgetRecordsBelow(limitPosition);
@@ -60,7 +61,7 @@ public final class Checkpointer {
 
     /** The first record that a replay from the last checkpoint, a copy in progress or a lagging replica needs. */
     private long findNeededPosition() {
-        long position = Math.min(checkpointPosition, catchUpSource.trimSessions(limitPosition));
+        long position = Math.min(checkpointPosition, catchUpSource.getOldestPosition());
         for (RangeState range : state.getRanges()) {
             position = Math.min(
                     position,

@@ -64,18 +64,21 @@ public final class CatchUpSource {
         }
     }
 
-    /** Ends the sessions that need a record below {@code limitPosition}, and returns the first record that the rest need. */
-    public long trimSessions(long limitPosition) {
-        long neededPosition = ReplicaState.NO_POSITION;
+    /** Ends the sessions that need a record below {@code limitPosition}. */
+    public void trimSessions(long limitPosition) {
         for (Session session : List.copyOf(sessions.values())) {
-            long oldestPosition = session.unsent.longStream().min().orElse(ReplicaState.NO_POSITION);
-            if (oldestPosition < limitPosition) {
+            if (session.getOldestPosition() < limitPosition) {
                 session.close();
-            } else {
-                neededPosition = Math.min(neededPosition, oldestPosition);
             }
         }
-        return neededPosition;
+    }
+
+    /** The first journal record that a session needs. */
+    public long getOldestPosition() {
+        return sessions.values().stream()
+                .mapToLong(Session::getOldestPosition)
+                .min()
+                .orElse(ReplicaState.NO_POSITION);
     }
 
     private final class Session {
@@ -121,6 +124,10 @@ public final class CatchUpSource {
                 chunkCount++;
                 readChunk(chunkIndex);
             }
+        }
+
+        long getOldestPosition() {
+            return unsent.longStream().min().orElse(ReplicaState.NO_POSITION);
         }
 
         void close() {
