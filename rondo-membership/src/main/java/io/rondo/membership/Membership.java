@@ -1,17 +1,49 @@
 package io.rondo.membership;
 
+import io.rondo.membership.change.Directory;
+import io.rondo.membership.change.Founder;
+import io.rondo.membership.change.InitClient;
+import io.rondo.membership.change.Joiner;
+import io.rondo.membership.change.MoveDriver;
+import io.rondo.membership.change.ProgressReporter;
+import io.rondo.membership.clock.ClockEstimator;
 import io.rondo.membership.clock.ClusterClock;
+import io.rondo.membership.gossip.Gossiper;
 import io.rondo.membership.gossip.NodeHealth;
 import io.rondo.membership.host.MembershipHost;
+import io.rondo.membership.message.ControlCodec;
+import io.rondo.membership.message.ControlMessage.Announcement;
+import io.rondo.membership.message.ControlMessage.IdentityReply;
+import io.rondo.membership.message.ControlMessage.IdentityRequest;
+import io.rondo.membership.message.ControlMessage.InitReply;
+import io.rondo.membership.message.ControlMessage.InitRequest;
+import io.rondo.membership.message.ControlMessage.JoinRefusal;
+import io.rondo.membership.message.ControlMessage.JoinRequest;
+import io.rondo.membership.message.ControlMessage.Ping;
+import io.rondo.membership.message.ControlMessage.Pong;
+import io.rondo.membership.message.ControlMessage.ProgressReply;
+import io.rondo.membership.message.ControlMessage.ProgressRequest;
+import io.rondo.membership.message.ControlMessage.RevisionReply;
+import io.rondo.membership.message.ControlMessage.RevisionRequest;
+import io.rondo.membership.message.Envelope;
 import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.register.RegisterWrite;
+import io.rondo.membership.register.Registers;
+import io.rondo.membership.runtime.Context;
+import io.rondo.membership.runtime.Files;
+import io.rondo.membership.runtime.Identity;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.ClusterStateCodec;
+import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.api.Register;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,27 +53,90 @@ import org.jspecify.annotations.Nullable;
  * method says that it is thread-safe, and calls {@link #poll} after any number of inputs or executor tasks.
  */
 public final class Membership {
+    /** How long the engines' repetitions of one hint are ignored. */
+    private static final long HINT_INTERVAL_MICROS = 20_000;
+
+    /** A request from an engine for the topology of {@code epoch}, or for a probe if that is 0. */
+    private record Hint(int nodeId, int epoch) {}
+
+    private final Context context;
+    private final Registers registers;
+    private final ClockEstimator estimator;
+    private final Gossiper gossiper;
+    private final Joiner joiner;
+    private final InitClient initClient;
+    private final Founder founder;
+    private final Directory directory;
+    private final ProgressReporter reporter;
+    private final MoveDriver driver;
+    private final Set<Hint> recentHints = ConcurrentHashMap.newKeySet();
+    private boolean isStarted;
+    private boolean isRemoved;
+
     /**
      * Loads or creates the node's identity, and raises its incarnation durably.
      *
      * @throws CorruptFileException if a file is damaged
      * @throws IllegalArgumentException if a file has an unknown format version, or the zone has changed
      */
-    public Membership(MembershipHost host, MembershipConfig config) {}
+    public Membership(MembershipHost host, MembershipConfig config) {
+        context = new Context(
+                host, config.descriptor(), Identity.startIncarnation(new Files(host.files()), host.random()));
+        registers = new Registers(context);
+        estimator = new ClockEstimator(context, this::startEngines);
+        gossiper = new Gossiper(context, registers, estimator);
+        joiner = new Joiner(context, config.seeds(), config.replacedNodeId());
+        initClient = new InitClient(context);
+        founder = new Founder(context, registers);
+        directory = new Directory(context, registers, gossiper);
+        reporter = new ProgressReporter(context, gossiper);
+        Register cluster = registers.get(RegisterName.CLUSTER);
+        driver = new MoveDriver(context, cluster, gossiper.getTable(), config.maxLearnersPerNode());
+        cluster.addListener(value -> installState(ClusterStateCodec.decode(value)));
+        if (cluster.getCached().version() > 0) {
+            ClusterState state = ClusterStateCodec.decode(cluster.getCached());
+            Node self = state.findNode(getHostId());
+            if (self != null && !self.getZone().equals(config.descriptor().zone())) {
+                throw new IllegalArgumentException(
+                        "zone is '" + config.descriptor().zone() + "', but this data directory joined in zone '"
+                                + self.getZone() + "'");
+            }
+            context.setState(state);
+        }
+    }
 
     /** A decoder for the engines that decodes register commands, which start with 0xF0, and passes on all others. */
     public static CommandDecoder extendDecoder(CommandDecoder other) {
-        throw new UnsupportedOperationException();
+        return RegisterWrite.extendDecoder(other);
     }
 
     /** Handles bytes from {@link ControlNetwork#send}. Malformed messages and those of other clusters are dropped. */
-    public void receive(byte[] message) {}
+    public void receive(byte[] message) {
+        start();
+        Envelope envelope;
+        try {
+            envelope = ControlCodec.decode(message);
+        } catch (IllegalArgumentException e) {
+            return;
+        }
+        if (!isRemoved && isAcceptable(envelope)) {
+            dispatch(envelope);
+        }
+    }
 
     /** A hint that a connection to {@code nodeId} was refused. Thread-safe. */
-    public void onPeerUnreachable(int nodeId) {}
+    public void onPeerUnreachable(int nodeId) {
+        handleHint(new Hint(nodeId, 0), () -> gossiper.probe(nodeId));
+    }
 
     /** Implements {@code Host.TopologyRequests}. Thread-safe. */
-    public void requestTopology(int nodeId, int epoch) {}
+    public void requestTopology(int nodeId, int epoch) {
+        handleHint(new Hint(nodeId, epoch), () -> {
+            if (context.getState().getEpoch() < epoch) {
+                gossiper.fetchFrom(nodeId);
+            }
+        });
+    }
 
     /**
      * Runs due timers.
@@ -49,48 +144,150 @@ public final class Membership {
      * @return the monotonic time at which the host must poll again
      */
     public long poll() {
-        throw new UnsupportedOperationException();
+        start();
+        if (!isRemoved) {
+            context.scheduler.runDueTasks();
+        }
+        return isRemoved ? Long.MAX_VALUE : context.scheduler.getNextDeadlineMicros();
     }
 
     /** Thread-safe. */
     public UUID getHostId() {
-        throw new UnsupportedOperationException();
+        return context.identity.hostId();
     }
 
     /** The newest known state, or null until this node has joined. Thread-safe. */
     public @Nullable ClusterState getState() {
-        throw new UnsupportedOperationException();
+        return context.findState();
     }
 
     /** Thread-safe. */
     public ClusterClock getClock() {
-        throw new UnsupportedOperationException();
+        return context.clock;
     }
 
     /** Thread-safe. */
     public Register getRegister(RegisterName name) {
-        throw new UnsupportedOperationException();
+        return registers.get(name);
     }
 
     /** Thread-safe. */
     public NodeHealth getHealth(int nodeId) {
-        throw new UnsupportedOperationException();
+        return gossiper.getTable().getHealth(nodeId);
     }
 
     /** The report for {@code admin status}, or null until this node has joined. Thread-safe. */
     public @Nullable ClusterReport createReport() {
-        throw new UnsupportedOperationException();
+        ClusterState state = context.findState();
+        return state == null
+                ? null
+                : ClusterReporter.createReport(state, gossiper.getTable(), context.clock.getClusterMicros());
     }
 
     /** Founds a cluster on {@code hosts}. It succeeds without a change if they already form one. */
-    public void initialize(List<Address> hosts, ClusterParameters parameters, Consumer<AdminResult> callback) {}
+    public void initialize(List<Address> hosts, ClusterParameters parameters, Consumer<AdminResult> callback) {
+        initClient.initialize(hosts, parameters, callback);
+    }
 
     /** Starts to move all ranges off a live node, which is then deleted from the directory. */
-    public void decommission(int nodeId, Consumer<AdminResult> callback) {}
+    public void decommission(int nodeId, Consumer<AdminResult> callback) {
+        directory.decommission(nodeId, callback);
+    }
 
     /** Starts to rebuild the ranges of a dead node elsewhere, after which it is deleted from the directory. */
-    public void remove(int nodeId, Consumer<AdminResult> callback) {}
+    public void remove(int nodeId, Consumer<AdminResult> callback) {
+        directory.remove(nodeId, callback);
+    }
 
     /** Reverses the join, decommission or removal of a node. */
-    public void cancel(int nodeId, Consumer<AdminResult> callback) {}
+    public void cancel(int nodeId, Consumer<AdminResult> callback) {
+        directory.cancel(nodeId, callback);
+    }
+
+    /** Runs with the first input, so that the constructor calls no listener. */
+    private void start() {
+        if (!isStarted) {
+            isStarted = true;
+            ClusterState state = context.findState();
+            if (state != null) {
+                applyState(state, true);
+            }
+            context.scheduler.defer(joiner::requestJoin);
+        }
+    }
+
+    private void installState(ClusterState state) {
+        boolean isFirst = context.findState() == null;
+        context.setState(state);
+        applyState(state, isFirst);
+    }
+
+    private void applyState(ClusterState state, boolean isFirst) {
+        if (isRemoved) {
+            return;
+        }
+        estimator.onStateChange(state);
+        gossiper.onStateChange(state);
+        if (context.isReady()) {
+            context.host.listener().onStateChange(state);
+            driver.onStateChange(state);
+            reporter.answerDrivers();
+        }
+        if (state.findNode(context.getNodeId()) == null) {
+            isRemoved = true;
+            context.host.listener().onRemoved();
+        } else if (isFirst) {
+            gossiper.start();
+        }
+    }
+
+    private void startEngines() {
+        ClusterState state = context.getState();
+        context.markReady();
+        context.host.listener().onReady(state, context.getNodeId(), context.identity.incarnation());
+        registers.startPeriodicRefresh();
+        driver.onStateChange(state);
+    }
+
+    private void handleHint(Hint hint, Runnable task) {
+        if (recentHints.add(hint)) {
+            context.host.executor().execute(() -> {
+                context.scheduler.schedule(HINT_INTERVAL_MICROS, () -> recentHints.remove(hint));
+                if (context.isReady() && !isRemoved) {
+                    task.run();
+                }
+            });
+        }
+    }
+
+    /** Only founding and joining cross the boundary of a cluster. */
+    private boolean isAcceptable(Envelope envelope) {
+        ClusterState state = context.findState();
+        boolean isSameCluster = state != null && state.clusterId().equals(envelope.clusterId());
+        return switch (envelope.message()) {
+            case InitRequest _, InitReply _, IdentityRequest _, IdentityReply _ -> true;
+            case JoinRequest _ -> isSameCluster || (state != null && envelope.clusterId() == null);
+            case RevisionReply _, JoinRefusal _, Ping _ -> isSameCluster || state == null;
+            default -> isSameCluster;
+        };
+    }
+
+    private void dispatch(Envelope envelope) {
+        switch (envelope.message()) {
+            case Ping _ when context.findState() == null -> founder.onEarlyPing(envelope);
+            case Ping ping -> gossiper.onPing(envelope, ping);
+            case Pong pong -> gossiper.onPong(envelope, pong);
+            case Announcement announcement -> gossiper.onAnnouncement(envelope, announcement);
+            case RevisionRequest request -> context.send(envelope.address(), registers.createReply(request.versions()));
+            case RevisionReply reply -> registers.apply(reply);
+            case JoinRequest request -> directory.onJoinRequest(envelope, request);
+            case JoinRefusal refusal -> joiner.onRefusal(refusal);
+            case ProgressRequest request -> reporter.onRequest(envelope, request);
+            case ProgressReply reply -> driver.onReply(envelope, reply);
+            case InitRequest request -> founder.onRequest(envelope, request);
+            case InitReply reply -> initClient.onReply(reply);
+            case IdentityRequest request -> founder.onIdentityRequest(envelope, request);
+            case IdentityReply reply -> founder.onIdentityReply(envelope, reply);
+        }
+    }
 }

@@ -5,5 +5,10 @@ public enum RegisterName {
     /** Written only by this module. */
     CLUSTER,
     SCHEMA,
-    ROLES
+    ROLES;
+
+    /** The version before the first write. The founder hands out the first cluster state before any engine runs. */
+    long getInitialVersion() {
+        return this == CLUSTER ? 1 : 0;
+    }
 }

@@ -22,6 +22,20 @@ public record ClusterState(
         return topology.epoch();
     }
 
+    public ClusterParameters getParameters() {
+        return new ClusterParameters(replicationFactor, topology.ranges().dataRangeCount());
+    }
+
+    public Placement getMetadataPlacement() {
+        return topology.getPlacement(topology.ranges().getMetadataRange());
+    }
+
+    /** Whether every node is active and no move remains. */
+    public boolean isStable() {
+        return nodes.stream().allMatch(node -> node.state() == NodeState.ACTIVE)
+                && Move.countRemaining(topology.placements(), plan.goals()) == 0;
+    }
+
     public @Nullable Node findNode(int nodeId) {
         int low = 0;
         int high = nodes.size() - 1;

@@ -10,10 +10,12 @@ public enum NodeState {
     /** Alive, and handing over its ranges. */
     LEAVING,
     /** Presumed dead. Its ranges are being rebuilt from the other replicas. */
-    REMOVING;
+    REMOVING,
+    /** Its join was cancelled, and it is returning the ranges that it had received. */
+    CANCELLED;
 
     /** Whether the node is to own ranges once all moves have finished. */
     public boolean isOwner() {
-        return this != LEAVING && this != REMOVING;
+        return this == PENDING || this == JOINING || this == ACTIVE;
     }
 }

@@ -1,0 +1,83 @@
+package io.rondo.membership;
+
+import io.rondo.membership.gossip.StatusTable;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Liveness;
+import io.rondo.membership.state.Move;
+import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeState;
+import io.rondo.membership.state.Plan;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Ranges;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Builds the {@link ClusterReport}. */
+final class ClusterReporter {
+    private static final int MAX_LISTED_RANGES = 10;
+
+    private ClusterReporter() {}
+
+    static ClusterReport createReport(ClusterState state, StatusTable table, long clusterMicros) {
+        Int2IntOpenHashMap rangeCounts = new Int2IntOpenHashMap();
+        Int2IntOpenHashMap goalCounts = new Int2IntOpenHashMap();
+        Plan plan = state.plan();
+        for (int range = 0; range < state.topology().ranges().dataRangeCount(); range++) {
+            state.getReplicas(range).stream().forEach(nodeId -> rangeCounts.addTo(nodeId, 1));
+            plan.goals().get(range).stream().forEach(nodeId -> goalCounts.addTo(nodeId, 1));
+        }
+        List<ClusterReport.NodeReport> nodes = state.nodes().stream()
+                .map(node -> new ClusterReport.NodeReport(
+                        node, table.getHealth(node.id()), rangeCounts.get(node.id()), goalCounts.get(node.id())))
+                .toList();
+        int remainingCount = Move.countRemaining(state.topology().placements(), plan.goals());
+        int finishedCount = Math.max(0, plan.moveCount() - remainingCount);
+        long remainingMicros = finishedCount == 0
+                ? (remainingCount == 0 ? 0 : -1)
+                : Math.max(0, clusterMicros - plan.createdMicros()) / finishedCount * remainingCount;
+        return new ClusterReport(
+                state.clusterId(),
+                state.getEpoch(),
+                state.replicationFactor(),
+                nodes,
+                finishedCount,
+                remainingCount,
+                remainingMicros,
+                listProblems(state, table));
+    }
+
+    private static List<String> listProblems(ClusterState state, Liveness liveness) {
+        List<String> problems = new ArrayList<>();
+        for (Node node : state.nodes()) {
+            if (node.state().isOwner() && !liveness.isUp(node.id())) {
+                problems.add(node
+                        + (node.state() == NodeState.ACTIVE
+                                ? " is down"
+                                : " is down, and its join waits until it starts or is cancelled"));
+            }
+        }
+        Ranges ranges = state.topology().ranges();
+        List<Integer> unavailableRanges = IntStream.range(0, ranges.dataRangeCount())
+                .filter(range -> !liveness.hasMajority(state.getReplicas(range)))
+                .boxed()
+                .toList();
+        if (!unavailableRanges.isEmpty()) {
+            problems.add(unavailableRanges.size() + " ranges have no live majority, among them "
+                    + unavailableRanges.stream().limit(MAX_LISTED_RANGES).toList());
+        }
+        NodeSet metadataReplicas = state.getReplicas(ranges.getMetadataRange());
+        if (!liveness.hasMajority(metadataReplicas)) {
+            problems.add("the metadata replicas " + metadataReplicas
+                    + " have no live majority, so the schema and the ring cannot change");
+        }
+        long ownerCount =
+                state.nodes().stream().filter(node -> node.state().isOwner()).count();
+        if (ownerCount < state.replicationFactor()) {
+            problems.add("the cluster has " + ownerCount + " nodes, fewer than its replication factor "
+                    + state.replicationFactor());
+        }
+        return problems;
+    }
+}

@@ -1,0 +1,144 @@
+package io.rondo.membership.change;
+
+import io.rondo.membership.message.ControlMessage.JoinRequest;
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.Liveness;
+import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.membership.state.NodeState;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The changes to the node directory, and the reasons for refusing them. Each is a {@link StateUpdater.Change}. */
+record DirectoryRules(Liveness liveness) {
+    AdminResult admit(StateEditor editor, JoinRequest request, boolean isMember) {
+        Address address = request.descriptor().address();
+        Node self = null;
+        Set<Node> replacedNodes = new LinkedHashSet<>();
+        for (Node node : editor.getNodes()) {
+            if (node.hostId().equals(request.hostId())) {
+                self = node;
+            } else if (node.getAddress().equals(address) || (!isMember && node.id() == request.replacedNodeId())) {
+                replacedNodes.add(node);
+            }
+        }
+        if (self != null) {
+            return updateDescriptor(editor, self, request.descriptor(), replacedNodes);
+        }
+        if (isMember) {
+            return AdminResult.refuse("this node has been removed from the cluster");
+        }
+        if (request.replacedNodeId() >= editor.getBase().nextNodeId()) {
+            return AdminResult.refuse("there is no node " + request.replacedNodeId() + " to replace");
+        }
+        if (!editor.hasFreeNodeId()) {
+            return AdminResult.refuse("the cluster has used all of its node IDs");
+        }
+        for (Node replaced : replacedNodes) {
+            if (liveness.isUp(replaced.id())) {
+                return AdminResult.refuse("it would replace " + replaced + ", which has not been declared down");
+            }
+        }
+        replacedNodes.forEach(replaced -> editor.putNode(replaced.withState(NodeState.REMOVING)));
+        editor.addNode(request.hostId(), request.descriptor());
+        return AdminResult.accept(address + " is registered");
+    }
+
+    AdminResult decommission(StateEditor editor, int nodeId) {
+        return changeNode(editor, nodeId, node -> {
+            if (!node.state().isOwner()) {
+                return AdminResult.accept(node + " is already " + node.state());
+            }
+            return liveness.isUp(nodeId)
+                    ? retireNode(editor, node, NodeState.LEAVING)
+                    : AdminResult.refuse(node + " is down; start it, or use 'remove' if it is lost");
+        });
+    }
+
+    AdminResult remove(StateEditor editor, int nodeId) {
+        return changeNode(editor, nodeId, node -> {
+            if (node.state() == NodeState.REMOVING) {
+                return AdminResult.accept(node + " is already " + node.state());
+            }
+            return liveness.isUp(nodeId)
+                    ? AdminResult.refuse(node + " is up; use 'decommission'")
+                    : retireNode(editor, node, NodeState.REMOVING);
+        });
+    }
+
+    AdminResult cancel(StateEditor editor, int nodeId) {
+        Node node = editor.findNode(nodeId);
+        if (node == null) {
+            return AdminResult.refuse("node " + nodeId + " is not in the cluster");
+        }
+        return switch (node.state()) {
+            case ACTIVE, CANCELLED -> AdminResult.accept(node + " is " + node.state() + "; there is nothing to cancel");
+            case PENDING, JOINING -> retireNode(editor, node, NodeState.CANCELLED);
+            case LEAVING, REMOVING -> {
+                if (editor.getNodes().stream()
+                        .anyMatch(other ->
+                                other.id() > nodeId && other.getAddress().equals(node.getAddress()))) {
+                    yield AdminResult.refuse(node + " has been replaced by a new node at its address");
+                }
+                editor.putNode(node.withState(NodeState.ACTIVE));
+                yield AdminResult.accept(node + " stays in the cluster");
+            }
+        };
+    }
+
+    private static AdminResult updateDescriptor(
+            StateEditor editor, Node node, NodeDescriptor descriptor, Set<Node> conflictingNodes) {
+        if (!node.getAddress().equals(descriptor.address())) {
+            for (Node other : conflictingNodes) {
+                if (other.getAddress().equals(descriptor.address())) {
+                    return AdminResult.refuse("its new address belongs to " + other);
+                }
+            }
+        }
+        editor.putNode(new Node(node.id(), node.hostId(), descriptor, node.state()));
+        return AdminResult.accept(node + " is registered");
+    }
+
+    private static AdminResult changeNode(StateEditor editor, int nodeId, Function<Node, AdminResult> change) {
+        Node node = editor.findNode(nodeId);
+        if (node != null) {
+            return change.apply(node);
+        }
+        return nodeId > 0 && nodeId < editor.getBase().nextNodeId()
+                ? AdminResult.accept("node " + nodeId + " has already left")
+                : AdminResult.refuse("node " + nodeId + " is not in the cluster");
+    }
+
+    private AdminResult retireNode(StateEditor editor, Node node, NodeState newState) {
+        List<Node> nodes = editor.getNodes();
+        long remainingCount = nodes.stream()
+                .filter(other -> other.state().isOwner() && other.id() != node.id())
+                .count();
+        // A cluster that is still smaller than its replication factor may give up a node that has not finished joining.
+        long establishedCount = nodes.stream()
+                .filter(other -> other.state() == NodeState.ACTIVE
+                        || other.state() == NodeState.LEAVING
+                        || other.state() == NodeState.REMOVING)
+                .count();
+        int replicationFactor = editor.getBase().replicationFactor();
+        if (remainingCount < Math.clamp(establishedCount, 1, replicationFactor)) {
+            return AdminResult.refuse("without " + node + " only " + remainingCount
+                    + " nodes would remain, and the replication factor is " + replicationFactor + "; add a node first");
+        }
+        List<Placement> placements = editor.getBase().topology().placements();
+        for (int range = 0; range < placements.size(); range++) {
+            NodeSet replicas = editor.getBase().getReplicas(range);
+            if (replicas.contains(node.id()) && !liveness.hasMajority(replicas)) {
+                return AdminResult.refuse("range " + range + " of " + node
+                        + " cannot move, because no majority of its replicas " + replicas + " is up");
+            }
+        }
+        editor.putNode(node.withState(newState));
+        return AdminResult.accept(node + " is " + newState);
+    }
+}

@@ -1,0 +1,63 @@
+package io.rondo.membership.change;
+
+import io.rondo.membership.message.ControlMessage.JoinRefusal;
+import io.rondo.membership.message.ControlMessage.JoinRequest;
+import io.rondo.membership.runtime.Context;
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Asks the seeds in turn for an entry in the directory, until the directory describes this node as it is configured. */
+public final class Joiner {
+    private static final long RETRY_INTERVAL_MICROS = 250_000;
+    private static final long WARNING_INTERVAL_MICROS = 10_000_000;
+
+    private final Context context;
+    private final List<Address> seeds;
+    private final int replacedNodeId;
+    private int attemptCount;
+    private long nextWarningMicros;
+    private String obstacle;
+
+    public Joiner(Context context, List<Address> seeds, int replacedNodeId) {
+        this.context = context;
+        this.seeds = seeds.stream()
+                .filter(seed -> !seed.equals(context.descriptor.address()))
+                .toList();
+        this.replacedNodeId = replacedNodeId;
+        this.obstacle = "none of the seeds " + seeds + " has answered as a member; a new cluster needs 'admin init'";
+        this.nextWarningMicros = context.getNowMicros() + WARNING_INTERVAL_MICROS;
+    }
+
+    public void requestJoin() {
+        List<Address> contacts = seeds;
+        ClusterState state = context.findState();
+        if (state != null) {
+            if (state.getNode(context.getNodeId()).descriptor().equals(context.descriptor)) {
+                return;
+            }
+            contacts = Stream.concat(seeds.stream(), state.nodes().stream().map(Node::getAddress))
+                    .toList();
+            // The only node of a cluster can register its new address with nobody else.
+            contacts = state.nodes().size() == 1 ? List.of(context.descriptor.address()) : contacts;
+        }
+        if (!contacts.isEmpty()) {
+            context.send(
+                    contacts.get(Math.floorMod(attemptCount++, contacts.size())),
+                    new JoinRequest(context.identity.hostId(), context.descriptor, replacedNodeId));
+        }
+        if (context.getNowMicros() >= nextWarningMicros) {
+            nextWarningMicros = context.getNowMicros() + WARNING_INTERVAL_MICROS;
+            context.host
+                    .listener()
+                    .onWarning("this node is not registered at " + context.descriptor.address() + " yet: " + obstacle);
+        }
+        context.scheduler.schedule(RETRY_INTERVAL_MICROS, this::requestJoin);
+    }
+
+    public void onRefusal(JoinRefusal refusal) {
+        obstacle = refusal.reason();
+    }
+}

@@ -1,0 +1,118 @@
+package io.rondo.membership.change;
+
+import io.rondo.membership.ring.RingPlanner;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Move;
+import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.membership.state.NodeState;
+import io.rondo.membership.state.Plan;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.Topology;
+import io.rondo.protocol.txn.TxnId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A draft of the cluster state of the next epoch. */
+final class StateEditor {
+    private final ClusterState base;
+    private final long clusterMicros;
+    private final Map<Integer, Node> nodes = new TreeMap<>();
+    private final List<Placement> placements;
+    private int nextNodeId;
+    private boolean isPlanStale;
+    private boolean isChanged;
+
+    StateEditor(ClusterState base, long clusterMicros) {
+        this.base = base;
+        this.clusterMicros = clusterMicros;
+        base.nodes().forEach(node -> nodes.put(node.id(), node));
+        this.placements = new ArrayList<>(base.topology().placements());
+        this.nextNodeId = base.nextNodeId();
+    }
+
+    ClusterState getBase() {
+        return base;
+    }
+
+    int getEpoch() {
+        return base.getEpoch() + 1;
+    }
+
+    /** Ordered by ID. */
+    List<Node> getNodes() {
+        return List.copyOf(nodes.values());
+    }
+
+    @Nullable
+    Node findNode(int nodeId) {
+        return nodes.get(nodeId);
+    }
+
+    boolean hasFreeNodeId() {
+        return nextNodeId <= TxnId.MAX_NODE_ID;
+    }
+
+    void addNode(UUID hostId, NodeDescriptor descriptor) {
+        putNode(new Node(nextNodeId++, hostId, descriptor, NodeState.PENDING));
+    }
+
+    void putNode(Node node) {
+        Node previous = nodes.put(node.id(), node);
+        isChanged |= !node.equals(previous);
+        isPlanStale |=
+                previous != null && previous.state().isOwner() != node.state().isOwner();
+    }
+
+    void deleteNode(int nodeId) {
+        isChanged |= nodes.remove(nodeId) != null;
+    }
+
+    void setPlacement(int range, Placement placement) {
+        isChanged |= !placements.set(range, placement).equals(placement);
+    }
+
+    /** Has {@link #build} plan the ring anew, with every pending node. A change of the owners does so by itself. */
+    void requestPlan() {
+        isPlanStale = true;
+        isChanged = true;
+    }
+
+    boolean isChanged() {
+        return isChanged;
+    }
+
+    ClusterState build() {
+        Plan plan = isPlanStale ? createPlan() : base.plan();
+        Topology topology = new Topology(getEpoch(), base.topology().ranges(), List.copyOf(placements));
+        return new ClusterState(base.clusterId(), base.replicationFactor(), nextNodeId, getNodes(), topology, plan);
+    }
+
+    private Plan createPlan() {
+        nodes.replaceAll(
+                (nodeId, node) -> node.state() == NodeState.PENDING ? node.withState(NodeState.JOINING) : node);
+        List<Node> owners =
+                nodes.values().stream().filter(node -> node.state().isOwner()).toList();
+        List<NodeSet> goals = RingPlanner.computeGoals(
+                owners,
+                base.replicationFactor(),
+                placements.stream().map(this::predictReplicas).toList());
+        return new Plan(goals, Move.countRemaining(placements, goals), clusterMicros);
+    }
+
+    /** The replicas after the running move, which is cancelled if its joiner is no longer an owner. */
+    private NodeSet predictReplicas(Placement placement) {
+        if (placement.phase() == Placement.Phase.LEARNING || placement.phase() == Placement.Phase.JOINT) {
+            Node joiner = nodes.get(Move.of(placement).joinerId());
+            if (joiner != null && !joiner.state().isOwner()) {
+                return placement.source();
+            }
+        }
+        return placement.target();
+    }
+}

@@ -1,0 +1,186 @@
+package io.rondo.membership.gossip;
+
+import io.rondo.membership.clock.ClockEstimator;
+import io.rondo.membership.message.ControlMessage.Announcement;
+import io.rondo.membership.message.ControlMessage.Ping;
+import io.rondo.membership.message.ControlMessage.Pong;
+import io.rondo.membership.message.ControlMessage.RevisionRequest;
+import io.rondo.membership.message.Envelope;
+import io.rondo.membership.message.NodeStatus;
+import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.register.Registers;
+import io.rondo.membership.runtime.Context;
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+import io.rondo.protocol.api.Register;
+import io.rondo.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pings the node's neighbors once a second, which detects failures, samples clocks and repairs lost announcements.
+ * Changes are flooded at once: statuses themselves, and of registers only the versions, so that each node fetches a
+ * patch once.
+ */
+public final class Gossiper {
+    private static final long PING_INTERVAL_MICROS = 1_000_000;
+    private static final long STARTUP_PING_INTERVAL_MICROS = 200_000;
+    private static final long PING_TIMEOUT_MICROS = 2_500_000;
+    private static final long HINTED_PING_TIMEOUT_MICROS = 500_000;
+    private static final long ANNOUNCEMENT_DELAY_MICROS = 20_000;
+    private static final long FETCH_TIMEOUT_MICROS = 200_000;
+
+    private final Context context;
+    private final Registers registers;
+    private final ClockEstimator estimator;
+    private final StatusTable table;
+    private final Map<Integer, NodeStatus> unannouncedStatuses = new TreeMap<>();
+    private final Map<Integer, Scheduler.Timer> pingTimeouts = new HashMap<>();
+    private final Map<Integer, Scheduler.Timer> hintTimeouts = new HashMap<>();
+    private @Nullable List<Node> neighbors;
+    private Scheduler.Timer announcementTimer = Scheduler.Timer.NONE;
+    private List<Long> requestedVersions = List.of();
+    private long fetchDeadlineMicros;
+
+    public Gossiper(Context context, Registers registers, ClockEstimator estimator) {
+        this.context = context;
+        this.registers = registers;
+        this.estimator = estimator;
+        this.table = new StatusTable(context, this::announceStatus, () -> neighbors = null);
+    }
+
+    public StatusTable getTable() {
+        return table;
+    }
+
+    /** Starts gossip, once the node has joined. */
+    public void start() {
+        Register schema = registers.get(RegisterName.SCHEMA);
+        table.publishOwnStatus(schema.getCached().version());
+        schema.addListener(value -> table.publishOwnStatus(value.version()));
+        for (RegisterName name : RegisterName.values()) {
+            registers.get(name).addListener(value -> scheduleAnnouncement());
+        }
+        context.scheduler.defer(this::pingNeighbors);
+    }
+
+    public void onStateChange(ClusterState state) {
+        table.retainNodes(state);
+        neighbors = null;
+    }
+
+    /** Pings {@code nodeId}, and suspects it sooner than usual if it does not answer. */
+    public void probe(int nodeId) {
+        Node node = context.getState().findNode(nodeId);
+        if (node != null && nodeId != context.getNodeId() && table.isUp(nodeId) && !hintTimeouts.containsKey(nodeId)) {
+            context.send(node.getAddress(), createPing());
+            startTimeout(hintTimeouts, nodeId, HINTED_PING_TIMEOUT_MICROS);
+        }
+    }
+
+    /** Fetches whatever {@code nodeId} knows, or whatever the neighbors know if that node is too new to be listed. */
+    public void fetchFrom(int nodeId) {
+        Node node = context.getState().findNode(nodeId);
+        context.sendToAll(node == null ? getNeighbors() : List.of(node), new RevisionRequest(registers.getVersions()));
+    }
+
+    public void onPing(Envelope envelope, Ping ping) {
+        List<Long> versions = registers.getVersions();
+        context.send(envelope.address(), estimator.createPong(ping, versions));
+        // The tables of nodes in different epochs may list different nodes, and could not be made equal.
+        if (ping.statusDigest() != table.getDigest() && versions.equals(ping.versions())) {
+            context.send(envelope.address(), new Announcement(versions, table.getStatuses()));
+        }
+        fetchIfNewer(envelope.address(), ping.versions());
+    }
+
+    public void onPong(Envelope envelope, Pong pong) {
+        cancelTimeout(pingTimeouts, envelope.nodeId());
+        cancelTimeout(hintTimeouts, envelope.nodeId());
+        fetchIfNewer(envelope.address(), pong.versions());
+        Node peer = context.getState().findNode(envelope.nodeId());
+        if (peer != null && peer.id() != context.getNodeId()) {
+            estimator.addSample(peer, pong);
+        }
+    }
+
+    public void onAnnouncement(Envelope envelope, Announcement announcement) {
+        announcement.statuses().forEach(table::merge);
+        fetchIfNewer(envelope.address(), announcement.versions());
+    }
+
+    private void fetchIfNewer(Address address, List<Long> peerVersions) {
+        List<Long> versions = registers.getVersions();
+        long nowMicros = context.getNowMicros();
+        if (Registers.hasNewer(peerVersions, versions)
+                && (nowMicros >= fetchDeadlineMicros || Registers.hasNewer(peerVersions, requestedVersions))) {
+            requestedVersions = peerVersions;
+            fetchDeadlineMicros = nowMicros + FETCH_TIMEOUT_MICROS;
+            context.send(address, new RevisionRequest(versions));
+        }
+    }
+
+    private void pingNeighbors() {
+        List<Node> targets = new ArrayList<>(getNeighbors());
+        targets.forEach(node -> startTimeout(pingTimeouts, node.id(), PING_TIMEOUT_MICROS));
+        // Each side of a partition can have enough live neighbors. Pinging a random lost node reunites the sides.
+        List<Node> nodes = context.getState().nodes();
+        Node randomNode = nodes.get(context.host.random().nextInt(nodes.size()));
+        if (!table.isUp(randomNode.id()) && !targets.contains(randomNode)) {
+            targets.add(randomNode);
+        }
+        context.sendToAll(targets, createPing());
+        estimator.update();
+        context.scheduler.schedule(
+                context.clock.isTrusted() ? PING_INTERVAL_MICROS : STARTUP_PING_INTERVAL_MICROS, this::pingNeighbors);
+    }
+
+    private Ping createPing() {
+        return new Ping(context.getNowMicros(), registers.getVersions(), table.getDigest());
+    }
+
+    private void startTimeout(Map<Integer, Scheduler.Timer> timeouts, int nodeId, long timeoutMicros) {
+        if (table.isUp(nodeId) && !timeouts.containsKey(nodeId)) {
+            timeouts.put(nodeId, context.scheduler.schedule(timeoutMicros, () -> {
+                timeouts.remove(nodeId);
+                table.suspect(nodeId);
+            }));
+        }
+    }
+
+    private static void cancelTimeout(Map<Integer, Scheduler.Timer> timeouts, int nodeId) {
+        Scheduler.Timer timer = timeouts.remove(nodeId);
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+
+    private void announceStatus(NodeStatus status) {
+        unannouncedStatuses.put(status.nodeId(), status);
+        scheduleAnnouncement();
+    }
+
+    private void scheduleAnnouncement() {
+        if (!announcementTimer.isScheduled()) {
+            announcementTimer = context.scheduler.schedule(ANNOUNCEMENT_DELAY_MICROS, () -> {
+                context.sendToAll(
+                        getNeighbors(),
+                        new Announcement(registers.getVersions(), List.copyOf(unannouncedStatuses.values())));
+                unannouncedStatuses.clear();
+            });
+        }
+    }
+
+    private List<Node> getNeighbors() {
+        if (neighbors == null) {
+            ClusterState state = context.getState();
+            neighbors = Overlay.selectNeighbors(state.nodes(), state.getNode(context.getNodeId()), table);
+        }
+        return neighbors;
+    }
+}

@@ -1,0 +1,202 @@
+package io.rondo.membership.message;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.membership.message.ControlMessage.Announcement;
+import io.rondo.membership.message.ControlMessage.IdentityReply;
+import io.rondo.membership.message.ControlMessage.IdentityRequest;
+import io.rondo.membership.message.ControlMessage.InitReply;
+import io.rondo.membership.message.ControlMessage.InitRequest;
+import io.rondo.membership.message.ControlMessage.JoinRefusal;
+import io.rondo.membership.message.ControlMessage.JoinRequest;
+import io.rondo.membership.message.ControlMessage.Ping;
+import io.rondo.membership.message.ControlMessage.Pong;
+import io.rondo.membership.message.ControlMessage.ProgressReply;
+import io.rondo.membership.message.ControlMessage.ProgressRequest;
+import io.rondo.membership.message.ControlMessage.RevisionReply;
+import io.rondo.membership.message.ControlMessage.RevisionRequest;
+import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.ClusterParameters;
+import io.rondo.membership.state.Encoding;
+import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.ring.RangeStatus;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** The wire format of control messages. */
+public final class ControlCodec {
+    private record Format<T extends ControlMessage>(
+            Class<T> type, BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reader) {
+        void write(ByteBuf buffer, ControlMessage message) {
+            writer.accept(buffer, type.cast(message));
+        }
+    }
+
+    /** The index of a format is its tag on the wire, so new formats are appended. */
+    private static final List<Format<?>> FORMATS = List.of(
+            new Format<>(
+                    Ping.class,
+                    (buffer, ping) -> {
+                        buffer.writeLong(ping.sentMicros());
+                        writeVersions(buffer, ping.versions());
+                        buffer.writeLong(ping.statusDigest());
+                    },
+                    buffer -> new Ping(buffer.readLong(), readVersions(buffer), buffer.readLong())),
+            new Format<>(
+                    Pong.class,
+                    (buffer, pong) -> {
+                        buffer.writeLong(pong.pingSentMicros())
+                                .writeLong(pong.wallMicros())
+                                .writeLong(pong.clusterMicros());
+                        writeVersions(buffer, pong.versions());
+                    },
+                    buffer -> new Pong(buffer.readLong(), buffer.readLong(), buffer.readLong(), readVersions(buffer))),
+            new Format<>(
+                    Announcement.class,
+                    (buffer, announcement) -> {
+                        writeVersions(buffer, announcement.versions());
+                        Wire.writeList(buffer, announcement.statuses(), ControlCodec::writeNodeStatus);
+                    },
+                    buffer -> new Announcement(
+                            readVersions(buffer), Wire.readList(buffer, ControlCodec::readNodeStatus))),
+            new Format<>(
+                    RevisionRequest.class,
+                    (buffer, request) -> writeVersions(buffer, request.versions()),
+                    buffer -> new RevisionRequest(readVersions(buffer))),
+            new Format<>(
+                    RevisionReply.class,
+                    (buffer, reply) -> Wire.writeList(buffer, reply.revisions(), ControlCodec::writeRevisions),
+                    buffer -> new RevisionReply(Wire.readList(buffer, ControlCodec::readRevisions))),
+            new Format<>(
+                    JoinRequest.class,
+                    (buffer, request) -> {
+                        Encoding.writeUuid(buffer, request.hostId());
+                        Encoding.writeDescriptor(buffer, request.descriptor());
+                        buffer.writeInt(request.replacedNodeId());
+                    },
+                    buffer -> new JoinRequest(
+                            Encoding.readUuid(buffer), Encoding.readDescriptor(buffer), buffer.readInt())),
+            new Format<>(
+                    JoinRefusal.class,
+                    (buffer, refusal) -> Encoding.writeString(buffer, refusal.reason()),
+                    buffer -> new JoinRefusal(Encoding.readString(buffer))),
+            new Format<>(
+                    ProgressRequest.class,
+                    (buffer, request) -> buffer.writeInt(request.epoch()),
+                    buffer -> new ProgressRequest(buffer.readInt())),
+            new Format<>(
+                    ProgressReply.class,
+                    (buffer, reply) -> {
+                        buffer.writeInt(reply.epoch());
+                        Wire.writeList(buffer, reply.statuses(), ControlCodec::writeRangeStatus);
+                    },
+                    buffer ->
+                            new ProgressReply(buffer.readInt(), Wire.readList(buffer, ControlCodec::readRangeStatus))),
+            new Format<>(
+                    InitRequest.class,
+                    (buffer, request) -> {
+                        buffer.writeLong(request.requestId());
+                        Wire.writeList(buffer, request.hosts(), Encoding::writeAddress);
+                        buffer.writeInt(request.parameters().replicationFactor())
+                                .writeInt(request.parameters().dataRangeCount());
+                    },
+                    buffer -> new InitRequest(
+                            buffer.readLong(),
+                            Wire.readList(buffer, Encoding::readAddress),
+                            new ClusterParameters(buffer.readInt(), buffer.readInt()))),
+            new Format<>(
+                    InitReply.class,
+                    (buffer, reply) -> {
+                        buffer.writeLong(reply.requestId())
+                                .writeBoolean(reply.result().isAccepted());
+                        Encoding.writeString(buffer, reply.result().message());
+                    },
+                    buffer -> new InitReply(
+                            buffer.readLong(), new AdminResult(buffer.readBoolean(), Encoding.readString(buffer)))),
+            new Format<>(
+                    IdentityRequest.class,
+                    (buffer, request) -> buffer.writeLong(request.requestId()).writeInt(request.hostIndex()),
+                    buffer -> new IdentityRequest(buffer.readLong(), buffer.readInt())),
+            new Format<>(
+                    IdentityReply.class,
+                    (buffer, reply) -> {
+                        buffer.writeLong(reply.requestId()).writeInt(reply.hostIndex());
+                        Encoding.writeUuid(buffer, reply.hostId());
+                        Encoding.writeDescriptor(buffer, reply.descriptor());
+                    },
+                    buffer -> new IdentityReply(
+                            buffer.readLong(),
+                            buffer.readInt(),
+                            Encoding.readUuid(buffer),
+                            Encoding.readDescriptor(buffer))));
+
+    private static final List<Class<?>> TYPES =
+            FORMATS.stream().<Class<?>>map(Format::type).toList();
+
+    private ControlCodec() {}
+
+    public static byte[] encode(Envelope envelope) {
+        return Encoding.encode(buffer -> {
+            Wire.writeNullable(buffer, envelope.clusterId(), Encoding::writeUuid);
+            Wire.writeVarint(buffer, envelope.nodeId());
+            Encoding.writeAddress(buffer, envelope.address());
+            int tag = TYPES.indexOf(envelope.message().getClass());
+            buffer.writeByte(tag);
+            FORMATS.get(tag).write(buffer, envelope.message());
+        });
+    }
+
+    /**
+     * The inverse of {@link #encode}.
+     *
+     * @throws IllegalArgumentException if {@code bytes} are malformed or have another format version
+     */
+    public static Envelope decode(byte[] bytes) {
+        return Encoding.decode(
+                bytes,
+                buffer -> new Envelope(
+                        Wire.readNullable(buffer, Encoding::readUuid),
+                        Wire.readIntVarint(buffer),
+                        Encoding.readAddress(buffer),
+                        FORMATS.get(buffer.readByte()).reader().apply(buffer)));
+    }
+
+    private static void writeVersions(ByteBuf buffer, List<Long> versions) {
+        Wire.writeList(buffer, versions, Wire::writeVarint);
+    }
+
+    private static List<Long> readVersions(ByteBuf buffer) {
+        return Wire.readList(buffer, Wire::readVarint);
+    }
+
+    private static void writeRevisions(ByteBuf buffer, List<Revision> revisions) {
+        Wire.writeList(buffer, revisions, (output, revision) -> revision.writeTo(output));
+    }
+
+    private static List<Revision> readRevisions(ByteBuf buffer) {
+        return Wire.readList(buffer, Revision::readFrom);
+    }
+
+    private static void writeNodeStatus(ByteBuf buffer, NodeStatus status) {
+        Wire.writeVarint(buffer, status.nodeId());
+        Wire.writeVarint(buffer, status.sequence());
+        buffer.writeBoolean(status.isSuspected());
+        Wire.writeVarint(buffer, status.schemaVersion());
+    }
+
+    private static NodeStatus readNodeStatus(ByteBuf buffer) {
+        return new NodeStatus(
+                Wire.readIntVarint(buffer), Wire.readVarint(buffer), buffer.readBoolean(), Wire.readVarint(buffer));
+    }
+
+    private static void writeRangeStatus(ByteBuf buffer, RangeStatus status) {
+        Wire.writeVarint(buffer, status.range());
+        buffer.writeBoolean(status.hasRows()).writeBoolean(status.isCurrent());
+        Wire.writeVarint(buffer, status.drainedEpoch());
+    }
+
+    private static RangeStatus readRangeStatus(ByteBuf buffer) {
+        return new RangeStatus(
+                Wire.readIntVarint(buffer), buffer.readBoolean(), buffer.readBoolean(), Wire.readIntVarint(buffer));
+    }
+}

@@ -1,0 +1,50 @@
+package io.rondo.membership.message;
+
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.ClusterParameters;
+import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.protocol.ring.RangeStatus;
+import java.util.List;
+import java.util.UUID;
+
+/** A message between memberships. Lists named {@code versions} or {@code revisions} have one entry for each register. */
+public sealed interface ControlMessage {
+    /** Probes liveness, samples the clock, and lets the receiver see what either side lacks. */
+    record Ping(long sentMicros, List<Long> versions, long statusDigest) implements ControlMessage {}
+
+    /** Answers {@link Ping}. {@code clusterMicros} is 0 while the sender's estimate is not trusted. */
+    record Pong(long pingSentMicros, long wallMicros, long clusterMicros, List<Long> versions)
+            implements ControlMessage {}
+
+    /** Floods changes through the overlay, or repairs a status table whose digest differs. */
+    record Announcement(List<Long> versions, List<NodeStatus> statuses) implements ControlMessage {}
+
+    /** Asks for whatever is newer than {@code versions}. */
+    record RevisionRequest(List<Long> versions) implements ControlMessage {}
+
+    /** Answers {@link RevisionRequest}, and admits a node that has asked to join. */
+    record RevisionReply(List<List<Revision>> revisions) implements ControlMessage {}
+
+    /** Asks for an entry in the directory, or for an update of it. */
+    record JoinRequest(UUID hostId, NodeDescriptor descriptor, int replacedNodeId) implements ControlMessage {}
+
+    record JoinRefusal(String reason) implements ControlMessage {}
+
+    /** Asks for the statuses of moving ranges, taken in {@code epoch} or later. */
+    record ProgressRequest(int epoch) implements ControlMessage {}
+
+    /** Answers {@link ProgressRequest}. The engines had installed at least {@code epoch} when they reported. */
+    record ProgressReply(int epoch, List<RangeStatus> statuses) implements ControlMessage {}
+
+    /** Asks the founder, which is the lowest of {@code hosts}, to found a cluster. */
+    record InitRequest(long requestId, List<Address> hosts, ClusterParameters parameters) implements ControlMessage {}
+
+    record InitReply(long requestId, AdminResult result) implements ControlMessage {}
+
+    /** Asks the host at {@code hostIndex} of an {@link InitRequest} to identify itself. */
+    record IdentityRequest(long requestId, int hostIndex) implements ControlMessage {}
+
+    record IdentityReply(long requestId, int hostIndex, UUID hostId, NodeDescriptor descriptor)
+            implements ControlMessage {}
+}

@@ -1,0 +1,95 @@
+package io.rondo.membership.register;
+
+import io.rondo.membership.message.Revision;
+import io.rondo.membership.state.Encoding;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.CommandDecoder;
+import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The compare-and-set of a register. The metadata partition holds a head row with the version, and a row for each
+ * revision since the last snapshot, so that a write journals and replicates only its patch.
+ */
+public record RegisterWrite(RegisterName name, Revision revision) implements Command {
+    private static final byte TAG = (byte) 0xF0;
+    private static final long HEAD_VERSION = 0;
+
+    /** Decodes this command, and passes on all others to {@code other}. */
+    public static CommandDecoder extendDecoder(CommandDecoder other) {
+        return encoded -> encoded.length == 0 || encoded[0] != TAG
+                ? other.decode(encoded)
+                : Encoding.decode(
+                        Arrays.copyOfRange(encoded, 1, encoded.length),
+                        buffer ->
+                                new RegisterWrite(RegisterName.values()[buffer.readByte()], Revision.readFrom(buffer)));
+    }
+
+    /** The rows that bring a cache at {@code version} up to date. */
+    static Span createSpanAfter(RegisterName name, long version) {
+        return Span.ofInterval(createKey(name, version + 1), createKey(name, Long.MAX_VALUE));
+    }
+
+    static List<Revision> decodeRows(Page page) {
+        return page.rows().stream()
+                .map(row -> Encoding.decode(row.value(), Revision::readFrom))
+                .toList();
+    }
+
+    static boolean isApplied(byte[] result) {
+        return result[0] != 0;
+    }
+
+    @Override
+    public long[] getTokens() {
+        return new long[] {Ranges.METADATA_TOKEN};
+    }
+
+    @Override
+    public List<Span> getReads() {
+        return List.of(Span.ofKey(createKey(name, HEAD_VERSION)));
+    }
+
+    @Override
+    public byte[] execute(Workspace workspace, long timestampMicros) {
+        byte[] headKey = createKey(name, HEAD_VERSION);
+        byte[] head = workspace.get(headKey);
+        long currentVersion =
+                head == null ? name.getInitialVersion() : ByteBuffer.wrap(head).getLong();
+        if (revision.version() != currentVersion + 1) {
+            return new byte[] {0};
+        }
+        byte[] key = createKey(name, revision.version());
+        if (revision.isSnapshot()) {
+            workspace.write(new Write.DeleteInterval(Keys.getSuccessor(headKey), key));
+        }
+        workspace.write(new Write.Put(key, Encoding.encode(revision::writeTo)));
+        workspace.write(new Write.Put(
+                headKey,
+                ByteBuffer.allocate(Long.BYTES).putLong(revision.version()).array()));
+        return new byte[] {1};
+    }
+
+    @Override
+    public byte[] encode() {
+        byte[] body = Encoding.encode(buffer -> revision.writeTo(buffer.writeByte(name.ordinal())));
+        return ByteBuffer.allocate(1 + body.length).put(TAG).put(body).array();
+    }
+
+    private static byte[] createKey(RegisterName name, long version) {
+        byte[] key = Keys.allocate(Ranges.METADATA_TOKEN, 2 + Long.BYTES);
+        ByteBuffer.wrap(key)
+                .position(Keys.TOKEN_LENGTH)
+                .put(TAG)
+                .put((byte) name.ordinal())
+                .putLong(version);
+        return key;
+    }
+}

@@ -1,0 +1,109 @@
+package io.rondo.membership.register;
+
+import io.rondo.membership.message.ControlMessage.RevisionReply;
+import io.rondo.membership.runtime.Context;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.ClusterStateCodec;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.Register;
+import io.rondo.protocol.row.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** All registers of a node. Lists of versions and revisions follow the order of {@link RegisterName}. */
+public final class Registers {
+    /** A write whose writer timed out or died is in no cache, so the metadata replicas look for one at this interval. */
+    private static final long REFRESH_INTERVAL_MICROS = 5_000_000;
+
+    private final Context context;
+    private final List<RegisterCache> caches = new ArrayList<>();
+    private final List<Register> registers = new ArrayList<>();
+    private boolean isRefreshing;
+
+    public Registers(Context context) {
+        this.context = context;
+        for (RegisterName name : RegisterName.values()) {
+            RegisterCache cache = new RegisterCache(context.files, name);
+            caches.add(cache);
+            registers.add(new ReplicatedRegister(context, name, cache, this::refreshAll));
+        }
+    }
+
+    /** Thread-safe. */
+    public Register get(RegisterName name) {
+        return registers.get(name.ordinal());
+    }
+
+    public List<Long> getVersions() {
+        return caches.stream().map(cache -> cache.getValue().version()).toList();
+    }
+
+    /** Whether any of {@code versions} is above its counterpart in {@code otherVersions}. */
+    public static boolean hasNewer(List<Long> versions, List<Long> otherVersions) {
+        return IntStream.range(0, Math.min(versions.size(), otherVersions.size()))
+                .anyMatch(index -> versions.get(index) > otherVersions.get(index));
+    }
+
+    /** What a peer at {@code versions} lacks. A missing version is 0. */
+    public RevisionReply createReply(List<Long> versions) {
+        return new RevisionReply(IntStream.range(0, caches.size())
+                .mapToObj(
+                        index -> caches.get(index).getRevisionsAfter(index < versions.size() ? versions.get(index) : 0))
+                .toList());
+    }
+
+    /** Applies {@code reply}. A node that has not joined accepts it only if it contains a state that lists the node. */
+    public void apply(RevisionReply reply) {
+        for (int index = 0; index < Math.min(caches.size(), reply.revisions().size()); index++) {
+            if (context.findState() != null) {
+                caches.get(index).advance(reply.revisions().get(index));
+            } else if (index == RegisterName.CLUSTER.ordinal()) {
+                caches.get(index)
+                        .advance(
+                                reply.revisions().get(index),
+                                value -> ClusterStateCodec.decode(value).findNode(context.identity.hostId()) != null);
+            }
+        }
+    }
+
+    /** Makes the first state of a new cluster durable at its founder. */
+    public void installFirstState(ClusterState state) {
+        Register.Value value = new Register.Value(state.getEpoch(), ClusterStateCodec.encode(state));
+        caches.get(RegisterName.CLUSTER.ordinal()).advance(List.of(RegisterCache.createSnapshot(value)));
+    }
+
+    public void startPeriodicRefresh() {
+        context.scheduler.schedule(REFRESH_INTERVAL_MICROS, () -> {
+            if (context.getState().getMetadataPlacement().isHolder(context.getNodeId())) {
+                refreshAll();
+            }
+            startPeriodicRefresh();
+        });
+    }
+
+    /** Advances every cache from the metadata partition, if that is available. */
+    public void refreshAll() {
+        if (isRefreshing || !context.isReady()) {
+            return;
+        }
+        isRefreshing = true;
+        List<Span> spans = Stream.of(RegisterName.values())
+                .map(name -> RegisterWrite.createSpanAfter(
+                        name, get(name).getCached().version()))
+                .toList();
+        context.host
+                .database()
+                .read(
+                        spans,
+                        context.<ReadResult>createCallback(
+                                result -> {
+                                    isRefreshing = false;
+                                    apply(new RevisionReply(result.pages().stream()
+                                            .map(RegisterWrite::decodeRows)
+                                            .toList()));
+                                },
+                                failure -> isRefreshing = false));
+    }
+}

@@ -1,0 +1,176 @@
+package io.rondo.membership.ring;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.membership.state.Node;
+import io.rondo.protocol.ring.NodeSet;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns ranges to nodes, balanced and with few moves from the current assignment. A node receives consecutive ranges
+ * until its quota is full, which keeps its peers and tokens few.
+ */
+public final class RingPlanner {
+    private static final int METADATA_REPLICA_COUNT = 5;
+    private static final int SMALL_METADATA_REPLICA_COUNT = 3;
+
+    private final List<NodeSet> current;
+    private final ZoneRules rules;
+    private final List<List<Integer>> assignment = new ArrayList<>();
+    /** The quota of each owner minus the ranges assigned to it. */
+    private final Map<Integer, Integer> deficits;
+    /** The nodes that have received a range in this plan and still have a deficit. */
+    private final Set<Integer> activeReceivers = new LinkedHashSet<>();
+
+    private RingPlanner(List<Node> owners, int replicationFactor, List<NodeSet> current) {
+        this.current = current;
+        this.rules = new ZoneRules(owners, replicationFactor);
+        Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
+        current.forEach(replicas -> replicas.stream().forEach(nodeId -> counts.addTo(nodeId, 1)));
+        this.deficits = rules.computeQuotas(current.size(), counts);
+        deficits.replaceAll((nodeId, quota) -> quota - counts.get(nodeId.intValue()));
+    }
+
+    /**
+     * The replicas of every range on {@code owners}.
+     *
+     * @param current indexed by range, with the metadata range last. Its sets are empty in a new cluster.
+     */
+    public static List<NodeSet> computeGoals(List<Node> owners, int replicationFactor, List<NodeSet> current) {
+        RingPlanner planner = new RingPlanner(owners, replicationFactor, current.subList(0, current.size() - 1));
+        planner.keepValidReplicas();
+        planner.fillVacancies();
+        planner.transferSurplus(false);
+        planner.transferSurplus(true);
+        List<NodeSet> goals = new ArrayList<>();
+        planner.assignment.forEach(replicas -> goals.add(toNodeSet(replicas)));
+        goals.add(selectMetadataReplicas(owners, replicationFactor, current.getLast()));
+        return List.copyOf(goals);
+    }
+
+    /** Drops replicas that are leaving or break the zone rules; of those that share a zone, one with a surplus. */
+    private void keepValidReplicas() {
+        Set<Integer> donors = new HashSet<>();
+        Comparator<Integer> keepOrder = Comparator.<Integer, Boolean>comparing(
+                        nodeId -> donors.contains(nodeId) && getDeficit(nodeId) < 0)
+                .thenComparingInt(nodeId -> -getDeficit(nodeId));
+        for (NodeSet replicas : current) {
+            List<Integer> kept = new ArrayList<>();
+            for (int nodeId : replicas.stream()
+                    .boxed()
+                    .filter(deficits::containsKey)
+                    .sorted(keepOrder)
+                    .toList()) {
+                if (rules.canAdd(kept, nodeId)) {
+                    kept.add(nodeId);
+                } else {
+                    donors.add(nodeId);
+                    deficits.merge(nodeId, 1, Integer::sum);
+                }
+            }
+            assignment.add(kept);
+        }
+    }
+
+    private void fillVacancies() {
+        for (List<Integer> replicas : assignment) {
+            while (replicas.size() < rules.getReplicaCount()) {
+                addReplica(replicas, requireNonNull(findReceiver(replicas)));
+            }
+        }
+    }
+
+    /**
+     * Moves ranges from nodes above their quota to nodes below it. Donors first keep the ranges at which they have
+     * tokens, because the Java driver reads the tokens of a new node but not the changed tokens of the others.
+     */
+    private void transferSurplus(boolean mayMoveTokens) {
+        for (int range = 0; range < assignment.size(); range++) {
+            List<Integer> replicas = assignment.get(range);
+            for (Integer donor : List.copyOf(replicas)) {
+                if (getDeficit(donor) >= 0 || (!mayMoveTokens && hasToken(donor, range))) {
+                    continue;
+                }
+                replicas.remove(donor);
+                Integer receiver = findReceiver(replicas);
+                if (receiver != null && getDeficit(receiver) > 0) {
+                    deficits.merge(donor, 1, Integer::sum);
+                    addReplica(replicas, receiver);
+                } else {
+                    replicas.add(donor);
+                }
+            }
+        }
+    }
+
+    private boolean hasToken(int nodeId, int range) {
+        return current.get(range).contains(nodeId)
+                && (RingTokens.isFixedBoundary(range, current.size())
+                        || !current.get(range + 1).contains(nodeId));
+    }
+
+    /** An active receiver that fits {@code replicas}, or else the fitting node with the largest deficit. */
+    private @Nullable Integer findReceiver(List<Integer> replicas) {
+        for (int nodeId : activeReceivers) {
+            if (rules.canAdd(replicas, nodeId)) {
+                return nodeId;
+            }
+        }
+        Integer receiver = null;
+        int largestDeficit = Integer.MIN_VALUE;
+        for (Map.Entry<Integer, Integer> entry : deficits.entrySet()) {
+            if (entry.getValue() > largestDeficit && rules.canAdd(replicas, entry.getKey())) {
+                receiver = entry.getKey();
+                largestDeficit = entry.getValue();
+            }
+        }
+        return receiver;
+    }
+
+    private void addReplica(List<Integer> replicas, int nodeId) {
+        replicas.add(nodeId);
+        if (deficits.merge(nodeId, -1, Integer::sum) > 0) {
+            activeReceivers.add(nodeId);
+        } else {
+            activeReceivers.remove(nodeId);
+        }
+    }
+
+    private int getDeficit(int nodeId) {
+        return requireNonNull(deficits.get(nodeId));
+    }
+
+    /** Takes nodes from the zones in turn, current replicas first. */
+    private static NodeSet selectMetadataReplicas(List<Node> owners, int replicationFactor, NodeSet current) {
+        int preferredCount =
+                owners.size() >= METADATA_REPLICA_COUNT ? METADATA_REPLICA_COUNT : SMALL_METADATA_REPLICA_COUNT;
+        int replicaCount = Math.min(owners.size(), Math.max(replicationFactor, preferredCount));
+        Map<String, Integer> zoneCounts = new HashMap<>();
+        Comparator<Node> order = Comparator.<Node>comparingInt(node -> zoneCounts.getOrDefault(node.getZone(), 0))
+                .thenComparing(node -> !current.contains(node.id()))
+                .thenComparingInt(Node::id);
+        List<Integer> replicas = new ArrayList<>();
+        while (replicas.size() < replicaCount) {
+            Node next = owners.stream()
+                    .filter(node -> !replicas.contains(node.id()))
+                    .min(order)
+                    .orElseThrow();
+            replicas.add(next.id());
+            zoneCounts.merge(next.getZone(), 1, Integer::sum);
+        }
+        return toNodeSet(replicas);
+    }
+
+    private static NodeSet toNodeSet(List<Integer> nodeIds) {
+        return NodeSet.of(nodeIds.stream().mapToInt(Integer::intValue).toArray());
+    }
+}

@@ -1,0 +1,126 @@
+package io.rondo.membership.state;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.api.Register;
+import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.ring.Topology;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * The bytes of the cluster register. Equal neighbouring ranges are stored as one run. A change to one range or node
+ * alters only nearby bytes, which keeps patches small.
+ */
+public final class ClusterStateCodec {
+    private ClusterStateCodec() {}
+
+    public static byte[] encode(ClusterState state) {
+        return Encoding.encode(buffer -> {
+            Encoding.writeUuid(buffer, state.clusterId());
+            Wire.writeVarint(buffer, state.replicationFactor());
+            Wire.writeVarint(buffer, state.topology().ranges().dataRangeCount());
+            Wire.writeVarint(buffer, state.nextNodeId());
+            Wire.writeList(buffer, state.nodes(), ClusterStateCodec::writeNode);
+            writeRuns(buffer, state.topology().placements(), ClusterStateCodec::writePlacement);
+            writeRuns(buffer, state.plan().goals(), ClusterStateCodec::writeNodeSet);
+            Wire.writeVarint(buffer, state.plan().moveCount());
+            Wire.writeVarint(buffer, state.plan().createdMicros());
+        });
+    }
+
+    public static ClusterState decode(Register.Value value) {
+        return Encoding.decode(value.bytes(), buffer -> {
+            UUID clusterId = Encoding.readUuid(buffer);
+            ClusterParameters parameters =
+                    new ClusterParameters(Wire.readIntVarint(buffer), Wire.readIntVarint(buffer));
+            Ranges ranges = new Ranges(parameters.dataRangeCount());
+            int nextNodeId = Wire.readIntVarint(buffer);
+            List<Node> nodes = List.copyOf(Wire.readList(buffer, ClusterStateCodec::readNode));
+            List<Placement> placements = readRuns(buffer, ranges.getCount(), ClusterStateCodec::readPlacement);
+            List<NodeSet> goals = readRuns(buffer, ranges.getCount(), ClusterStateCodec::readNodeSet);
+            return new ClusterState(
+                    clusterId,
+                    parameters.replicationFactor(),
+                    nextNodeId,
+                    nodes,
+                    new Topology(Math.toIntExact(value.version()), ranges, placements),
+                    new Plan(goals, Wire.readIntVarint(buffer), Wire.readVarint(buffer)));
+        });
+    }
+
+    private static void writeNode(ByteBuf buffer, Node node) {
+        Wire.writeVarint(buffer, node.id());
+        Encoding.writeUuid(buffer, node.hostId());
+        Encoding.writeDescriptor(buffer, node.descriptor());
+        buffer.writeByte(node.state().ordinal());
+    }
+
+    private static Node readNode(ByteBuf buffer) {
+        return new Node(
+                Wire.readIntVarint(buffer),
+                Encoding.readUuid(buffer),
+                Encoding.readDescriptor(buffer),
+                NodeState.values()[buffer.readByte()]);
+    }
+
+    private static void writePlacement(ByteBuf buffer, Placement placement) {
+        Wire.writeVarint(buffer, placement.epoch());
+        buffer.writeByte(placement.phase().ordinal());
+        writeNodeSet(buffer, placement.source());
+        if (placement.phase() != Placement.Phase.STABLE) {
+            writeNodeSet(buffer, placement.target());
+        }
+    }
+
+    private static Placement readPlacement(ByteBuf buffer) {
+        int epoch = Wire.readIntVarint(buffer);
+        Placement.Phase phase = Placement.Phase.values()[buffer.readByte()];
+        NodeSet source = readNodeSet(buffer);
+        return new Placement(epoch, phase, source, phase == Placement.Phase.STABLE ? source : readNodeSet(buffer));
+    }
+
+    private static void writeNodeSet(ByteBuf buffer, NodeSet nodes) {
+        buffer.writeByte(nodes.size());
+        for (int index = 0; index < nodes.size(); index++) {
+            Wire.writeVarint(buffer, nodes.get(index));
+        }
+    }
+
+    private static NodeSet readNodeSet(ByteBuf buffer) {
+        int[] nodeIds = new int[buffer.readUnsignedByte()];
+        Arrays.setAll(nodeIds, index -> Wire.readIntVarint(buffer));
+        return NodeSet.of(nodeIds);
+    }
+
+    private static <T> void writeRuns(ByteBuf buffer, List<T> values, BiConsumer<ByteBuf, T> writer) {
+        int start = 0;
+        for (int end = 1; end <= values.size(); end++) {
+            if (end == values.size() || !values.get(end).equals(values.get(start))) {
+                Wire.writeVarint(buffer, end - start);
+                writer.accept(buffer, values.get(start));
+                start = end;
+            }
+        }
+    }
+
+    private static <T> List<T> readRuns(ByteBuf buffer, int count, Function<ByteBuf, T> reader) {
+        List<T> values = new ArrayList<>(count);
+        while (values.size() < count) {
+            int length = Wire.readIntVarint(buffer);
+            if (length < 1 || length > count - values.size()) {
+                throw new IllegalArgumentException(
+                        "run of " + length + " ranges at range " + values.size() + " of " + count);
+            }
+            values.addAll(Collections.nCopies(length, reader.apply(buffer)));
+        }
+        return Collections.unmodifiableList(values);
+    }
+}

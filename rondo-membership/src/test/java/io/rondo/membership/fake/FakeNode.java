@@ -1,0 +1,164 @@
+package io.rondo.membership.fake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.membership.Membership;
+import io.rondo.membership.MembershipConfig;
+import io.rondo.membership.host.FileStore;
+import io.rondo.membership.host.MembershipHost;
+import io.rondo.membership.host.MembershipListener;
+import io.rondo.membership.host.SystemClock;
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeDescriptor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One address with its disk, its clock and the membership process that runs there. */
+public final class FakeNode implements FileStore, SystemClock, MembershipListener {
+    public final Map<String, byte[]> files = new HashMap<>();
+    public final List<String> warnings = new ArrayList<>();
+    public final List<String> livenessEvents = new ArrayList<>();
+    public NodeDescriptor descriptor;
+    public Membership membership;
+    public long skewMicros;
+    public int replacedNodeId;
+    /** Whether copies and drains make no progress. */
+    public boolean isStalled;
+
+    public boolean isRemoved;
+    public int nodeId;
+    public int incarnation;
+
+    private final FakeCluster cluster;
+    private FakeEngines engines;
+    private long bootMicros;
+    private long nextPollMicros;
+
+    FakeNode(FakeCluster cluster, NodeDescriptor descriptor) {
+        this.cluster = cluster;
+        this.descriptor = descriptor;
+    }
+
+    public void start() {
+        kill();
+        bootMicros = cluster.events.getNowMicros();
+        nextPollMicros = Long.MAX_VALUE;
+        isRemoved = false;
+        Membership[] process = new Membership[1];
+        MembershipHost host = new MembershipHost(
+                task -> cluster.events.schedule(0, () -> runIn(process[0], task)),
+                this,
+                cluster.random.split(),
+                (address, message) -> cluster.send(this, address, message),
+                this,
+                cluster.database.connect(() -> !cluster.isolatedNodes.contains(this)),
+                callback -> callback.accept(engines.getStatuses(isStalled)),
+                this);
+        process[0] = new Membership(
+                host,
+                new MembershipConfig(
+                        descriptor, cluster.getSeeds(), replacedNodeId, FakeCluster.MAX_LEARNERS_PER_NODE));
+        membership = process[0];
+        run(() -> {});
+    }
+
+    public void kill() {
+        membership = null;
+        engines = null;
+    }
+
+    public void wipe() {
+        kill();
+        files.clear();
+    }
+
+    public boolean isRunning() {
+        return membership != null;
+    }
+
+    public boolean isReady() {
+        return engines != null;
+    }
+
+    public Address getAddress() {
+        return descriptor.address();
+    }
+
+    /** Runs {@code task} on the membership thread. */
+    public void run(Runnable task) {
+        runIn(membership, task);
+    }
+
+    private void runIn(Membership process, Runnable task) {
+        if (process == null || process != membership) {
+            return;
+        }
+        task.run();
+        long deadlineMicros = process.poll();
+        if (deadlineMicros < nextPollMicros) {
+            nextPollMicros = deadlineMicros;
+            cluster.events.schedule(deadlineMicros - getMonotonicMicros(), () -> {
+                if (nextPollMicros == deadlineMicros) {
+                    runIn(process, () -> nextPollMicros = Long.MAX_VALUE);
+                }
+            });
+        }
+    }
+
+    @Override
+    public byte[] read(String name) {
+        return files.get(name);
+    }
+
+    @Override
+    public void write(String name, byte[] contents) {
+        files.put(name, contents);
+    }
+
+    @Override
+    public long getWallMicros() {
+        return cluster.getTrueMicros() + skewMicros;
+    }
+
+    @Override
+    public long getMonotonicMicros() {
+        return cluster.events.getNowMicros() - bootMicros;
+    }
+
+    @Override
+    public void onReady(ClusterState state, int newNodeId, int newIncarnation) {
+        assertThat(engines).isNull();
+        nodeId = newNodeId;
+        incarnation = newIncarnation;
+        engines = new FakeEngines(cluster, nodeId, state.topology());
+        cluster.checker.recordState(state);
+    }
+
+    @Override
+    public void onStateChange(ClusterState state) {
+        engines.setTopology(state.topology());
+        cluster.checker.recordState(state);
+    }
+
+    @Override
+    public void onLivenessChange(Node node, boolean isUp) {
+        if (!isUp || !livenessEvents.isEmpty()) {
+            livenessEvents.add(node.id() + (isUp ? " up" : " down"));
+        }
+    }
+
+    @Override
+    public void onRemoved() {
+        isRemoved = true;
+        kill();
+    }
+
+    @Override
+    public void onWarning(String message) {
+        warnings.add(message);
+    }
+}
