@@ -7,6 +7,7 @@ import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.simulator.check.ProtocolChecker;
+import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Trace;
 import java.util.List;
 
@@ -64,6 +65,11 @@ final class EngineObserver implements Observer {
     public void onApplied(TxnId id, Timestamp timestamp, Effect effect) {
         trace.log(loop, "applies", id, timestamp, effect.token());
         checker.checkApply(loop, id, timestamp, effect);
+    }
+
+    @Override
+    public void onReplicasDiffer(int range, long token, int peerNodeId) {
+        throw Invariant.CONVERGENCE.createViolation("%s and n%d differ in %s", loop, peerNodeId, trace.describe(token));
     }
 
     @Override

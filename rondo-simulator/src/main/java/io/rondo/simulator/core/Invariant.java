@@ -25,7 +25,7 @@ public enum Invariant {
     SINGLE_CALLBACK,
     /** Requests succeed and ring changes finish while a majority of every range is healthy. */
     PROGRESS,
-    /** After healing, every replica has the rows of the serial order, and no other node has any. */
+    /** No scrub finds a difference. After healing, the replicas and no other nodes have the rows of the serial order. */
     CONVERGENCE,
     /** After healing, the engines stop sending messages. */
     QUIESCENCE,

@@ -1,5 +1,6 @@
 package io.rondo.simulator.run;
 
+import io.rondo.protocol.Engine;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.row.Span;
@@ -92,6 +93,9 @@ public final class Clients {
         }
         SeededRandom random = environment.random();
         NodeProcess process = random.choose(processes);
+        if (random.nextChance(0.1)) {
+            random.choose(process.getLoops()).execute(Engine::scrubNextChunk);
+        }
         Operation operation = generator.startOperation();
         EngineLoop loop = random.nextChance(0.25)
                 ? random.choose(process.getLoops())
