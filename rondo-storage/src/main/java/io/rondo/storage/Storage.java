@@ -40,7 +40,7 @@ public final class Storage implements Closeable {
     /** How long row writes collect for a batch. No request waits for it. */
     private static final Duration ROW_BATCH_INTERVAL = Duration.ofMillis(20);
 
-    private static final int READERS_PER_LOOP = 4;
+    private static final int LOOKUP_THREADS_PER_LOOP = 4;
     private static final long READER_IDLE_SECONDS = 30;
 
     private final StorageHost host;
@@ -48,7 +48,10 @@ public final class Storage implements Closeable {
     private final Worker committer;
     private final Worker maintainer;
     private final Worker rowWriter;
-    private final ExecutorService readers;
+    private final ExecutorService lookupThreads;
+    /** For scans and journal reads. Catch-up issues many of them, and they must not delay clients' lookups. */
+    private final ExecutorService scanThreads;
+
     private final SharedRowStore rows;
     private final SharedJournal journal;
     private final AtomicBoolean hasFailed = new AtomicBoolean();
@@ -62,7 +65,8 @@ public final class Storage implements Closeable {
         committer = new Worker(createThreadBuilder().name("journal-commit"), this::commitFrames);
         maintainer = new Worker(createThreadBuilder().name("journal-segments"), this::maintainSegments);
         rowWriter = new Worker(createThreadBuilder().name("row-writer"), this::writeRows);
-        readers = createReaders();
+        lookupThreads = createReaders("storage-lookup-", LOOKUP_THREADS_PER_LOOP * loopCount);
+        scanThreads = createReaders("storage-scan-", loopCount);
 
         Path journalDirectory = options.dataDirectory().resolve(JOURNAL_DIRECTORY);
         Path rowsDirectory = options.dataDirectory().resolve(ROWS_DIRECTORY);
@@ -123,15 +127,14 @@ public final class Storage implements Closeable {
     }
 
     /** The queue holds at most one task for each of the engines' requests, whose number they limit. */
-    private ExecutorService createReaders() {
-        int threadCount = READERS_PER_LOOP * loopCount;
+    private ExecutorService createReaders(String namePrefix, int threadCount) {
         ThreadPoolExecutor executor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 READER_IDLE_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                createThreadBuilder().name("storage-read-", 0).factory());
+                createThreadBuilder().name(namePrefix, 0).factory());
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }
@@ -253,7 +256,8 @@ public final class Storage implements Closeable {
     }
 
     private void closeFiles() throws IOException {
-        readers.close();
+        lookupThreads.close();
+        scanThreads.close();
         rows.close();
         journal.close();
     }
@@ -276,7 +280,17 @@ public final class Storage implements Closeable {
 
         @Override
         public void executeRead(Runnable task) {
-            readers.execute(task);
+            scanThreads.execute(task);
+        }
+
+        @Override
+        public void executeScan(Runnable task) {
+            scanThreads.execute(task);
+        }
+
+        @Override
+        public void executeLookup(Runnable task) {
+            lookupThreads.execute(task);
         }
 
         @Override

@@ -187,8 +187,14 @@ public final class LoopJournal implements Journal {
         activeReadPositions.add(position);
     }
 
-    private synchronized void unpinRecords(long position) {
-        activeReadPositions.rem(position);
+    private void unpinRecords(long position) {
+        synchronized (this) {
+            activeReadPositions.rem(position);
+            if (position >= releasedPosition) {
+                return;
+            }
+        }
+        host.requestMaintenance();
     }
 
     /** Takes effect once every earlier append is synced, because one of them may be the checkpoint that allows it. */

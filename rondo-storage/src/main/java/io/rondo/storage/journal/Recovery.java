@@ -91,7 +91,8 @@ final class Recovery {
     }
 
     private static @Nullable LastFrame scanSegment(Segment segment) throws IOException {
-        int fileSize = Math.toIntExact(segment.getFile().getSize());
+        // A frame that extends the file is torn unless its padding is there too.
+        int fileSize = Math.toIntExact(segment.getFile().getSize()) & -Frames.ALIGNMENT;
         SegmentReader reader = new SegmentReader(segment, fileSize, SegmentReader.SEQUENTIAL_BUFFER_BYTES);
         long salt = segment.getEntry().salt();
         LastFrame lastFrame = null;
@@ -143,7 +144,7 @@ final class Recovery {
     /** After a failed sync the page cache may hold the frame as clean, and a sync alone would not store it. */
     private static void rewriteFrame(LastFrame frame) throws IOException {
         JournalFile file = frame.segment().getFile();
-        ByteBuffer bytes = ByteBuffer.allocate(frame.length());
+        ByteBuffer bytes = ByteBuffer.allocate(Frames.alignLength(frame.length()));
         file.read(frame.fileOffset(), bytes);
         file.write(frame.fileOffset(), bytes.flip());
         file.sync();

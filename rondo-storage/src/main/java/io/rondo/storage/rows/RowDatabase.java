@@ -7,7 +7,9 @@ import io.rondo.protocol.row.Span;
 import io.rondo.storage.CorruptStorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,7 +48,7 @@ final class RowDatabase implements AutoCloseable {
 
     /** Opens the database. Unless {@code isNew} is set, a missing database is corruption. */
     static RowDatabase open(RowStoreOptions storeOptions, boolean isNew) throws IOException {
-        if (!isNew && !Files.exists(storeOptions.directory().resolve("CURRENT"))) {
+        if (!isNew && !hasManifest(storeOptions.directory())) {
             throw new CorruptStorageException("the row store in " + storeOptions.directory() + " is missing");
         }
         DatabaseOptions options = new DatabaseOptions(storeOptions, isNew);
@@ -66,6 +68,17 @@ final class RowDatabase implements AutoCloseable {
             database.close();
             throw e;
         }
+    }
+
+    /** RocksDB reports a missing manifest as an ordinary I/O error. Its file {@code CURRENT} names the manifest. */
+    private static boolean hasManifest(Path directory) throws IOException {
+        Path pointer = directory.resolve("CURRENT");
+        if (!Files.exists(pointer)) {
+            return false;
+        }
+        String manifestName =
+                Files.readString(pointer, StandardCharsets.ISO_8859_1).strip();
+        return manifestName.matches("MANIFEST-\\d+") && Files.exists(directory.resolve(manifestName));
     }
 
     private void checkFormatVersion() throws IOException {
@@ -112,7 +125,8 @@ final class RowDatabase implements AutoCloseable {
             return Page.EMPTY;
         }
         byte[] value = holder.getValue();
-        return value == null ? null : PageBuilder.createKeyPage(span, value);
+        // RocksDB also reports an empty value when the index block of a file is not in its cache.
+        return value == null || value.length == 0 ? null : PageBuilder.createKeyPage(span, value);
     }
 
     Page readPage(Span span) throws IOException {

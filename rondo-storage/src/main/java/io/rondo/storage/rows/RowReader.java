@@ -1,6 +1,5 @@
 package io.rondo.storage.rows;
 
-import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import java.io.IOException;
@@ -121,8 +120,7 @@ final class RowReader {
     }
 
     private @Nullable Page readInterval(SpanRead read) {
-        Span span = read.getSpan();
-        if (Keys.ORDER.compare(span.start(), SpanRead.getEnd(span)) >= 0) {
+        if (SpanRead.isEmpty(read.getSpan())) {
             return Page.EMPTY;
         }
         Page page = cache.readInterval(read);
@@ -136,7 +134,7 @@ final class RowReader {
         read.incompleteReads.clear();
         List<Page> pages = new ArrayList<>(read.spanReads.size());
         for (SpanRead spanRead : read.spanReads) {
-            Page page = spanRead.merge(overlay);
+            Page page = spanRead.merge(overlay, read.writtenSequence);
             if (page == null) {
                 read.incompleteReads.add(spanRead);
                 countRead(ReadSource.FILES);
@@ -165,7 +163,7 @@ final class RowReader {
     private void scheduleRead(PendingRead read) {
         Span span = read.incompleteReads.getFirst().getSpan();
         if (span.getFirstToken() != span.getLastToken()) {
-            host.executeRead(() -> readDatabase(List.of(read)));
+            host.executeScan(() -> readDatabase(List.of(read)));
             return;
         }
         unsubmittedReads.add(read);
@@ -180,7 +178,7 @@ final class RowReader {
         List<PendingRead> reads = unsubmittedReads;
         if (!reads.isEmpty()) {
             unsubmittedReads = new ArrayList<>();
-            host.executeRead(() -> readDatabase(reads));
+            host.executeLookup(() -> readDatabase(reads));
         }
     }
 

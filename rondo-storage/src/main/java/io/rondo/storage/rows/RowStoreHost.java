@@ -7,8 +7,11 @@ public interface RowStoreHost {
     /** Asks for {@link SharedRowStore#writeBatch}. */
     void requestBatch();
 
-    /** Runs a task that blocks on disk reads. */
-    void executeRead(Runnable task);
+    /** Runs a task that blocks on disk reads within single tokens. It must not wait behind scans. */
+    void executeLookup(Runnable task);
+
+    /** Runs a task that blocks on disk reads of many tokens. */
+    void executeScan(Runnable task);
 
     /** Queues {@code task} for an event loop. */
     void executeOnLoop(int loopIndex, Runnable task);

@@ -32,6 +32,10 @@ final class SpanRead {
         return end == null ? Keys.getSuccessor(span.start()) : end;
     }
 
+    static boolean isEmpty(Span span) {
+        return Keys.ORDER.compare(span.start(), getEnd(span)) >= 0;
+    }
+
     Span getSpan() {
         return span;
     }
@@ -90,14 +94,20 @@ final class SpanRead {
         return Math.clamp(Math.max(1L, limit) << shift, 1, Span.UNLIMITED);
     }
 
-    /** The current page, or null if it depends on unread keys. */
+    /**
+     * The current page, or null if it depends on unread keys. {@code overlay} retains the changes above
+     * {@code writtenSequence} until the read ends.
+     */
     @Nullable
-    Page merge(Overlay overlay) {
+    Page merge(Overlay overlay, long writtenSequence) {
         if (span.end() == null) {
             return mergeKey(overlay);
         }
+        if (isEmpty(span)) {
+            return Page.EMPTY;
+        }
         DeletedIntervals deletedIntervals = overlay.getDeletedIntervals();
-        skipDeletedIntervals(deletedIntervals);
+        skipDeletedIntervals(deletedIntervals, writtenSequence);
         PageBuilder page = new PageBuilder(span);
         Iterator<Overlay.Entry> entries = overlay.iterateEntries(span, getEnd(span));
         Overlay.Entry entry = findNextEntry(entries);
@@ -132,12 +142,13 @@ final class SpanRead {
                 span, baseRows.isEmpty() ? null : baseRows.getFirst().value());
     }
 
-    private void skipDeletedIntervals(DeletedIntervals deletedIntervals) {
+    /** An older interval must be read: it may leave the overlay, together with later writes inside it. */
+    private void skipDeletedIntervals(DeletedIntervals deletedIntervals, long writtenSequence) {
         while (hasUnreadKeys()) {
             DeletedIntervals.Interval interval = span.isReversed()
                     ? deletedIntervals.findBelow(unreadEnd)
                     : deletedIntervals.findContaining(unreadStart);
-            if (interval == null) {
+            if (interval == null || interval.sequence() <= writtenSequence) {
                 return;
             }
             advanceTo(span.isReversed() ? interval.start() : interval.end());

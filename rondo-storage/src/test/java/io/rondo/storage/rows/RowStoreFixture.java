@@ -1,0 +1,113 @@
+package io.rondo.storage.rows;
+
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.rocksdb.RocksDB;
+
+/** A row store of one loop over a real database, with the smallest cache. The test's thread runs all its tasks. */
+final class RowStoreFixture implements RowStoreHost, AutoCloseable {
+    final List<Runnable> tasks = new ArrayList<>();
+    long syncedPosition;
+    boolean isReplaying;
+    SharedRowStore store;
+
+    private final RowStoreOptions options;
+
+    RowStoreFixture(Path directory) throws IOException {
+        RocksDB.loadLibrary();
+        options = new RowStoreOptions(directory, 1, CacheArena.SLAB_BYTES, 64 << 20, 1 << 20, 8 << 20);
+        store = SharedRowStore.open(options, this, true);
+    }
+
+    /** Discards everything that is not flushed, and opens the store again. */
+    void crash() throws IOException {
+        store.close();
+        tasks.clear();
+        store = SharedRowStore.open(options, this, false);
+    }
+
+    LoopRowStore getLoop() {
+        return store.getRowStore(0);
+    }
+
+    void runTasks() {
+        while (!tasks.isEmpty()) {
+            tasks.removeFirst().run();
+        }
+    }
+
+    /** Moves every write to the database, and empties the overlay. */
+    void drainWrites() {
+        syncedPosition = Long.MAX_VALUE;
+        boolean hasMoreChanges = true;
+        while (hasMoreChanges) {
+            hasMoreChanges = store.writeBatch();
+        }
+        runTasks();
+    }
+
+    Page readPage(Span span) {
+        List<Page> pages = new ArrayList<>();
+        getLoop().read(List.of(span), pages::addAll);
+        runTasks();
+        return pages.getFirst();
+    }
+
+    /** A form of {@code page} that compares by content. */
+    static String describePage(Page page) {
+        StringBuilder text = new StringBuilder(page.isTruncated() ? "truncated" : "complete");
+        page.rows()
+                .forEach(row -> text.append(' ')
+                        .append(HexFormat.of().formatHex(row.key()))
+                        .append('=')
+                        .append(row.value().length)
+                        .append('#')
+                        .append(Arrays.hashCode(row.value())));
+        return text.toString();
+    }
+
+    @Override
+    public void requestBatch() {}
+
+    @Override
+    public void executeLookup(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void executeScan(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void executeOnLoop(int loopIndex, Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public long getSyncedPosition(int loopIndex) {
+        return syncedPosition;
+    }
+
+    @Override
+    public boolean isReplaying(int loopIndex) {
+        return isReplaying;
+    }
+
+    @Override
+    public void onFailure(IOException cause) {
+        throw new UncheckedIOException(cause);
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}

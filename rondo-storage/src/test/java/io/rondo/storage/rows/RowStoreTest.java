@@ -1,0 +1,176 @@
+package io.rondo.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RowStoreTest {
+    private RowStoreFixture fixture;
+    private long position;
+
+    @BeforeEach
+    void openStore(@TempDir Path directory) throws IOException {
+        fixture = new RowStoreFixture(directory);
+    }
+
+    @AfterEach
+    void closeStore() {
+        fixture.close();
+    }
+
+    private static byte[] createKey(long token, int rowIndex) {
+        return ByteBuffer.wrap(Keys.allocate(token, Integer.BYTES))
+                .putInt(Keys.TOKEN_LENGTH, rowIndex)
+                .array();
+    }
+
+    private static Span createTokenSpan(long token, int rowLimit) {
+        return new Span(Keys.getTokenStart(token), Keys.getTokenEnd(token), false, rowLimit, Span.UNLIMITED);
+    }
+
+    private void write(Write write) {
+        fixture.getLoop().write(++position, List.of(write));
+    }
+
+    private void insertRows(long token, int rowCount) {
+        IntStream.range(0, rowCount).forEach(i -> write(new Write.Put(createKey(token, i), new byte[200])));
+    }
+
+    private long getFileReadCount() {
+        return fixture.getLoop().getReadCount(ReadSource.FILES);
+    }
+
+    @Test
+    void unsyncedWriteNeverReachesTheDisk() throws IOException {
+        insertRows(7, 2);
+        fixture.syncedPosition = position;
+        fixture.store.writeBatch();
+        fixture.store.flush();
+        fixture.crash();
+        assertThat(fixture.readPage(createTokenSpan(7, 10)).rows()).hasSize(1);
+    }
+
+    @Test
+    void unflushedPositionFollowsFlushes() throws IOException {
+        assertThat(fixture.store.getUnflushedPosition(0)).isEqualTo(Long.MAX_VALUE);
+        insertRows(7, 5);
+        fixture.drainWrites();
+        assertThat(fixture.store.getUnflushedPosition(0)).isLessThanOrEqualTo(1);
+        fixture.store.flush();
+        assertThat(fixture.store.getUnflushedPosition(0)).isEqualTo(Long.MAX_VALUE);
+        insertRows(7, 1);
+        fixture.drainWrites();
+        assertThat(fixture.store.getUnflushedPosition(0)).isBetween(5L, 6L);
+    }
+
+    @Test
+    void replaySkipsFlushedWrites() throws IOException {
+        insertRows(7, 100);
+        fixture.drainWrites();
+        fixture.store.flush();
+        fixture.crash();
+        fixture.isReplaying = true;
+        position = 0;
+        insertRows(7, 99);
+        assertThat(fixture.getLoop().getBacklogBytes()).isZero();
+    }
+
+    @Test
+    void backlogEndsWhenWritesReachTheDatabase() {
+        byte[] value = new byte[1 << 20];
+        IntStream.range(0, 65).forEach(_ -> write(new Write.Put(createKey(7, 0), value)));
+        assertThat(fixture.getLoop().isBacklogged()).isTrue();
+        fixture.drainWrites();
+        assertThat(fixture.getLoop().isBacklogged()).isFalse();
+    }
+
+    @Test
+    void cachedSliceSurvivesWritesAndScans() {
+        IntStream.range(0, 500).forEach(token -> insertRows(token, 20));
+        fixture.drainWrites();
+        fixture.readPage(createTokenSpan(7, 100));
+        assertThat(fixture.readPage(Span.ofInterval(Keys.getTokenStart(0), Keys.getTokenEnd(500)))
+                        .rows())
+                .hasSize(10_000);
+        write(new Write.Delete(createKey(7, 3)));
+        write(new Write.Put(createKey(7, 4), new byte[300]));
+        write(new Write.Put(createKey(7, 50), new byte[1]));
+        fixture.drainWrites();
+
+        long fileReadCount = getFileReadCount();
+        assertThat(fixture.readPage(createTokenSpan(7, 100)).rows()).hasSize(20);
+        assertThat(fixture.readPage(Span.ofKey(createKey(7, 4)))
+                        .rows()
+                        .getFirst()
+                        .value())
+                .hasSize(300);
+        assertThat(fixture.readPage(Span.ofKey(createKey(7, 3))).rows()).isEmpty();
+        assertThat(fixture.getLoop().getReadCount(ReadSource.ROW_CACHE)).isEqualTo(3);
+        assertThat(getFileReadCount()).isEqualTo(fileReadCount);
+    }
+
+    @Test
+    void frequentlyReadTokenOutlivesTheRestOfTheCache() {
+        IntStream.range(0, 500).forEach(token -> insertRows(token, 20));
+        fixture.drainWrites();
+        for (int token = 1; token < 500; token++) {
+            fixture.readPage(createTokenSpan(token, 20));
+            fixture.readPage(createTokenSpan(0, 20));
+        }
+        assertThat(getFileReadCount()).isEqualTo(500);
+        fixture.readPage(createTokenSpan(1, 20));
+        assertThat(getFileReadCount()).isEqualTo(501);
+    }
+
+    @Test
+    void readSkipsALargeIntervalThatIsDeletedInTheOverlay() {
+        insertRows(7, 50_000);
+        fixture.drainWrites();
+        write(new Write.DeleteInterval(Keys.getTokenStart(7), createKey(7, 49_999)));
+        assertThat(fixture.readPage(createTokenSpan(7, 1)).rows().getFirst().key())
+                .isEqualTo(createKey(7, 49_999));
+        assertThat(getFileReadCount()).isEqualTo(1);
+        fixture.drainWrites();
+        assertThat(fixture.readPage(createTokenSpan(7, 10)).rows()).hasSize(1);
+    }
+
+    @Test
+    void queueIsConsumedInOrder() {
+        insertRows(7, 5000);
+        fixture.drainWrites();
+        for (int rowIndex = 0; rowIndex < 5000; rowIndex++) {
+            Page head = fixture.readPage(createTokenSpan(7, 1));
+            assertThat(head.rows().getFirst().key()).isEqualTo(createKey(7, rowIndex));
+            write(new Write.Delete(createKey(7, rowIndex)));
+            if (rowIndex % 100 == 0) {
+                fixture.drainWrites();
+            }
+        }
+        assertThat(fixture.readPage(createTokenSpan(7, 1)).rows()).isEmpty();
+    }
+
+    @Test
+    void invalidWriteIsRefusedWithoutEffect() {
+        insertRows(7, 2);
+        Write delete = new Write.Delete(createKey(7, 0));
+        Write reversedInterval = new Write.DeleteInterval(createKey(7, 1), createKey(7, 0));
+        assertThatThrownBy(() -> fixture.getLoop().write(1, List.of(delete)))
+                .isInstanceOf(IllegalArgumentException.class);
+        assertThatThrownBy(() -> fixture.getLoop().write(3, List.of(delete, reversedInterval)))
+                .isInstanceOf(IllegalArgumentException.class);
+        assertThat(fixture.readPage(createTokenSpan(7, 10)).rows()).hasSize(2);
+    }
+}
