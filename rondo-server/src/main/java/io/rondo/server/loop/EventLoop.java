@@ -7,10 +7,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jctools.queues.MpscChunkedArrayQueue;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -104,10 +106,16 @@ public final class EventLoop implements Executor {
         flushTasks.add(task);
     }
 
-    /** Reports a fatal exception that was caught inside a Netty handler, and stops polling. Call on this loop. */
-    public void fail(Throwable cause) {
-        poller = () -> Long.MAX_VALUE;
-        failureHandler.accept(cause);
+    /** Makes the loop run an iteration. Thread-safe. */
+    public void wake() {
+        execute(() -> {});
+    }
+
+    /** Runs {@code task} on this loop. Thread-safe. */
+    public <T> CompletableFuture<T> supply(Supplier<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        execute(() -> result.complete(task.get()));
+        return result;
     }
 
     /** Closes every channel of this loop and waits for its thread to end. */
@@ -136,8 +144,8 @@ public final class EventLoop implements Executor {
         long waitNanos = NO_WAIT;
         while (!io.isShuttingDown()) {
             io.run(waitNanos);
-            runTasks(completions);
-            runTasks(inputs);
+            runTasks(completions, MAX_TASKS_PER_ITERATION);
+            runTasks(inputs, MAX_TASKS_PER_ITERATION);
             long deadlineMicros = pollUntilIdle();
             wakeOtherLoops();
             while (!flushTasks.isEmpty()) {
@@ -154,14 +162,15 @@ public final class EventLoop implements Executor {
         long deadlineMicros;
         int pollCount = 0;
         do {
-            runTasks(localTasks);
+            // Unlimited, so that the loop reads no further input before it has handled the last.
+            runTasks(localTasks, localTasks.size());
             deadlineMicros = poller.getAsLong();
         } while (!localTasks.isEmpty() && ++pollCount < MAX_POLLS_PER_ITERATION);
         return deadlineMicros;
     }
 
-    private static void runTasks(Queue<Runnable> queue) {
-        for (int count = 0; count < MAX_TASKS_PER_ITERATION; count++) {
+    private static void runTasks(Queue<Runnable> queue, int maxCount) {
+        for (int count = 0; count < maxCount; count++) {
             Runnable task = queue.poll();
             if (task == null) {
                 return;
@@ -191,8 +200,8 @@ public final class EventLoop implements Executor {
             try {
                 runIterations();
             } catch (Throwable cause) {
-                fail(cause);
-                return;
+                failureHandler.accept(cause);
+                var _ = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
             }
             while (!io.isTerminated()) {
                 io.runNow();

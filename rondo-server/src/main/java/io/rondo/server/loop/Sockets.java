@@ -6,7 +6,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -17,6 +19,9 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Executor;
 
 /** Creates channels on epoll where it is available, and on NIO elsewhere. */
 public final class Sockets {
@@ -34,10 +39,12 @@ public final class Sockets {
                 .channel(HAS_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class);
     }
 
-    /** Binds {@code address}. Accepted channels start on {@code loop}, with {@code handler} in their pipeline. */
-    public static Channel listen(EventLoop loop, InetSocketAddress address, ChannelHandler handler) throws IOException {
+    /** Binds {@code address}. Accepted channels go to {@code childLoops} in rotation, with {@code handler}. */
+    public static Channel listen(
+            EventLoop loop, List<EventLoop> childLoops, InetSocketAddress address, ChannelHandler handler)
+            throws IOException {
         ChannelFuture binding = new ServerBootstrap()
-                .group(loop.getIo())
+                .group(loop.getIo(), new ExistingLoopGroup(childLoops))
                 .channel(HAS_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -76,5 +83,16 @@ public final class Sockets {
                         channel.config().setAutoRead(true);
                     }
                 }));
+    }
+
+    private static final class ExistingLoopGroup extends MultithreadEventLoopGroup {
+        ExistingLoopGroup(List<EventLoop> loops) {
+            super(loops.size(), (Executor) Runnable::run, loops.iterator());
+        }
+
+        @Override
+        protected IoEventLoop newChild(Executor executor, Object... arguments) {
+            return ((EventLoop) ((Iterator<?>) arguments[0]).next()).getIo();
+        }
     }
 }

@@ -1,0 +1,146 @@
+package io.rondo.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.cql.system.ClusterView;
+import io.rondo.membership.Membership;
+import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.ring.RingTokens;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeState;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.server.loop.EventLoop;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/** The cluster as drivers see it, and the events that tell them of changes. */
+final class DriverView implements ClusterView {
+    private static final String DATACENTER = "dc1";
+
+    /** Gossip finds a node up before it serves clients, and a driver tries to connect once for each event. */
+    private static final List<Long> UP_EVENT_DELAYS_SECONDS = List.of(1L, 4L, 10L);
+
+    private record Snapshot(ClusterState state, Map<Integer, List<Long>> tokens) {}
+
+    private final Membership membership;
+    private final EventLoop controlLoop;
+    private final io.rondo.membership.state.Node localNode;
+    private final List<BiConsumer<Change, InetSocketAddress>> listeners = new CopyOnWriteArrayList<>();
+    private final Map<Integer, InetSocketAddress> announcedAddresses = new HashMap<>();
+    private Map<Integer, List<Long>> announcedTokens = Map.of();
+    private volatile Snapshot snapshot;
+
+    DriverView(Membership membership, EventLoop controlLoop, ClusterState state, int localNodeId) {
+        this.membership = membership;
+        this.controlLoop = controlLoop;
+        localNode = state.getNode(localNodeId);
+        snapshot = new Snapshot(state, Map.of());
+        setState(state);
+    }
+
+    /** Call on the control loop. */
+    void setState(ClusterState state) {
+        Map<Integer, List<Long>> tokens = RingTokens.compute(state);
+        snapshot = new Snapshot(state, tokens);
+        for (int nodeId : List.copyOf(announcedAddresses.keySet())) {
+            if (!tokens.containsKey(nodeId)) {
+                announce(Change.REMOVED, requireNonNull(announcedAddresses.remove(nodeId)));
+            }
+        }
+        for (io.rondo.membership.state.Node node : state.nodes()) {
+            if (node.state() == NodeState.ACTIVE
+                    && tokens.containsKey(node.id())
+                    && announcedAddresses.putIfAbsent(node.id(), getClientAddress(node)) == null) {
+                announce(Change.ADDED, getClientAddress(node));
+            }
+        }
+        boolean isStable = state.nodes().stream().allMatch(node -> node.state() == NodeState.ACTIVE);
+        if (isStable && !tokens.equals(announcedTokens)) {
+            announcedTokens = tokens;
+            announce(Change.MOVED, getClientAddress(localNode));
+        }
+    }
+
+    /** Call on the control loop. */
+    void onLivenessChange(io.rondo.membership.state.Node node, boolean isUp) {
+        for (long delaySeconds : isUp ? UP_EVENT_DELAYS_SECONDS : List.of(0L)) {
+            Runnable announcement = () -> {
+                if (announcedAddresses.containsKey(node.id())
+                        && membership.getHealth(node.id()).isUp() == isUp) {
+                    announce(isUp ? Change.UP : Change.DOWN, getClientAddress(node));
+                }
+            };
+            var _ = controlLoop.getIo().schedule(announcement, delaySeconds, TimeUnit.SECONDS);
+        }
+    }
+
+    @Override
+    public String getClusterName() {
+        return "rondo-" + snapshot.state().clusterId();
+    }
+
+    @Override
+    public int getReplicationFactor() {
+        return snapshot.state().replicationFactor();
+    }
+
+    @Override
+    public Ranges getRanges() {
+        return snapshot.state().topology().ranges();
+    }
+
+    @Override
+    public Node getLocalNode() {
+        Snapshot current = snapshot;
+        return describe(
+                Objects.requireNonNullElse(current.state().findNode(localNode.id()), localNode),
+                current,
+                membership.getRegister(RegisterName.SCHEMA).getCached().version());
+    }
+
+    @Override
+    public List<Node> getPeers() {
+        Snapshot current = snapshot;
+        return current.state().nodes().stream()
+                .filter(node -> node.id() != localNode.id() && current.tokens().containsKey(node.id()))
+                .map(node ->
+                        describe(node, current, membership.getHealth(node.id()).schemaVersion()))
+                .toList();
+    }
+
+    @Override
+    public void addListener(BiConsumer<Change, InetSocketAddress> listener) {
+        listeners.add(listener);
+    }
+
+    private void announce(Change change, InetSocketAddress address) {
+        listeners.forEach(listener -> listener.accept(change, address));
+    }
+
+    private static Node describe(io.rondo.membership.state.Node node, Snapshot snapshot, long schemaVersion) {
+        return new Node(
+                node.hostId(),
+                getClientAddress(node),
+                new InetSocketAddress(
+                        InetAddress.ofLiteral(node.getAddress().host()),
+                        node.getAddress().port()),
+                DATACENTER,
+                node.getZone(),
+                snapshot.tokens().getOrDefault(node.id(), List.of()),
+                schemaVersion);
+    }
+
+    private static InetSocketAddress getClientAddress(io.rondo.membership.state.Node node) {
+        return new InetSocketAddress(
+                InetAddress.ofLiteral(node.getAddress().host()),
+                node.descriptor().clientPort());
+    }
+}

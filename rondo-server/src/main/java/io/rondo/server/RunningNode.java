@@ -1,0 +1,308 @@
+package io.rondo.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.ChannelHandler;
+import io.rondo.membership.Membership;
+import io.rondo.membership.host.MembershipHost;
+import io.rondo.membership.host.MembershipListener;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.protocol.Engine;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.ring.RangeStatus;
+import io.rondo.server.admin.AdminApi;
+import io.rondo.server.admin.HttpInitializer;
+import io.rondo.server.config.NodeConfig;
+import io.rondo.server.disk.DataDirectory;
+import io.rondo.server.disk.Identity;
+import io.rondo.server.disk.Observations;
+import io.rondo.server.disk.Progress;
+import io.rondo.server.fault.FaultInjector;
+import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.Sockets;
+import io.rondo.server.metrics.LoopMetrics;
+import io.rondo.server.metrics.NodeMetrics;
+import io.rondo.server.metrics.NodeStatus;
+import io.rondo.server.metrics.NodeStatus.Phase;
+import io.rondo.server.peer.Acceptor;
+import io.rondo.server.peer.Connector;
+import io.rondo.server.peer.ControlTransport;
+import io.rondo.server.peer.Handshaker;
+import io.rondo.server.peer.LocalMember;
+import io.rondo.server.peer.RollbackCheck;
+import io.rondo.server.routing.EngineGroup;
+import io.rondo.server.routing.RoutingDatabase;
+import io.rondo.server.security.TlsContexts;
+import io.rondo.storage.Storage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects the parts of a node, and starts them in order: membership and the peer and HTTP ports; once the node is a
+ * member, the check of its disk and the engines; then the CQL port.
+ */
+final class RunningNode implements MembershipListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RunningNode.class);
+    private static final long OBSERVATION_SAVE_INTERVAL_MILLIS = 1000;
+    private static final long STATUS_TIMEOUT_SECONDS = 5;
+
+    /** A node that lacks a majority for some range must still serve the others. */
+    private static final long HANDSHAKE_WAIT_MICROS = 1_000_000;
+
+    private static final long HANDSHAKE_POLL_MILLIS = 10;
+
+    private final NodeConfig config;
+    private final DataDirectory directory;
+    private final Identity identity;
+    private final LoopGroup loops;
+    private final EventLoop controlLoop;
+    private final Storage storage;
+    private final CompletableFuture<Boolean> termination;
+    private final @Nullable TlsContexts tls;
+    private final FaultInjector faults;
+    private final Observations observations;
+    private final List<LoopMetrics> loopMetrics;
+    private final RoutingDatabase database;
+    private final Connector connector;
+    private final Membership membership;
+    private final Handshaker handshaker;
+    private final Acceptor acceptor;
+    private final CompletableFuture<EngineGroup> startedEngines = new CompletableFuture<>();
+    private volatile Phase phase = Phase.WAITING;
+
+    // Confined to the control loop.
+    private @Nullable EngineGroup engines;
+    private @Nullable DriverView driverView;
+
+    /** @param termination completed to stop the node, exceptionally if it has failed */
+    RunningNode(
+            NodeConfig config,
+            DataDirectory directory,
+            Identity identity,
+            LoopGroup loops,
+            Storage storage,
+            CompletableFuture<Boolean> termination)
+            throws IOException {
+        this.config = config;
+        this.directory = directory;
+        this.identity = identity;
+        this.loops = loops;
+        this.storage = storage;
+        this.termination = termination;
+        controlLoop = loops.getControlLoop();
+        tls = config.tlsDirectory() == null ? null : TlsContexts.load(config.tlsDirectory());
+        faults = new FaultInjector(
+                config.faultFile(), config.getDescriptor().address().host());
+        observations = directory.loadObservations();
+        loopMetrics = Stream.generate(() -> new LoopMetrics(config.slowRequestMicros()))
+                .limit(identity.loopCount())
+                .toList();
+        database = new RoutingDatabase(loopMetrics);
+        connector = new Connector(tls == null ? null : tls.peerClient(), faults);
+        ControlTransport controlTransport = new ControlTransport(controlLoop, connector, this::receiveControlMessage);
+        membership = new Membership(
+                new MembershipHost(
+                        controlLoop,
+                        faults,
+                        new SecureRandom(),
+                        controlTransport,
+                        directory,
+                        database,
+                        this::collectRangeStatuses,
+                        this),
+                config.membership());
+        handshaker = new Handshaker(membership::getState, observations, termination::completeExceptionally);
+        acceptor = new Acceptor(tls == null ? null : tls.peerServer(), handshaker, controlTransport);
+    }
+
+    /** Returns when the node serves clients or is to terminate. Throws the cause of a failure. */
+    void start() throws IOException, InterruptedException {
+        NodeDescriptor descriptor = config.getDescriptor();
+        NodeMetrics metrics = new NodeMetrics(loopMetrics, storage, membership);
+        AdminApi api = new AdminApi(membership, controlLoop, this::getStatus, metrics, faults);
+        loops.start();
+        listenOnControlLoop(descriptor.address().port(), acceptor);
+        controlLoop.execute(() -> controlLoop.setPoller(membership::poll));
+        listenOnControlLoop(descriptor.adminPort(), new HttpInitializer(api, tls == null ? null : tls.adminServer()));
+        // The fault file may have changed while no port was open to announce that.
+        faults.reload();
+        LOGGER.info(
+                "Listening for peers on {} in zone {}, with {} event loops",
+                descriptor.address(),
+                descriptor.zone(),
+                identity.loopCount());
+        if (membership.getState() == null) {
+            LOGGER.info(
+                    "Waiting for 'rondo admin init', or to join through the seeds {}",
+                    config.membership().seeds());
+        }
+        if (awaitUnlessTerminated(startedEngines)) {
+            awaitRestartHandshake(startedEngines.join());
+            phase = Phase.SERVING;
+        }
+    }
+
+    /** Saves the observations of peers periodically, until the node is to terminate. Throws the cause of a failure. */
+    void awaitTermination() throws IOException {
+        while (!termination
+                .copy()
+                .completeOnTimeout(false, OBSERVATION_SAVE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+                .join()) {
+            observations.save();
+        }
+    }
+
+    void stop() throws IOException, InterruptedException {
+        LOGGER.info("Stopping");
+        phase = Phase.STOPPING;
+        loops.stop();
+        observations.save();
+    }
+
+    @Override
+    public void onReady(ClusterState state, int nodeId, int incarnation) {
+        LOGGER.info("Starting as node {}, incarnation {}, in epoch {}", nodeId, incarnation, state.getEpoch());
+        phase = Phase.STARTING;
+        Progress run = new Progress(incarnation, new SecureRandom().nextLong(), storage.getRecoveredOffset());
+        LocalMember localMember;
+        try {
+            Identity updated = directory.recordRun(identity, membership.getHostId(), run);
+            localMember = new LocalMember(nodeId, updated, storage::getDurableOffset);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        handshaker.setMember(localMember);
+        driverView = new DriverView(membership, controlLoop, state, nodeId);
+        var _ = RollbackCheck.run(controlLoop, connector, handshaker, state, nodeId)
+                .thenRun(() -> controlLoop.execute(() -> startEngines(localMember)));
+    }
+
+    @Override
+    public void onStateChange(ClusterState state) {
+        LOGGER.debug("Installing epoch {}", state.getEpoch());
+        if (engines != null) {
+            engines.setState(state);
+        }
+        requireNonNull(driverView).setState(state);
+    }
+
+    @Override
+    public void onLivenessChange(Node node, boolean isUp) {
+        LOGGER.info("{} is {}", node, isUp ? "up" : "down");
+        if (driverView != null) {
+            driverView.onLivenessChange(node, isUp);
+        }
+    }
+
+    @Override
+    public void onRemoved() {
+        LOGGER.warn("This node has left the cluster; erase {} before it joins again", directory.getPath());
+        termination.complete(true);
+    }
+
+    @Override
+    public void onWarning(String message) {
+        LOGGER.warn(message);
+    }
+
+    private void startEngines(LocalMember localMember) {
+        if (termination.isDone()) {
+            return;
+        }
+        EngineGroup.Environment environment = new EngineGroup.Environment(
+                loops.getEngineLoops(),
+                storage,
+                membership,
+                Membership.extendDecoder(_ -> {
+                    throw new IllegalArgumentException("unknown command");
+                }),
+                connector,
+                handshaker,
+                loopMetrics,
+                config.engineSettings().apply(identity.loopCount()));
+        EngineGroup group = new EngineGroup(environment, localMember, requireNonNull(membership.getState()));
+        engines = group;
+        var _ = group.start(config.scrubIntervalMicros()).thenRun(() -> {
+            acceptor.setEngineTransports(group.getTransports());
+            database.setEngines(group);
+            startedEngines.complete(group);
+        });
+    }
+
+    private void awaitRestartHandshake(EngineGroup group) throws InterruptedException {
+        long deadlineMicros = EventLoop.getMonotonicMicros() + HANDSHAKE_WAIT_MICROS;
+        while (EventLoop.getMonotonicMicros() < deadlineMicros) {
+            CompletableFuture<List<Boolean>> readiness = group.query(Engine::isReady);
+            if (!awaitUnlessTerminated(readiness) || !readiness.join().contains(false)) {
+                return;
+            }
+            Thread.sleep(HANDSHAKE_POLL_MILLIS);
+        }
+    }
+
+    private boolean awaitUnlessTerminated(CompletableFuture<?> future) {
+        CompletableFuture.anyOf(future, termination).join();
+        return !termination.isDone();
+    }
+
+    private void listenOnControlLoop(int port, ChannelHandler handler) throws IOException {
+        Sockets.listen(controlLoop, List.of(controlLoop), config.getSocketAddress(port), handler);
+    }
+
+    private void receiveControlMessage(byte[] message) {
+        membership.receive(message);
+    }
+
+    private void collectRangeStatuses(Consumer<List<RangeStatus>> callback) {
+        var _ = startedEngines
+                .thenCompose(group -> group.query(Engine::getRangeStatuses))
+                .thenAccept(statuses ->
+                        callback.accept(statuses.stream().flatMap(List::stream).toList()));
+    }
+
+    private NodeStatus getStatus() {
+        List<EngineStatus> statuses = startedEngines.isDone()
+                ? startedEngines
+                        .join()
+                        .query(EngineStatus::of)
+                        .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .join()
+                : List.of();
+        ClusterState state = membership.getState();
+        Node self = state == null ? null : state.findNode(membership.getHostId());
+        return new NodeStatus(
+                phase,
+                ProcessHandle.current().pid(),
+                self == null ? 0 : self.id(),
+                phase == Phase.SERVING && statuses.stream().allMatch(EngineStatus::isReady),
+                statuses.stream().mapToInt(EngineStatus::transactionCount).sum(),
+                statuses.stream().mapToInt(EngineStatus::laggingRangeCount).sum(),
+                loopMetrics.stream()
+                        .mapToLong(loop -> loop.getEventCount(Event.SNAPSHOT_BYTES))
+                        .sum(),
+                loopMetrics.stream()
+                        .mapToLong(LoopMetrics::getReplicaDifferenceCount)
+                        .sum(),
+                membership.getClock().getOffsetMicros());
+    }
+
+    private record EngineStatus(boolean isReady, int transactionCount, int laggingRangeCount) {
+        static EngineStatus of(Engine engine) {
+            long laggingRangeCount = engine.getRangeStatuses().stream()
+                    .filter(status -> !status.isCurrent())
+                    .count();
+            return new EngineStatus(engine.isReady(), engine.getTransactionCount(), (int) laggingRangeCount);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.rondo.server;
+
+import io.rondo.membership.host.CorruptFileException;
+import io.rondo.server.config.ConfigException;
+import io.rondo.server.config.NodeConfig;
+import io.rondo.server.disk.DataDirectory;
+import io.rondo.server.disk.Identity;
+import io.rondo.server.disk.InvalidDiskException;
+import io.rondo.storage.CorruptStorageException;
+import io.rondo.storage.Storage;
+import io.rondo.storage.StorageOptions;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a node until it is stopped, removed or fails. A node whose disk is invalid starts again with an empty one. */
+public final class Server {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+
+    private final NodeConfig config;
+    private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
+    private final CountDownLatch stopped = new CountDownLatch(1);
+
+    public Server(NodeConfig config) {
+        this.config = config;
+    }
+
+    /**
+     * Returns after a graceful stop. After an exception the caller must end the process: threads and files are left as
+     * they are, like in a crash, since their state cannot be trusted.
+     */
+    public void run() throws IOException, InterruptedException {
+        try {
+            DataDirectory directory = DataDirectory.lock(config.dataDirectory());
+            while (true) {
+                try {
+                    runNode(directory);
+                    directory.close();
+                    return;
+                } catch (IOException | RuntimeException e) {
+                    Throwable damage = findDiskDamage(e).orElse(null);
+                    if (damage == null) {
+                        throw e;
+                    }
+                    LOGGER.error("The data directory is invalid: {}", damage.getMessage());
+                    LOGGER.error("Moved its files to {}; joining as a new node", directory.quarantine());
+                }
+            }
+        } finally {
+            stopped.countDown();
+        }
+    }
+
+    /** Drains the clients and waits until {@link #run} has ended. Thread-safe. */
+    public void stop() throws InterruptedException {
+        stopRequest.complete(true);
+        stopped.await();
+    }
+
+    private void runNode(DataDirectory directory) throws IOException, InterruptedException {
+        Identity identity = loadIdentity(directory);
+        CompletableFuture<Boolean> termination = stopRequest.copy();
+        LoopGroup loops = new LoopGroup(identity.loopCount(), termination::completeExceptionally);
+        Storage storage = Storage.open(
+                new StorageOptions(directory.getPath(), identity.loopCount(), config.storageMemoryBytes()), loops);
+        try {
+            RunningNode node = new RunningNode(config, directory, identity, loops, storage, termination);
+            node.start();
+            node.awaitTermination();
+            node.stop();
+        } catch (RuntimeException e) {
+            if (findDiskDamage(e).isPresent()) {
+                loops.stop();
+                closeDamagedStorage(storage);
+            }
+            throw e;
+        }
+        storage.close();
+        LOGGER.info("Stopped");
+    }
+
+    private Identity loadIdentity(DataDirectory directory) throws IOException {
+        Integer loopCount = config.loopCount();
+        int processorCount = Math.min(Runtime.getRuntime().availableProcessors(), NodeConfig.MAX_LOOP_COUNT);
+        Identity identity = directory.loadIdentity(Objects.requireNonNullElse(loopCount, processorCount));
+        if (loopCount != null && loopCount != identity.loopCount()) {
+            throw new ConfigException("loop_count is %d, but %s was created with %d, which cannot change"
+                    .formatted(loopCount, directory.getPath(), identity.loopCount()));
+        }
+        return identity;
+    }
+
+    private static void closeDamagedStorage(Storage storage) {
+        try {
+            storage.close();
+        } catch (IOException e) {
+            LOGGER.warn("Closing the damaged storage failed", e);
+        }
+    }
+
+    private static Optional<Throwable> findDiskDamage(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .filter(cause -> cause instanceof InvalidDiskException
+                        || cause instanceof CorruptStorageException
+                        || cause instanceof CorruptFileException)
+                .findFirst();
+    }
+}

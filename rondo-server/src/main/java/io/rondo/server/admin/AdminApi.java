@@ -1,0 +1,137 @@
+package io.rondo.server.admin;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rondo.membership.Membership;
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.ClusterParameters;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+import io.rondo.server.config.Addresses;
+import io.rondo.server.fault.FaultInjector;
+import io.rondo.server.format.Json;
+import io.rondo.server.metrics.NodeMetrics;
+import io.rondo.server.metrics.NodeStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The paths of the HTTP interface. Its methods block, so they do not run on an event loop. */
+public final class AdminApi {
+    private static final long OPERATION_TIMEOUT_SECONDS = 50;
+
+    @FunctionalInterface
+    private interface NodeOperation {
+        void start(int nodeId, Consumer<AdminResult> callback);
+    }
+
+    private final Membership membership;
+    private final Executor membershipExecutor;
+    private final Supplier<NodeStatus> statuses;
+    private final NodeMetrics metrics;
+    private final FaultInjector faults;
+
+    public AdminApi(
+            Membership membership,
+            Executor membershipExecutor,
+            Supplier<NodeStatus> statuses,
+            NodeMetrics metrics,
+            FaultInjector faults) {
+        this.membership = membership;
+        this.membershipExecutor = membershipExecutor;
+        this.statuses = statuses;
+        this.metrics = metrics;
+        this.faults = faults;
+    }
+
+    /** Whether {@code path} needs no credentials. */
+    static boolean isPublic(String path) {
+        return path.equals("/metrics") || path.equals("/health");
+    }
+
+    /** @throws IllegalArgumentException if {@code body} has an invalid value */
+    HttpAnswer handle(HttpMethod method, String path, byte[] body) throws IOException {
+        return switch (method + " " + path) {
+            case "GET /metrics" ->
+                new HttpAnswer(HttpResponseStatus.OK, NodeMetrics.CONTENT_TYPE, metrics.scrape(statuses.get()));
+            case "GET /health" -> reportHealth();
+            case "GET /admin/status" -> reportIfMember(membership.createReport(), ClusterStatus::fromReport);
+            case "GET /admin/ring" ->
+                reportIfMember(membership.getState(), state -> RingStatus.fromTopology(state.topology()));
+            case "POST /admin/init" -> initialize(Json.MAPPER.readValue(body, InitRequest.class));
+            case "POST /admin/decommission" -> changeNode(body, membership::decommission);
+            case "POST /admin/remove" -> changeNode(body, membership::remove);
+            case "POST /admin/cancel" -> changeNode(body, membership::cancel);
+            case "POST /admin/reload-faults" -> reloadFaults();
+            default -> HttpAnswer.ofRefusal(HttpResponseStatus.NOT_FOUND, "no such operation: " + method + " " + path);
+        };
+    }
+
+    private HttpAnswer reportHealth() {
+        NodeStatus status = statuses.get();
+        return HttpAnswer.ofJson(
+                status.isHealthy() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE, status);
+    }
+
+    private static <T> HttpAnswer reportIfMember(@Nullable T source, Function<T, Object> createReport) {
+        return source == null
+                ? refuseAsNonMember()
+                : HttpAnswer.ofJson(HttpResponseStatus.OK, createReport.apply(source));
+    }
+
+    private HttpAnswer initialize(InitRequest request) {
+        List<Address> hosts = request.hosts().stream()
+                .map(host -> Addresses.parse(host, Addresses.PEER_PORT))
+                .toList();
+        ClusterParameters parameters = new ClusterParameters(request.replicationFactor(), request.rangeCount());
+        return runOperation(callback -> membership.initialize(hosts, parameters, callback));
+    }
+
+    private HttpAnswer changeNode(byte[] body, NodeOperation operation) throws IOException {
+        String name = Json.MAPPER.readValue(body, NodeRequest.class).node();
+        ClusterState state = membership.getState();
+        if (state == null) {
+            return refuseAsNonMember();
+        }
+        Node node = name.matches("\\d{1,9}")
+                ? state.findNode(Integer.parseInt(name))
+                : state.findNode(Addresses.parse(name, Addresses.PEER_PORT));
+        if (node == null) {
+            throw new IllegalArgumentException("the cluster has no node '" + name + "'");
+        }
+        return runOperation(callback -> operation.start(node.id(), callback));
+    }
+
+    private HttpAnswer reloadFaults() throws IOException {
+        return toAnswer(
+                faults.reload()
+                        ? AdminResult.accept("reloaded the fault file")
+                        : AdminResult.refuse("the node was started without fault_file"));
+    }
+
+    private HttpAnswer runOperation(Consumer<Consumer<AdminResult>> operation) {
+        CompletableFuture<AdminResult> result = new CompletableFuture<>();
+        membershipExecutor.execute(() -> operation.accept(result::complete));
+        AdminResult timeout = AdminResult.refuse(
+                "no result after " + OPERATION_TIMEOUT_SECONDS + " s; the operation may still take effect");
+        return toAnswer(result.completeOnTimeout(timeout, OPERATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join());
+    }
+
+    private static HttpAnswer toAnswer(AdminResult result) {
+        return HttpAnswer.ofJson(result.isAccepted() ? HttpResponseStatus.OK : HttpResponseStatus.CONFLICT, result);
+    }
+
+    private static HttpAnswer refuseAsNonMember() {
+        return HttpAnswer.ofRefusal(
+                HttpResponseStatus.CONFLICT,
+                "the node is not a member of a cluster yet: run 'rondo admin init', or check its seeds");
+    }
+}

@@ -1,0 +1,62 @@
+package io.rondo.server.admin;
+
+import io.rondo.membership.ClusterReport;
+import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeState;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The body of {@code GET /admin/status}.
+ *
+ * @param isStable whether every node is active and no move remains
+ * @param remainingSeconds the estimated time until the moves end, or -1 if it is unknown
+ */
+public record ClusterStatus(
+        UUID clusterId,
+        int epoch,
+        int replicationFactor,
+        boolean isStable,
+        int finishedMoveCount,
+        int remainingMoveCount,
+        long remainingSeconds,
+        List<Member> nodes,
+        List<String> problems) {
+
+    /** A node, which will serve {@code goalRangeCount} ranges when all moves have finished. */
+    public record Member(
+            int id,
+            String address,
+            int adminPort,
+            String zone,
+            NodeState state,
+            boolean isUp,
+            int rangeCount,
+            int goalRangeCount) {}
+
+    static ClusterStatus fromReport(ClusterReport report) {
+        return new ClusterStatus(
+                report.clusterId(),
+                report.epoch(),
+                report.replicationFactor(),
+                report.isStable(),
+                report.finishedMoveCount(),
+                report.remainingMoveCount(),
+                Math.floorDiv(report.remainingMicros(), 1_000_000),
+                report.nodes().stream().map(ClusterStatus::toMember).toList(),
+                report.problems());
+    }
+
+    private static Member toMember(ClusterReport.NodeReport report) {
+        Node node = report.node();
+        return new Member(
+                node.id(),
+                node.getAddress().host(),
+                node.descriptor().adminPort(),
+                node.getZone(),
+                node.state(),
+                report.health().isUp(),
+                report.rangeCount(),
+                report.goalRangeCount());
+    }
+}

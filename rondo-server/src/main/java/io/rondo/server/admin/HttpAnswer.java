@@ -1,0 +1,17 @@
+package io.rondo.server.admin;
+
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rondo.membership.state.AdminResult;
+import io.rondo.server.format.Json;
+
+/** The status and body of a response. */
+record HttpAnswer(HttpResponseStatus status, String contentType, String body) {
+    static HttpAnswer ofJson(HttpResponseStatus status, Object value) {
+        return new HttpAnswer(status, HttpHeaderValues.APPLICATION_JSON.toString(), Json.format(value) + "\n");
+    }
+
+    static HttpAnswer ofRefusal(HttpResponseStatus status, String reason) {
+        return ofJson(status, AdminResult.refuse(reason));
+    }
+}

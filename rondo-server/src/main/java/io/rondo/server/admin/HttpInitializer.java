@@ -1,0 +1,131 @@
+package io.rondo.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves an {@link AdminApi} over HTTP/1.1, one request at a time on each connection. */
+public final class HttpInitializer extends ChannelInitializer<Channel> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpInitializer.class);
+    private static final int MAX_BODY_BYTES = 1 << 20;
+    private static final int IDLE_TIMEOUT_SECONDS = 120;
+    private static final int MAX_CONCURRENT_REQUESTS = 64;
+
+    private final AdminApi api;
+    private final @Nullable SslContext sslContext;
+    private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
+
+    public HttpInitializer(AdminApi api, @Nullable SslContext sslContext) {
+        this.api = api;
+        this.sslContext = sslContext;
+    }
+
+    @Override
+    protected void initChannel(Channel channel) {
+        if (sslContext != null) {
+            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+        }
+        channel.pipeline()
+                .addLast(
+                        new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
+                        new HttpServerCodec(),
+                        new HttpObjectAggregator(MAX_BODY_BYTES),
+                        new RequestHandler());
+    }
+
+    private HttpAnswer answerRequest(HttpMethod method, String path, byte[] body) {
+        try {
+            return api.handle(method, path, body);
+        } catch (IllegalArgumentException | JsonProcessingException e) {
+            return HttpAnswer.ofRefusal(HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
+        } catch (IOException | RuntimeException e) {
+            LOGGER.warn("{} {} failed", method, path, e);
+            return HttpAnswer.ofRefusal(HttpResponseStatus.INTERNAL_SERVER_ERROR, e.toString());
+        } finally {
+            requestPermits.release();
+        }
+    }
+
+    private static boolean isAuthenticated(Channel channel) {
+        SslHandler ssl = channel.pipeline().get(SslHandler.class);
+        try {
+            return ssl == null || ssl.engine().getSession().getPeerCertificates().length > 0;
+        } catch (SSLPeerUnverifiedException e) {
+            return false;
+        }
+    }
+
+    /** A web page cannot send this content type to another origin, so a browser cannot be used to reach loopback. */
+    private static boolean isJson(FullHttpRequest request) {
+        return HttpHeaderValues.APPLICATION_JSON.contentEqualsIgnoreCase(HttpUtil.getMimeType(request));
+    }
+
+    private static void send(Channel channel, HttpAnswer answer) {
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, answer.status(), Unpooled.copiedBuffer(answer.body(), UTF_8));
+        response.headers().set(HttpHeaderNames.CONTENT_TYPE, answer.contentType());
+        HttpUtil.setContentLength(response, response.content().readableBytes());
+        HttpUtil.setKeepAlive(response, false);
+        channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+            Channel channel = context.channel();
+            HttpMethod method = request.method();
+            String path = new QueryStringDecoder(request.uri()).rawPath();
+            if (request.decoderResult().isFailure()) {
+                send(channel, HttpAnswer.ofRefusal(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request"));
+            } else if (!AdminApi.isPublic(path) && !isAuthenticated(channel)) {
+                send(channel, HttpAnswer.ofRefusal(HttpResponseStatus.FORBIDDEN, "a client certificate is required"));
+            } else if (method.equals(HttpMethod.POST) && !isJson(request)) {
+                send(
+                        channel,
+                        HttpAnswer.ofRefusal(
+                                HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE, "Content-Type must be application/json"));
+            } else if (!requestPermits.tryAcquire()) {
+                send(
+                        channel,
+                        HttpAnswer.ofRefusal(HttpResponseStatus.TOO_MANY_REQUESTS, "too many concurrent requests"));
+            } else {
+                byte[] body = ByteBufUtil.getBytes(request.content());
+                Thread.startVirtualThread(() -> send(channel, answerRequest(method, path, body)));
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            LOGGER.debug("Closing the HTTP connection of {}", context.channel().remoteAddress(), cause);
+            var _ = context.close();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The HTTP interface: metrics, health and administrative operations. */
+package io.rondo.server.admin;

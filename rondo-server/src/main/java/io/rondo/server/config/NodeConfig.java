@@ -1,0 +1,150 @@
+package io.rondo.server.config;
+
+import io.rondo.membership.MembershipConfig;
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.txn.TxnId;
+import io.rondo.storage.StorageOptions;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated configuration of a node. {@code docs/configuration.md} describes each key.
+ *
+ * @param loopCount null to use the data directory's, or one for each processor in a new directory
+ * @param engineSettings from the loop count
+ * @param tlsDirectory null for plain text
+ * @param faultFile null for a node without fault injection
+ */
+public record NodeConfig(
+        MembershipConfig membership,
+        Path dataDirectory,
+        @Nullable Integer loopCount,
+        long storageMemoryBytes,
+        IntFunction<Settings> engineSettings,
+        long scrubIntervalMicros,
+        long slowRequestMicros,
+        @Nullable Path tlsDirectory,
+        @Nullable Path faultFile) {
+    public static final int MAX_LOOP_COUNT = Long.SIZE;
+
+    private static final long DEFAULT_SCRUB_INTERVAL_MICROS = 1_000_000;
+    private static final long DEFAULT_SLOW_REQUEST_MICROS = 250_000;
+
+    /** Throws {@link ConfigException} if a key is unknown, missing or invalid. */
+    public static NodeConfig parse(ConfigValues values) {
+        InetAddress address = values.find("address", NodeConfig::parseAddress).orElse(InetAddress.getLoopbackAddress());
+        Optional<String> zone = values.findText("zone");
+        Optional<Path> dataDirectory = values.findPath("data_directory");
+        int peerPort = findPort(values, "peer_port", Addresses.PEER_PORT);
+        int clientPort = findPort(values, "client_port", Addresses.CLIENT_PORT);
+        int adminPort = findPort(values, "admin_port", Addresses.ADMIN_PORT);
+        List<Address> seeds =
+                values.find("seeds", text -> parseSeeds(text, peerPort)).orElse(List.of());
+        int replacedNodeId =
+                values.findInteger("replace_node", 1, TxnId.MAX_NODE_ID).orElse(0);
+        int maxLearners = values.findInteger("max_concurrent_moves", 1, Integer.MAX_VALUE)
+                .orElse(MembershipConfig.DEFAULT_MAX_LEARNERS_PER_NODE);
+        Optional<Integer> loopCount = values.findInteger("loop_count", 1, MAX_LOOP_COUNT);
+        long storageMemoryBytes = values.findBytes("storage_memory_bytes", StorageOptions.MIN_MEMORY_BYTES)
+                .orElseGet(() -> Math.max(StorageOptions.MIN_MEMORY_BYTES, getMachineMemoryBytes() / 4));
+        IntFunction<Settings> engineSettings = parseEngineSettings(values);
+        long scrubIntervalMicros = values.findMicros("scrub_interval_ms").orElse(DEFAULT_SCRUB_INTERVAL_MICROS);
+        long slowRequestMicros = values.findMicros("slow_request_ms").orElse(DEFAULT_SLOW_REQUEST_MICROS);
+        Optional<Path> tlsDirectory = values.findPath("tls_directory");
+        boolean isInsecure = values.findBoolean("insecure").orElse(false);
+        Optional<Path> faultFile = values.findPath("fault_file");
+        values.rejectUnknownKeys();
+
+        if (!address.isLoopbackAddress() && tlsDirectory.isEmpty() && !isInsecure) {
+            throw new ConfigException("address " + address.getHostAddress()
+                    + " is not a loopback address: set tls_directory (see 'rondo admin certificates'), or pass"
+                    + " --insecure to give everyone who can reach it full access");
+        }
+        NodeDescriptor descriptor = new NodeDescriptor(
+                new Address(address.getHostAddress(), peerPort), clientPort, adminPort, getRequired(zone, "zone"));
+        return new NodeConfig(
+                new MembershipConfig(descriptor, seeds, replacedNodeId, maxLearners),
+                getRequired(dataDirectory, "data_directory"),
+                loopCount.orElse(null),
+                storageMemoryBytes,
+                engineSettings,
+                scrubIntervalMicros,
+                slowRequestMicros,
+                tlsDirectory.orElse(null),
+                faultFile.orElse(null));
+    }
+
+    /** The physical memory, or the limit of the container. */
+    public static long getMachineMemoryBytes() {
+        return ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
+                .getTotalMemorySize();
+    }
+
+    public NodeDescriptor getDescriptor() {
+        return membership.descriptor();
+    }
+
+    public InetSocketAddress getSocketAddress(int port) {
+        return new InetSocketAddress(
+                InetAddress.ofLiteral(getDescriptor().address().host()), port);
+    }
+
+    private static IntFunction<Settings> parseEngineSettings(ConfigValues values) {
+        Settings defaults = Settings.createDefault(1);
+        long requestTimeoutMicros = values.findMicros("request_timeout_ms").orElse(defaults.requestTimeoutMicros());
+        long minRetryMicros = values.findMicros("min_retry_ms").orElse(defaults.minRetryMicros());
+        long barrierIntervalMicros = values.findMicros("barrier_interval_ms").orElse(defaults.barrierIntervalMicros());
+        long maxLagMicros = values.findMicros("max_lag_ms").orElse(defaults.maxLagMicros());
+        long checkpointBytes = values.findBytes("checkpoint_bytes", 1).orElse(defaults.checkpointBytes());
+        long historyBytes = values.findBytes("history_bytes", 0).orElse(defaults.historyBytes());
+        int maxRequests =
+                values.findInteger("max_requests", 1, Integer.MAX_VALUE).orElse(defaults.maxRequests());
+        int maxBatchCommands =
+                values.findInteger("max_batch_commands", 1, 1 << 16).orElse(defaults.maxBatchCommands());
+        long streamingBytesPerSecond =
+                values.findBytes("streaming_bytes_per_second", 1024).orElse(defaults.snapshotBytesPerSecond());
+        return loopCount -> new Settings(
+                requestTimeoutMicros,
+                minRetryMicros,
+                barrierIntervalMicros,
+                maxLagMicros,
+                checkpointBytes,
+                historyBytes,
+                defaults.chunkBytes(),
+                maxRequests,
+                maxBatchCommands,
+                streamingBytesPerSecond / loopCount);
+    }
+
+    private static InetAddress parseAddress(String text) {
+        InetAddress address = Addresses.resolve(text);
+        ConfigValues.checkValue(!address.isAnyLocalAddress(), "expected an address at which others reach this node");
+        return address;
+    }
+
+    private static List<Address> parseSeeds(String text, int defaultPort) {
+        return Stream.of(text.split(",", -1))
+                .filter(seed -> !seed.isBlank())
+                .map(seed -> Addresses.parse(seed, defaultPort))
+                .toList();
+    }
+
+    private static int findPort(ConfigValues values, String key, int defaultPort) {
+        return values.findInteger(key, 1, Addresses.MAX_PORT).orElse(defaultPort);
+    }
+
+    private static <T> T getRequired(Optional<T> value, String key) {
+        return value.orElseThrow(
+                () -> new ConfigException("%s is required: set it in the configuration file, or pass --%s"
+                        .formatted(key, key.replace('_', '-'))));
+    }
+}

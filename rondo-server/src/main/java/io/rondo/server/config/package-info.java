@@ -1,0 +1,2 @@
+/** The configuration of a node, from a YAML file and flags. */
+package io.rondo.server.config;

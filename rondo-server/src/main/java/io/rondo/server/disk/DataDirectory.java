@@ -1,0 +1,113 @@
+package io.rondo.server.disk;
+
+import io.rondo.membership.host.FileStore;
+import io.rondo.storage.Storage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A locked data directory. */
+public final class DataDirectory implements FileStore, Closeable {
+    private static final String IDENTITY = "identity";
+    private static final String MEMBERSHIP = "membership";
+    private static final String OBSERVATIONS = "observations";
+
+    /** The identity is first: a quarantine that a crash interrupts leaves an invalid directory, and is repeated. */
+    private static final List<String> ENTRIES = List.of(IDENTITY, MEMBERSHIP, OBSERVATIONS, "journal", "rows");
+
+    private final Path path;
+    private final FileChannel lockChannel;
+
+    private DataDirectory(Path path, FileChannel lockChannel) {
+        this.path = path;
+        this.lockChannel = lockChannel;
+    }
+
+    /** Creates {@code path} if it is missing, and excludes other processes from it. */
+    public static DataDirectory lock(Path path) throws IOException {
+        DurableFiles.createDirectories(path);
+        FileChannel channel =
+                FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw new IOException("data_directory " + path + " is in use by another process");
+        }
+        return new DataDirectory(path, channel);
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    /** Reads the identity, or creates one with {@code newLoopCount} in an empty directory. */
+    public Identity loadIdentity(int newLoopCount) throws IOException {
+        Path file = path.resolve(IDENTITY);
+        if (!Files.exists(file)) {
+            if (!listEntries().isEmpty()) {
+                throw new InvalidDiskException(file + " is missing, but " + listEntries() + " exist");
+            }
+            RecordFile.write(file, new Identity(newLoopCount, null, List.of()));
+        }
+        Identity identity = RecordFile.read(file, Identity.class);
+        if (!identity.runs().isEmpty() && !(Storage.exists(path) && Files.exists(path.resolve(MEMBERSHIP)))) {
+            throw new InvalidDiskException(path + " belongs to a member, but lacks its storage or membership files");
+        }
+        return identity;
+    }
+
+    /** Appends {@code run} to {@code identity} durably. It must precede the run's first journal record. */
+    public Identity recordRun(Identity identity, UUID hostId, Progress run) throws IOException {
+        Identity updated = identity.addRun(hostId, run);
+        RecordFile.write(path.resolve(IDENTITY), updated);
+        return updated;
+    }
+
+    public Observations loadObservations() throws IOException {
+        return Observations.load(path.resolve(OBSERVATIONS));
+    }
+
+    /** Moves the node's files into a new subdirectory, which it returns, and deletes nothing. */
+    public Path quarantine() throws IOException {
+        Path target = Files.createTempDirectory(path, "quarantine-");
+        for (Path entry : listEntries()) {
+            DurableFiles.move(entry, target.resolve(entry.getFileName()));
+        }
+        return target;
+    }
+
+    @Override
+    public byte @Nullable [] read(String name) {
+        Path file = path.resolve(MEMBERSHIP).resolve(name);
+        try {
+            return Files.exists(file) ? Files.readAllBytes(file) : null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void write(String name, byte[] contents) {
+        try {
+            DurableFiles.createDirectories(path.resolve(MEMBERSHIP));
+            DurableFiles.write(path.resolve(MEMBERSHIP).resolve(name), contents);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+    }
+
+    private List<Path> listEntries() {
+        return ENTRIES.stream().map(path::resolve).filter(Files::exists).toList();
+    }
+}

@@ -1,0 +1,45 @@
+package io.rondo.server.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.rondo.server.format.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/** A small file with a record as one line of JSON, then a line with the CRC32C of the first in hexadecimal. */
+final class RecordFile {
+    private static final int FORMAT_VERSION = 1;
+
+    private record Envelope(int formatVersion, JsonNode value) {}
+
+    private RecordFile() {}
+
+    static void write(Path file, Object value) throws IOException {
+        String json = Json.MAPPER.writeValueAsString(new Envelope(FORMAT_VERSION, Json.MAPPER.valueToTree(value)));
+        DurableFiles.write(file, appendChecksum(json).getBytes(UTF_8));
+    }
+
+    /** @throws InvalidDiskException if the checksum is wrong; an unknown version is a plain {@link IOException} */
+    static <T> T read(Path file, Class<T> type) throws IOException {
+        String text = new String(Files.readAllBytes(file), UTF_8);
+        String json = text.lines().findFirst().orElse("");
+        if (!text.equals(appendChecksum(json))) {
+            throw new InvalidDiskException(file + " fails its checksum");
+        }
+        Envelope envelope = Json.MAPPER.readValue(json, Envelope.class);
+        if (envelope.formatVersion() != FORMAT_VERSION) {
+            throw new IOException("%s has format version %d, but this release reads only version %d"
+                    .formatted(file, envelope.formatVersion(), FORMAT_VERSION));
+        }
+        return Json.MAPPER.treeToValue(envelope.value(), type);
+    }
+
+    static String appendChecksum(String json) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(json.getBytes(UTF_8));
+        return "%s\n%08x\n".formatted(json, checksum.getValue());
+    }
+}

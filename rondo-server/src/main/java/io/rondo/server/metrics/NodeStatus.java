@@ -1,0 +1,31 @@
+package io.rondo.server.metrics;
+
+/**
+ * The body of {@code /health}.
+ *
+ * @param nodeId 0 until the node is a member
+ * @param isHealthy whether the node serves clients and has finished the restart handshake of all its ranges
+ * @param laggingRangeCount the ranges that the node holds but cannot yet serve from its own rows
+ * @param streamedBytes the rows that the node has copied from peers since it started
+ * @param replicaDifferenceCount how often the scrub has found that a peer holds other rows
+ */
+public record NodeStatus(
+        Phase phase,
+        long pid,
+        int nodeId,
+        boolean isHealthy,
+        int transactionCount,
+        int laggingRangeCount,
+        long streamedBytes,
+        long replicaDifferenceCount,
+        long clockOffsetMicros) {
+
+    public enum Phase {
+        /** Waiting for {@code admin init}, for its seeds to admit it, or for enough peers to agree on the time. */
+        WAITING,
+        /** Replaying the journal. */
+        STARTING,
+        SERVING,
+        STOPPING
+    }
+}

@@ -1,0 +1,2 @@
+/** Prometheus metrics and the slow-request log. */
+package io.rondo.server.metrics;

@@ -1,0 +1,53 @@
+package io.rondo.server.peer;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.ssl.SslContext;
+import io.rondo.server.peer.Handshake.Status;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the handshake of each inbound connection on the control loop, and passes the connection to its transport. */
+public final class Acceptor extends ChannelInitializer<Channel> {
+    private final @Nullable SslContext sslContext;
+    private final Handshaker handshaker;
+    private final ControlTransport controlTransport;
+    private volatile List<EngineTransport> engineTransports = List.of();
+
+    public Acceptor(@Nullable SslContext sslContext, Handshaker handshaker, ControlTransport controlTransport) {
+        this.sslContext = sslContext;
+        this.handshaker = handshaker;
+        this.controlTransport = controlTransport;
+    }
+
+    /** Starts to accept engine connections. {@code transports} has one element for each loop. */
+    public void setEngineTransports(List<EngineTransport> transports) {
+        engineTransports = transports;
+    }
+
+    @Override
+    protected void initChannel(Channel channel) {
+        if (sslContext != null) {
+            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+        }
+        Connection connection = new Connection(channel);
+        var _ = connection.getPeerHandshake().thenAccept(request -> answer(connection, request));
+    }
+
+    private void answer(Connection connection, Handshake request) {
+        if (request.loopIndex() == Handshake.CONTROL) {
+            connection.setFrameReader(controlTransport::readFrame);
+            connection.send(Handshake.createAnonymous(Status.READY).encodeFrame());
+            return;
+        }
+        Status status = handshaker.judge(request);
+        List<EngineTransport> transports = engineTransports;
+        if (status == Status.READY && !transports.isEmpty()) {
+            transports.get(request.loopIndex() % transports.size()).accept(connection, request);
+        } else {
+            Status refusal = status == Status.READY ? Status.NOT_READY : status;
+            connection.send(handshaker.create(refusal, request.nodeId(), 0).encodeFrame());
+            connection.close();
+        }
+    }
+}

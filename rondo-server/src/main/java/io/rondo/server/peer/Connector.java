@@ -1,0 +1,51 @@
+package io.rondo.server.peer;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import io.rondo.membership.state.Address;
+import io.rondo.server.fault.FaultInjector;
+import io.rondo.server.fault.LinkFault;
+import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.Sockets;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to peers. Thread-safe. */
+public final class Connector {
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+    private final @Nullable SslContext sslContext;
+    private final FaultInjector faults;
+
+    public Connector(@Nullable SslContext sslContext, FaultInjector faults) {
+        this.sslContext = sslContext;
+        this.faults = faults;
+    }
+
+    LinkFault getLinkFault(Address address) {
+        return faults.getLinkFault(address);
+    }
+
+    /** Starts to connect, and sends {@code handshake}. Call on {@code loop}. The connection closes on any failure. */
+    Connection connect(EventLoop loop, Address address, Handshake handshake) {
+        ChannelFuture connecting = Sockets.createBootstrap(loop)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(new ChannelInboundHandlerAdapter())
+                .connect(address.host(), address.port());
+        Channel channel = connecting.channel();
+        if (sslContext != null) {
+            channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), address.host(), address.port()));
+        }
+        Connection connection = new Connection(channel);
+        connecting.addListener(_ -> {
+            if (connecting.isSuccess() && !getLinkFault(address).dropsEverything()) {
+                connection.send(handshake.encodeFrame());
+            } else {
+                connection.close();
+            }
+        });
+        return connection;
+    }
+}

@@ -1,0 +1,178 @@
+package io.rondo.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+import io.rondo.protocol.host.Network;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.MessageCodec;
+import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.Sockets;
+import io.rondo.server.peer.Handshake.Status;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of one event loop. Loop {@code i} sends to loop {@code i % loopCount} of each peer, through one
+ * connection for both directions where the loop counts allow it, so that TCP acknowledgements travel with replies. A
+ * frame holds the sender's durable journal offset, then each message after its destination loop. Confined to its loop.
+ */
+public final class EngineTransport implements Network {
+    /** The engines of this node. Called on the transport's loop. */
+    public interface Receiver {
+        /** Queues {@code message} for {@code loopIndex}, which may be {@link Network#ROUTED}. */
+        void deliver(int senderNodeId, int senderLoopIndex, int loopIndex, Message message);
+
+        void onPeerUnreachable(int nodeId, int loopIndex);
+    }
+
+    private final EventLoop loop;
+    private final int loopIndex;
+    private final LocalMember member;
+    private final Connector connector;
+    private final Handshaker handshaker;
+    private final Receiver receiver;
+    private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
+    private final Map<Connection, Handshake> connections = new HashMap<>();
+    private ClusterState state;
+
+    public EngineTransport(
+            EventLoop loop,
+            int loopIndex,
+            LocalMember member,
+            Connector connector,
+            Handshaker handshaker,
+            Receiver receiver,
+            ClusterState state) {
+        this.loop = loop;
+        this.loopIndex = loopIndex;
+        this.member = member;
+        this.connector = connector;
+        this.handshaker = handshaker;
+        this.receiver = receiver;
+        this.state = state;
+    }
+
+    @Override
+    public void send(int nodeId, int destinationLoopIndex, Message message) {
+        if (nodeId == member.nodeId()) {
+            receiver.deliver(nodeId, loopIndex, destinationLoopIndex, message);
+            return;
+        }
+        Peer peer = findPeer(nodeId);
+        ByteBuf frame = peer == null ? null : peer.link.startMessage();
+        if (frame != null) {
+            MessageCodec.encode(message, frame.writeByte(destinationLoopIndex));
+        }
+    }
+
+    /** Installs a newer node directory, and disconnects the nodes that were removed or have a new address. */
+    public void setState(ClusterState newState) {
+        state = newState;
+        closeConnections(peer -> Handshaker.isRemoved(newState, peer.nodeId()));
+        peers.values().removeIf(peer -> {
+            Node node = newState.findNode(peer.nodeId);
+            boolean isObsolete = node == null || !node.getAddress().equals(peer.link.getAddress());
+            if (isObsolete) {
+                peer.link.close();
+            }
+            return isObsolete;
+        });
+    }
+
+    /** Takes over an inbound connection whose {@code request} was judged ready. Called on the control loop. */
+    void accept(Connection connection, Handshake request) {
+        Sockets.moveChannel(connection.getChannel(), loop, () -> {
+            connection.send(
+                    handshaker.create(Status.READY, request.nodeId(), loopIndex).encodeFrame());
+            // When both nodes connect at once, both then send through the connection that the lower node opened.
+            register(connection, request, request.nodeId() < member.nodeId());
+        });
+    }
+
+    private void register(Connection connection, Handshake handshake, boolean isPreferred) {
+        int nodeId = handshake.nodeId();
+        // A machine that lost power left these half open.
+        closeConnections(other -> other.nodeId() == nodeId && other.incarnation() < handshake.incarnation());
+        connections.put(connection, handshake);
+        connection.addCloseListener(() -> connections.remove(connection));
+        connection.setFrameReader(payload -> readFrame(handshake, payload));
+        Peer peer = findPeer(nodeId);
+        if (peer != null
+                && handshake.loopIndex() == loopIndex % handshake.loopCount()
+                && (isPreferred || !peer.link.isConnected())) {
+            peer.link.attach(connection);
+        }
+    }
+
+    private void closeConnections(Predicate<Handshake> condition) {
+        connections.entrySet().stream()
+                .filter(entry -> condition.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(Connection::close);
+    }
+
+    private void readFrame(Handshake sender, ByteBuf payload) {
+        handshaker.recordProgress(sender, payload.readLong());
+        while (payload.isReadable()) {
+            int destinationLoopIndex = payload.readByte();
+            receiver.deliver(sender.nodeId(), sender.loopIndex(), destinationLoopIndex, MessageCodec.decode(payload));
+        }
+    }
+
+    private @Nullable Peer findPeer(int nodeId) {
+        Peer peer = peers.get(nodeId);
+        if (peer == null) {
+            Node node = state.findNode(nodeId);
+            if (node != null) {
+                peer = new Peer(node);
+                peers.put(nodeId, peer);
+            }
+        }
+        return peer;
+    }
+
+    private final class Peer implements Link.Owner {
+        private final int nodeId;
+        private final Link link;
+
+        Peer(Node node) {
+            nodeId = node.id();
+            link = new Link(loop, connector, node.getAddress(), this);
+        }
+
+        @Override
+        public Handshake createHandshake() {
+            return handshaker.create(Status.READY, nodeId, loopIndex);
+        }
+
+        @Override
+        public boolean onHandshake(Connection connection, Handshake answer) {
+            if (handshaker.judge(answer) != Status.READY || peers.get(nodeId) != this) {
+                return false;
+            }
+            register(connection, answer, member.nodeId() < nodeId);
+            return true;
+        }
+
+        @Override
+        public int getFramePrefixBytes() {
+            return Long.BYTES;
+        }
+
+        @Override
+        public void writeFramePrefix(ByteBuf frame, int index) {
+            frame.setLong(index, member.durableOffset().getAsLong());
+        }
+
+        @Override
+        public void onUnreachable() {
+            receiver.onPeerUnreachable(nodeId, loopIndex);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.rondo.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.DecoderException;
+import io.rondo.protocol.message.MessageCodec;
+import io.rondo.server.config.NodeConfig;
+import io.rondo.server.disk.Progress;
+import java.util.UUID;
+
+/**
+ * The first frame in each direction of a connection. The initiator sends nothing else until it has the answer.
+ *
+ * @param nodeId 0 on a control connection, and from a node that is not a member
+ * @param loopIndex the sender's event loop for this connection, or {@link #CONTROL}
+ * @param destinationNodeId the node that the sender expects at the other end
+ * @param observed what the sender has seen of that node, from which the node learns whether its disk was rolled back
+ */
+record Handshake(
+        Status status,
+        UUID clusterId,
+        int nodeId,
+        int incarnation,
+        long runId,
+        int loopIndex,
+        int loopCount,
+        int destinationNodeId,
+        Progress observed) {
+    static final int CONTROL = -1;
+
+    private static final int MAGIC = 0x524f4e44;
+    private static final int TRANSPORT_VERSION = 1;
+
+    /** The order is part of the wire format. */
+    enum Status {
+        READY,
+        /** The sender runs no engines yet. The connection only exchanges {@link #observed}. */
+        NOT_READY,
+        WRONG_CLUSTER,
+        WRONG_NODE,
+        /** The receiver has been removed from the cluster. */
+        REMOVED
+    }
+
+    /** A handshake without an identity: that of a control connection, or a refusal. */
+    static Handshake createAnonymous(Status status) {
+        return new Handshake(status, new UUID(0, 0), 0, 0, 0, CONTROL, 1, 0, Progress.NONE);
+    }
+
+    ByteBuf encodeFrame() {
+        return FrameCodec.finishFrame(FrameCodec.startFrame(128)
+                .writeInt(MAGIC)
+                .writeShort(TRANSPORT_VERSION)
+                .writeShort(MessageCodec.VERSION)
+                .writeByte(status.ordinal())
+                .writeLong(clusterId.getMostSignificantBits())
+                .writeLong(clusterId.getLeastSignificantBits())
+                .writeInt(nodeId)
+                .writeInt(incarnation)
+                .writeLong(runId)
+                .writeByte(loopIndex)
+                .writeByte(loopCount)
+                .writeInt(destinationNodeId)
+                .writeInt(observed.incarnation())
+                .writeLong(observed.runId())
+                .writeLong(observed.journalOffset()));
+    }
+
+    static Handshake decode(ByteBuf payload) {
+        if (payload.readInt() != MAGIC) {
+            throw new DecoderException("the peer does not speak Rondo's peer protocol");
+        }
+        int transportVersion = payload.readUnsignedShort();
+        int messageVersion = payload.readUnsignedShort();
+        if (transportVersion != TRANSPORT_VERSION || messageVersion != MessageCodec.VERSION) {
+            throw new DecoderException("the peer has transport version %d and message version %d, expected %d and %d"
+                    .formatted(transportVersion, messageVersion, TRANSPORT_VERSION, MessageCodec.VERSION));
+        }
+        Handshake handshake = new Handshake(
+                Status.values()[payload.readUnsignedByte()],
+                new UUID(payload.readLong(), payload.readLong()),
+                payload.readInt(),
+                payload.readInt(),
+                payload.readLong(),
+                payload.readByte(),
+                payload.readByte(),
+                payload.readInt(),
+                new Progress(payload.readInt(), payload.readLong(), payload.readLong()));
+        if (handshake.loopCount < 1
+                || handshake.loopCount > NodeConfig.MAX_LOOP_COUNT
+                || handshake.loopIndex < CONTROL
+                || handshake.loopIndex >= handshake.loopCount) {
+            throw new DecoderException("loopIndex or loopCount is out of range: " + handshake);
+        }
+        return handshake;
+    }
+}

@@ -1,0 +1,174 @@
+package io.rondo.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.membership.state.Address;
+import io.rondo.server.fault.LinkFault;
+import io.rondo.server.loop.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way from one event loop to one peer. It gathers an iteration's messages into a frame, connects on demand, and
+ * drops what it cannot deliver. Confined to its loop.
+ */
+final class Link {
+    /** What distinguishes an engine link from a control link. */
+    interface Owner {
+        Handshake createHandshake();
+
+        /** Returns false to refuse {@code connection}, which this link opened. Otherwise the link must be attached. */
+        boolean onHandshake(Connection connection, Handshake answer);
+
+        /** Bytes that precede the messages of every frame. */
+        default int getFramePrefixBytes() {
+            return 0;
+        }
+
+        default void writeFramePrefix(ByteBuf frame, int index) {}
+
+        default void onUnreachable() {}
+    }
+
+    private static final int INITIAL_FRAME_BYTES = 2048;
+    private static final int FULL_FRAME_BYTES = 128 << 10;
+    private static final int MAX_HELD_BYTES = 4 * Connection.MAX_UNSENT_BYTES;
+    private static final long MIN_BACKOFF_MICROS = 5_000;
+    private static final long MAX_BACKOFF_MICROS = 200_000;
+
+    private final EventLoop loop;
+    private final Connector connector;
+    private final Address address;
+    private final Owner owner;
+    private final Runnable flushTask = this::flush;
+    private final Queue<ByteBuf> framesAwaitingConnection = new ArrayDeque<>();
+    private @Nullable Connection connection;
+    private @Nullable ByteBuf openFrame;
+    private boolean isConnecting;
+    private long backoffMicros = MIN_BACKOFF_MICROS;
+    private long nextAttemptMicros;
+
+    /** The size of the frames that wait for the connection or for an injected delay. */
+    private long heldBytes;
+
+    Link(EventLoop loop, Connector connector, Address address, Owner owner) {
+        this.loop = loop;
+        this.connector = connector;
+        this.address = address;
+        this.owner = owner;
+    }
+
+    Address getAddress() {
+        return address;
+    }
+
+    boolean isConnected() {
+        return connection != null;
+    }
+
+    /** The buffer to which the caller appends one message, or null if the message is to be dropped. */
+    @Nullable
+    ByteBuf startMessage() {
+        if (connection == null && !isConnecting && EventLoop.getMonotonicMicros() >= nextAttemptMicros) {
+            connect();
+        }
+        if (connection == null ? !isConnecting : !connection.getChannel().isWritable()) {
+            return null;
+        }
+        if (openFrame != null && openFrame.writerIndex() >= FULL_FRAME_BYTES) {
+            flush();
+        }
+        if (openFrame == null) {
+            openFrame = FrameCodec.startFrame(INITIAL_FRAME_BYTES).writeZero(owner.getFramePrefixBytes());
+            loop.runAtFlush(flushTask);
+        }
+        return openFrame;
+    }
+
+    /** Sends through {@code newConnection} from now on. */
+    void attach(Connection newConnection) {
+        connection = newConnection;
+        backoffMicros = MIN_BACKOFF_MICROS;
+        newConnection.addCloseListener(() -> {
+            if (connection == newConnection) {
+                connection = null;
+                owner.onUnreachable();
+            }
+        });
+        sendAwaitingFrames();
+    }
+
+    void close() {
+        Connection closing = connection;
+        connection = null;
+        if (closing != null) {
+            closing.close();
+        }
+    }
+
+    private void connect() {
+        isConnecting = true;
+        Connection candidate = connector.connect(loop, address, owner.createHandshake());
+        var _ = candidate.getPeerHandshake().whenComplete((answer, failure) -> {
+            isConnecting = false;
+            if (failure != null || !owner.onHandshake(candidate, answer)) {
+                candidate.close();
+                onConnectFailure();
+            }
+        });
+    }
+
+    private void onConnectFailure() {
+        if (connection == null) {
+            nextAttemptMicros = EventLoop.getMonotonicMicros() + backoffMicros;
+            backoffMicros = Math.min(2 * backoffMicros, MAX_BACKOFF_MICROS);
+            sendAwaitingFrames();
+            owner.onUnreachable();
+        }
+    }
+
+    private void flush() {
+        ByteBuf frame = openFrame;
+        if (frame == null) {
+            return;
+        }
+        openFrame = null;
+        LinkFault fault = connector.getLinkFault(address);
+        if (fault.drawLoss() || heldBytes > MAX_HELD_BYTES || frame.writerIndex() > FrameCodec.MAX_FRAME_BYTES) {
+            frame.release();
+            return;
+        }
+        owner.writeFramePrefix(frame, FrameCodec.HEADER_BYTES);
+        FrameCodec.finishFrame(frame);
+        long delayMicros = fault.drawDelayMicros();
+        if (delayMicros == 0) {
+            send(frame);
+        } else {
+            heldBytes += frame.capacity();
+            var _ = loop.getIo().schedule(() -> sendHeldFrame(frame), delayMicros, TimeUnit.MICROSECONDS);
+        }
+    }
+
+    private void sendAwaitingFrames() {
+        while (!framesAwaitingConnection.isEmpty()) {
+            sendHeldFrame(framesAwaitingConnection.remove());
+        }
+    }
+
+    private void sendHeldFrame(ByteBuf frame) {
+        heldBytes -= frame.capacity();
+        send(frame);
+    }
+
+    private void send(ByteBuf frame) {
+        if (connection != null) {
+            connection.send(frame);
+        } else if (isConnecting) {
+            heldBytes += frame.capacity();
+            framesAwaitingConnection.add(frame);
+        } else {
+            frame.release();
+        }
+    }
+}

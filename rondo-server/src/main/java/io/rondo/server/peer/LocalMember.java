@@ -1,0 +1,17 @@
+package io.rondo.server.peer;
+
+import io.rondo.server.disk.Identity;
+import io.rondo.server.disk.Progress;
+import java.util.function.LongSupplier;
+
+/**
+ * This node as a member of its cluster.
+ *
+ * @param identity its last run is the current one
+ * @param durableOffset the current durable offset of the journal; thread-safe
+ */
+public record LocalMember(int nodeId, Identity identity, LongSupplier durableOffset) {
+    public Progress getRun() {
+        return identity.runs().getLast();
+    }
+}

@@ -1,0 +1,157 @@
+package io.rondo.server.routing;
+
+import io.rondo.membership.Membership;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.protocol.Engine;
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.api.CommandDecoder;
+import io.rondo.protocol.host.Host;
+import io.rondo.protocol.host.Network;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.MessageRouter;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.server.loop.EventLoop;
+import io.rondo.server.peer.Connector;
+import io.rondo.server.peer.EngineTransport;
+import io.rondo.server.peer.Handshaker;
+import io.rondo.server.peer.LocalMember;
+import io.rondo.storage.Storage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The engines of a node, one on each event loop, and the delivery of messages to them. Thread-safe. */
+public final class EngineGroup implements EngineTransport.Receiver {
+    /**
+     * What the engines of a node share.
+     *
+     * @param observers one for each loop
+     */
+    public record Environment(
+            List<EventLoop> loops,
+            Storage storage,
+            Membership membership,
+            CommandDecoder decoder,
+            Connector connector,
+            Handshaker handshaker,
+            List<? extends Observer> observers,
+            Settings settings) {}
+
+    private final List<EventLoop> loops;
+    private final Membership membership;
+    private final Ranges ranges;
+    private final MessageRouter router;
+    private final List<EngineTransport> transports = new ArrayList<>();
+    private final List<Engine> engines = new ArrayList<>();
+
+    public EngineGroup(Environment environment, LocalMember member, ClusterState state) {
+        loops = environment.loops();
+        membership = environment.membership();
+        ranges = state.topology().ranges();
+        router = new MessageRouter(ranges, loops.size());
+        for (int index = 0; index < loops.size(); index++) {
+            EngineTransport transport = new EngineTransport(
+                    loops.get(index), index, member, environment.connector(), environment.handshaker(), this, state);
+            Host host = new Host(
+                    member.nodeId(),
+                    member.getRun().incarnation(),
+                    index,
+                    loops.size(),
+                    membership.getClock(),
+                    new SplittableRandom(),
+                    transport,
+                    environment.storage().getJournal(index),
+                    environment.storage().getRowStore(index),
+                    environment.decoder(),
+                    membership::requestTopology,
+                    environment.observers().get(index));
+            transports.add(transport);
+            engines.add(new Engine(host, environment.settings(), state.topology()));
+        }
+    }
+
+    /** Replays all journals in parallel, and starts the scrub, which compares one chunk per loop and interval. */
+    public CompletableFuture<?> start(long scrubIntervalMicros) {
+        // No engine may send to another before that one's loop is inside this task.
+        Phaser barrier = new Phaser(loops.size());
+        return supplyOnEachLoop(index -> {
+            barrier.arriveAndAwaitAdvance();
+            Engine engine = engines.get(index);
+            engine.start();
+            EventLoop loop = loops.get(index);
+            loop.setPoller(engine::poll);
+            var _ = loop.getIo()
+                    .scheduleWithFixedDelay(
+                            () -> loop.execute(engine::scrubNextChunk),
+                            scrubIntervalMicros,
+                            scrubIntervalMicros,
+                            TimeUnit.MICROSECONDS);
+            return engine;
+        });
+    }
+
+    public List<EngineTransport> getTransports() {
+        return List.copyOf(transports);
+    }
+
+    /** Installs {@code state} on every loop, ahead of any later {@link #query}. */
+    public void setState(ClusterState state) {
+        for (int index = 0; index < loops.size(); index++) {
+            EngineTransport transport = transports.get(index);
+            Engine engine = engines.get(index);
+            loops.get(index).execute(() -> {
+                transport.setState(state);
+                engine.setTopology(state.topology());
+            });
+        }
+    }
+
+    /** Applies {@code function} to each engine on its loop. */
+    public <T> CompletableFuture<List<T>> query(Function<Engine, T> function) {
+        return supplyOnEachLoop(index -> function.apply(engines.get(index)));
+    }
+
+    @Override
+    public void deliver(int senderNodeId, int senderLoopIndex, int loopIndex, Message message) {
+        long selectedLoops = loopIndex == Network.ROUTED ? router.selectLoops(message) : 1L << loopIndex;
+        for (; selectedLoops != 0; selectedLoops &= selectedLoops - 1) {
+            int index = Long.numberOfTrailingZeros(selectedLoops);
+            Engine engine = engines.get(index);
+            // A full queue loses the message, like a full socket.
+            var _ = loops.get(index).offer(() -> engine.receive(senderNodeId, senderLoopIndex, message));
+        }
+    }
+
+    @Override
+    public void onPeerUnreachable(int nodeId, int loopIndex) {
+        loops.get(loopIndex).execute(() -> engines.get(loopIndex).onPeerUnreachable(nodeId));
+        membership.onPeerUnreachable(nodeId);
+    }
+
+    int getLoopIndex(long token) {
+        return Ranges.getLoopIndex(ranges.getRange(token), loops.size());
+    }
+
+    EventLoop getLoop(int loopIndex) {
+        return loops.get(loopIndex);
+    }
+
+    Engine getEngine(int loopIndex) {
+        return engines.get(loopIndex);
+    }
+
+    private <T> CompletableFuture<List<T>> supplyOnEachLoop(IntFunction<T> task) {
+        List<CompletableFuture<T>> results = IntStream.range(0, loops.size())
+                .mapToObj(index -> loops.get(index).supply(() -> task.apply(index)))
+                .toList();
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+    }
+}

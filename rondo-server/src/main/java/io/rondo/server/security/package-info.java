@@ -1,0 +1,2 @@
+/** A cluster's certificates and TLS. */
+package io.rondo.server.security;
