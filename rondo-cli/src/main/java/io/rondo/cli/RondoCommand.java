@@ -1,9 +1,13 @@
 package io.rondo.cli;
 
+import io.rondo.cli.admin.AdminCommand;
 import io.rondo.cli.bench.BenchCommand;
+import io.rondo.cli.cluster.ClusterCommand;
 import io.rondo.cli.verify.VerifyCommand;
+import io.rondo.server.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -22,6 +26,10 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             VerifyCommand.class,
             SimulateCommand.class,
+            DemoCommand.class,
+            NodeCommand.class,
+            ClusterCommand.class,
+            AdminCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class RondoCommand {
@@ -44,7 +52,9 @@ public final class RondoCommand {
             throws Exception {
         String message = switch (exception) {
             case CommandException failure -> failure.getMessage();
-            case IOException failure -> failure.toString();
+            case ConfigException failure -> failure.getMessage();
+            case FileSystemException failure -> failure.toString();
+            case IOException failure -> failure.getMessage();
             case UncheckedIOException failure -> failure.getMessage();
             default -> throw exception;
         };

@@ -1,0 +1,120 @@
+package io.rondo.cli.admin;
+
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.AdminResult;
+import io.rondo.server.admin.ClusterStatus;
+import io.rondo.server.admin.RingStatus;
+import io.rondo.server.format.Json;
+import io.rondo.server.metrics.NodeStatus;
+import io.rondo.server.security.TlsContexts;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/** A client of the nodes' HTTP interface. Thread-safe. */
+public final class AdminClient {
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
+
+    private final @Nullable SSLSocketFactory socketFactory;
+
+    /** @param tlsDirectory the credentials for a cluster that uses TLS, or null */
+    public AdminClient(@Nullable Path tlsDirectory) throws IOException {
+        socketFactory = tlsDirectory == null
+                ? null
+                : TlsContexts.loadClientContext(tlsDirectory).getSocketFactory();
+    }
+
+    /** The status of {@code node}, or empty if it does not answer. */
+    public Optional<NodeStatus> findNodeStatus(Address node) {
+        try {
+            return Optional.of(getNodeStatus(node));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    public NodeStatus getNodeStatus(Address node) throws IOException {
+        return exchange(node, "/health", null, QUERY_TIMEOUT, NodeStatus.class);
+    }
+
+    public ClusterStatus getClusterStatus(Address node) throws IOException {
+        return exchange(node, "/admin/status", null, QUERY_TIMEOUT, ClusterStatus.class);
+    }
+
+    public RingStatus getRing(Address node) throws IOException {
+        return exchange(node, "/admin/ring", null, QUERY_TIMEOUT, RingStatus.class);
+    }
+
+    /** Returns the description of what was done. A refusal is an exception with its reason. */
+    public String runOperation(Address node, String name, Object request) throws IOException {
+        return exchange(node, "/admin/" + name, request, OPERATION_TIMEOUT, AdminResult.class)
+                .message();
+    }
+
+    /** Statuses of all members, for those that answer. */
+    public Map<Integer, NodeStatus> collectNodeStatuses(ClusterStatus cluster) {
+        Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            cluster.nodes()
+                    .forEach(member ->
+                            executor.execute(() -> findNodeStatus(new Address(member.address(), member.adminPort()))
+                                    .filter(status -> status.nodeId() == member.id())
+                                    .ifPresent(status -> statuses.put(member.id(), status))));
+        }
+        return statuses;
+    }
+
+    private <T> T exchange(Address node, String path, @Nullable Object request, Duration timeout, Class<T> answerType)
+            throws IOException {
+        HttpURLConnection connection = openConnection(node, path, timeout);
+        try {
+            if (request != null) {
+                connection.setDoOutput(true);
+                connection.setRequestProperty("Content-Type", "application/json");
+                Json.MAPPER.writeValue(connection.getOutputStream(), request);
+            }
+            int code = connection.getResponseCode();
+            InputStream body =
+                    code == HttpURLConnection.HTTP_OK ? connection.getInputStream() : connection.getErrorStream();
+            // Only /health answers 503, with its usual body.
+            if (code == HttpURLConnection.HTTP_OK || code == HttpURLConnection.HTTP_UNAVAILABLE) {
+                return Json.MAPPER.readValue(body, answerType);
+            }
+            throw new IOException(Json.MAPPER.readValue(body, AdminResult.class).message());
+        } catch (IOException e) {
+            throw new IOException(node + ": " + e.getMessage(), e);
+        } finally {
+            connection.disconnect();
+        }
+    }
+
+    private HttpURLConnection openConnection(Address node, String path, Duration timeout) throws IOException {
+        URI uri;
+        try {
+            uri = new URI(socketFactory == null ? "http" : "https", null, node.host(), node.port(), path, null, null);
+        } catch (URISyntaxException e) {
+            throw new IOException(e);
+        }
+        HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        if (connection instanceof HttpsURLConnection secureConnection) {
+            secureConnection.setSSLSocketFactory(socketFactory);
+        }
+        connection.setConnectTimeout((int) QUERY_TIMEOUT.toMillis());
+        connection.setReadTimeout((int) timeout.toMillis());
+        return connection;
+    }
+}

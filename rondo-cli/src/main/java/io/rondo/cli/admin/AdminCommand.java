@@ -1,0 +1,138 @@
+package io.rondo.cli.admin;
+
+import io.rondo.cli.Poller;
+import io.rondo.cli.Table;
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.AdminResult;
+import io.rondo.server.admin.InitRequest;
+import io.rondo.server.admin.NodeRequest;
+import io.rondo.server.admin.RingStatus;
+import io.rondo.server.format.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The subcommands of {@code rondo admin}. */
+@Command(name = "admin", description = "Operates any cluster through any of its nodes.")
+public final class AdminCommand {
+    private static final Duration LISTEN_TIMEOUT = Duration.ofSeconds(30);
+
+    /** The node to ask, and the form of the answer. */
+    static final class Target {
+        @Option(names = "--host", description = "Any node of the cluster.")
+        private String host = "127.0.0.1";
+
+        @Option(names = "--json", description = "Print JSON.")
+        private boolean isJson;
+
+        @Mixin
+        private AdminOptions options;
+
+        Address getAddress() {
+            return options.getAddress(host);
+        }
+    }
+
+    /** The node to change. */
+    static final class Subject {
+        @Option(
+                names = "--node",
+                required = true,
+                paramLabel = "ID|ADDRESS",
+                description = "As in 'rondo admin status'.")
+        private String node;
+
+        @Option(names = "--wait", description = "Return when the ring is stable again, and show the progress.")
+        private boolean isWaiting;
+    }
+
+    @Spec
+    private CommandSpec spec;
+
+    @Command(
+            name = "init",
+            description = "Creates the cluster ID and the first ring on running, empty nodes. Repeating it is safe.")
+    void initializeCluster(
+            @Option(
+                            names = "--hosts",
+                            required = true,
+                            split = ",",
+                            paramLabel = "HOST[:PEER_PORT]",
+                            description = "All founding nodes.")
+                    List<String> hosts,
+            @Mixin RingOptions ring,
+            @Mixin AdminOptions options)
+            throws IOException, InterruptedException {
+        AdminClient client = options.createClient();
+        Address first = options.getAddress(hosts.getFirst());
+        InitRequest request = ring.createRequest(hosts);
+        Poller.waitUntil(
+                () -> client.findNodeStatus(first).isPresent()
+                        ? Optional.empty()
+                        : Optional.of(first + " does not answer"),
+                LISTEN_TIMEOUT,
+                spec.commandLine().getErr());
+        getOutput().println(client.runOperation(first, "init", request));
+    }
+
+    @Command(name = "status", description = "Shows the nodes, the progress of range moves, and what is wrong.")
+    void printStatus(@Mixin Target target) throws IOException {
+        StatusReport report = StatusReport.collect(target.options.createClient(), target.getAddress());
+        if (target.isJson) {
+            getOutput().println(Json.format(report));
+        } else {
+            report.print(getOutput());
+        }
+    }
+
+    @Command(name = "ring", description = "Shows the replicas of each token interval.")
+    void printRing(@Mixin Target target) throws IOException {
+        RingStatus ring = target.options.createClient().getRing(target.getAddress());
+        if (target.isJson) {
+            getOutput().println(Json.format(ring));
+            return;
+        }
+        Table table = new Table("FIRST_TOKEN", "LAST_TOKEN", "PHASE", "REPLICAS", "TARGET");
+        ring.runs()
+                .forEach(run -> table.addRow(
+                        run.firstToken(), run.lastToken(), run.phase(), run.replicas(), run.targetReplicas()));
+        getOutput().println("Epoch " + ring.epoch());
+        table.print(getOutput());
+    }
+
+    @Command(name = "decommission", description = "Moves all ranges off a live node, which then stops.")
+    void decommissionNode(@Mixin Target target, @Mixin Subject subject) throws IOException, InterruptedException {
+        changeNode("decommission", target, subject);
+    }
+
+    @Command(name = "remove", description = "Rebuilds the ranges of a dead node on the others, and bans it.")
+    void removeNode(@Mixin Target target, @Mixin Subject subject) throws IOException, InterruptedException {
+        changeNode("remove", target, subject);
+    }
+
+    @Command(name = "cancel", description = "Reverses the join, decommission or removal of a node.")
+    void cancelChange(@Mixin Target target, @Mixin Subject subject) throws IOException, InterruptedException {
+        changeNode("cancel", target, subject);
+    }
+
+    private void changeNode(String operation, Target target, Subject subject) throws IOException, InterruptedException {
+        AdminClient client = target.options.createClient();
+        String message = client.runOperation(target.getAddress(), operation, new NodeRequest(subject.node));
+        getOutput().println(target.isJson ? Json.format(AdminResult.accept(message)) : message);
+        if (subject.isWaiting) {
+            RingWatcher.waitUntilStable(
+                    client, target.getAddress(), _ -> true, spec.commandLine().getErr());
+        }
+    }
+
+    private PrintWriter getOutput() {
+        return spec.commandLine().getOut();
+    }
+}

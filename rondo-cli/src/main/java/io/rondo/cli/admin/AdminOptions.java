@@ -1,0 +1,34 @@
+package io.rondo.cli.admin;
+
+import io.rondo.cli.CommandException;
+import io.rondo.membership.state.Address;
+import io.rondo.server.config.Addresses;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How to reach and authenticate to the nodes' HTTP ports. */
+final class AdminOptions {
+    @Option(names = "--admin-port", paramLabel = "PORT", description = "The HTTP port.")
+    private int adminPort = Addresses.ADMIN_PORT;
+
+    @Option(
+            names = "--tls-directory",
+            paramLabel = "DIRECTORY",
+            description = "The 'admin' directory from 'rondo admin certificates'.")
+    private @Nullable Path tlsDirectory;
+
+    AdminClient createClient() throws IOException {
+        return new AdminClient(tlsDirectory);
+    }
+
+    /** The HTTP address of {@code host}. A port in {@code host} is ignored. */
+    Address getAddress(String host) {
+        try {
+            return new Address(Addresses.parse(host, adminPort).host(), adminPort);
+        } catch (IllegalArgumentException e) {
+            throw new CommandException("invalid host '" + host + "': " + e.getMessage(), e);
+        }
+    }
+}

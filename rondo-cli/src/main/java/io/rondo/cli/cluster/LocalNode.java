@@ -1,0 +1,84 @@
+package io.rondo.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.rondo.cli.CommandException;
+import io.rondo.cli.Directories;
+import io.rondo.cli.RondoCommand;
+import io.rondo.membership.state.Address;
+import io.rondo.server.config.Addresses;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One node of a local cluster. */
+record LocalNode(int number, String host, Path directory) {
+    private static final int ZONE_COUNT = 3;
+    private static final int LOG_TAIL_LINE_COUNT = 15;
+
+    String getZone() {
+        return "z" + ((number - 1) % ZONE_COUNT + 1);
+    }
+
+    Address getAdminAddress() {
+        return new Address(host, Addresses.ADMIN_PORT);
+    }
+
+    NodeProcess getProcess() {
+        return new NodeProcess(directory);
+    }
+
+    /** Writes the node's configuration and starts its process in a session of its own, so that it outlives the caller. */
+    void start(ClusterLayout layout, List<String> seeds, Path faultFile) throws IOException {
+        Files.createDirectories(directory);
+        Map<String, Object> settings = new TreeMap<>(layout.settings());
+        settings.putAll(Map.of("address", host, "zone", getZone(), "data_directory", "data", "seeds", seeds));
+        Path configFile = directory.resolve("node.yaml");
+        new YAMLMapper().writeValue(configFile.toFile(), settings);
+
+        List<String> command = new ArrayList<>(List.of("setsid"));
+        layout.findCpuList(number).ifPresent(cpus -> command.addAll(List.of("taskset", "-c", cpus)));
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
+        command.add("@" + Path.of(System.getProperty("rondo.home"), "bin", "node.options"));
+        command.addAll(layout.profile().getJvmOptions(layout.nodeNumbers().size()));
+        command.addAll(layout.jvmOptions());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), RondoCommand.class.getName(), "node"));
+        command.addAll(List.of("--config", configFile.toString(), "--fault-file", faultFile.toString()));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+                .redirectErrorStream(true);
+        getProcess().start(builder);
+    }
+
+    void eraseData() throws IOException {
+        Directories.delete(directory.resolve("data"));
+    }
+
+    /** @throws CommandException with the end of the log if the process has exited */
+    void checkAlive() throws IOException {
+        if (!getProcess().isAlive()) {
+            List<String> lines =
+                    new String(Files.readAllBytes(getLogFile()), UTF_8).lines().toList();
+            throw new CommandException("node %d has exited; %s ends with:%n%s"
+                    .formatted(
+                            number,
+                            getLogFile(),
+                            String.join(
+                                    "\n",
+                                    lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()))));
+        }
+    }
+
+    private Path getLogFile() {
+        return directory.resolve("node.log");
+    }
+}

@@ -1,0 +1,66 @@
+package io.rondo.cli.cluster;
+
+import io.rondo.server.config.NodeConfig;
+import io.rondo.storage.StorageOptions;
+import java.util.List;
+import java.util.Map;
+
+/** How a local cluster sizes its nodes. */
+enum Profile {
+    /** The nodes share half of the machine's memory. */
+    DEFAULT,
+    /** For hundreds of nodes on one machine. */
+    SMALL;
+
+    private static final int MAX_DEFAULT_LOOP_COUNT = 4;
+    private static final long MAX_HEAP_MIB = 4096;
+    private static final long MIN_HEAP_MIB = 256;
+
+    List<String> getJvmOptions(int nodeCount) {
+        return switch (this) {
+            case DEFAULT -> List.of("-Xmx" + getShareMib(nodeCount) + "m");
+            case SMALL ->
+                List.of(
+                        "-Xms16m",
+                        "-Xmx256m",
+                        "-Xmn8m",
+                        "-XX:+UseSerialGC",
+                        "-XX:TieredStopAtLevel=1",
+                        "-XX:ActiveProcessorCount=1",
+                        "-XX:ReservedCodeCacheSize=32m");
+        };
+    }
+
+    /** @param cpusPerNode 0 if the nodes are not pinned */
+    Map<String, String> getSettings(int nodeCount, int cpusPerNode) {
+        int processorShare =
+                Math.clamp(Runtime.getRuntime().availableProcessors() / nodeCount, 1, MAX_DEFAULT_LOOP_COUNT);
+        return switch (this) {
+            case DEFAULT ->
+                Map.of(
+                        "loop_count",
+                        String.valueOf(cpusPerNode > 0 ? cpusPerNode : processorShare),
+                        "storage_memory_bytes",
+                        getShareMib(nodeCount) + "MiB");
+            case SMALL ->
+                Map.of(
+                        "loop_count",
+                        "1",
+                        "storage_memory_bytes",
+                        String.valueOf(StorageOptions.MIN_MEMORY_BYTES),
+                        "checkpoint_bytes",
+                        "4MiB",
+                        "history_bytes",
+                        "32MiB",
+                        "scrub_interval_ms",
+                        "30000",
+                        "max_requests",
+                        "4096");
+        };
+    }
+
+    /** The heap of one node, and also its storage memory. */
+    private static long getShareMib(int nodeCount) {
+        return Math.clamp((NodeConfig.getMachineMemoryBytes() >> 20) / 4 / nodeCount, MIN_HEAP_MIB, MAX_HEAP_MIB);
+    }
+}

@@ -1,0 +1,2 @@
+/** {@code rondo cluster}: node processes on one Linux machine, with fault injection. */
+package io.rondo.cli.cluster;
