@@ -1,0 +1,56 @@
+package io.rondo.cql.command;
+
+import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.row.StoredRow;
+import io.rondo.cql.syntax.Relation.Operator;
+import java.util.List;
+
+/**
+ * One conjunct of the condition of a {@link WriteCommand}.
+ *
+ * @param operands the candidates of IN; a single operand for every other operator
+ */
+public record Check(int statementIndex, ColumnReference subject, Operator operator, List<Operand> operands) {
+    /** Indexed by encoded value, which must not depend on the declaration order of the syntax tree's enum. */
+    private static final List<Operator> OPERATORS = List.of(
+            Operator.EQUAL,
+            Operator.NOT_EQUAL,
+            Operator.LESS,
+            Operator.LESS_OR_EQUAL,
+            Operator.GREATER,
+            Operator.GREATER_OR_EQUAL,
+            Operator.IN,
+            Operator.CONTAINS,
+            Operator.CONTAINS_KEY,
+            Operator.IS_NULL,
+            Operator.IS_NOT_NULL);
+
+    public static Check ofPresence(int statementIndex, ColumnReference subject, boolean isPresent) {
+        return new Check(
+                statementIndex, subject, isPresent ? Operator.IS_NOT_NULL : Operator.IS_NULL, List.of(Operand.NULL));
+    }
+
+    boolean test(List<StoredRow> rows) {
+        byte[] actual = subject.getValue(rows);
+        for (Operand operand : operands) {
+            if (Comparison.test(subject.getValueType(), actual, operator, operand.getValue(rows))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void write(ByteWriter writer) {
+        subject.write(writer.writeVarint(statementIndex));
+        writer.writeByte(OPERATORS.indexOf(operator)).writeList(operands, Operand::write);
+    }
+
+    static Check read(ByteReader reader) {
+        return new Check(
+                reader.readVarint(),
+                ColumnReference.read(reader),
+                OPERATORS.get(reader.readByte()),
+                reader.readList(Operand::read));
+    }
+}

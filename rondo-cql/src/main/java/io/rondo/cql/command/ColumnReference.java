@@ -1,0 +1,51 @@
+package io.rondo.cql.command;
+
+import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.row.Cell;
+import io.rondo.cql.row.StoredRow;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.Elements;
+import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.TypeCodec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value in the state before a {@link WriteCommand}.
+ *
+ * @param rowIndex an index into {@link WriteProgram#rows}
+ * @param columnId {@link Cell#ROW_MARKER} refers to the row itself: an empty value if it exists, otherwise null
+ * @param key if not null, selects one of the {@link Elements} of the column
+ */
+public record ColumnReference(int rowIndex, int columnId, DataType columnType, byte @Nullable [] key) {
+    public static ColumnReference ofRow(int rowIndex) {
+        return new ColumnReference(rowIndex, Cell.ROW_MARKER, NativeType.BLOB, null);
+    }
+
+    DataType getValueType() {
+        return key == null ? columnType : Elements.getValueType(columnType, key);
+    }
+
+    byte @Nullable [] getValue(List<StoredRow> rows) {
+        StoredRow row = rows.get(rowIndex);
+        if (columnId == Cell.ROW_MARKER) {
+            return row.isLive() ? new byte[0] : null;
+        }
+        byte[] value = row.getValue(columnId, columnType);
+        return key == null ? value : Elements.find(columnType, value, key);
+    }
+
+    void write(ByteWriter writer) {
+        TypeCodec.write(columnType, writer.writeVarint(rowIndex).writeVarint(columnId - Cell.ROW_MARKER));
+        writer.writeNullableBytes(key);
+    }
+
+    static ColumnReference read(ByteReader reader) {
+        return new ColumnReference(
+                reader.readVarint(),
+                reader.readVarint() + Cell.ROW_MARKER,
+                TypeCodec.read(reader),
+                reader.readNullableBytes());
+    }
+}

@@ -1,0 +1,76 @@
+package io.rondo.cql.command;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.type.Values;
+import io.rondo.protocol.api.ReadResult;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a {@link WriteCommand} or {@link StatusCommand}. It is encoded as the ordinal of the status, and the
+ * other fields if they are not empty; or as an error tag and a message.
+ *
+ * @param failedStatement the index of the statement whose condition failed first
+ * @param rows for each {@link RowTarget#isReturned returned} row, its state before the command, or null if it is absent
+ * @param selection the answer to {@link WriteProgram#selection}
+ */
+public record CommandResult(
+        Status status,
+        int failedStatement,
+        List<byte @Nullable []> rows,
+        @Nullable ReadResult selection) {
+    private static final int ERROR = 0x7F;
+    private static final Status[] STATUSES = Status.values();
+
+    /** Decodes a result, or throws the {@link CqlException} with which the command ended without changing a table. */
+    public static CommandResult decode(byte[] encoded) {
+        ByteReader reader = new ByteReader(encoded);
+        int tag = reader.readByte();
+        if (tag == ERROR) {
+            throw invalid(Values.toText(reader.readBytes()));
+        }
+        if (reader.getRemaining() == 0) {
+            return new CommandResult(STATUSES[tag], 0, List.of(), null);
+        }
+        int failedStatement = reader.readVarint();
+        List<byte @Nullable []> rows = new ArrayList<>();
+        for (int count = reader.readVarint(); count > 0; count--) {
+            rows.add(reader.readNullableBytes());
+        }
+        return new CommandResult(
+                STATUSES[tag],
+                failedStatement,
+                rows,
+                reader.getRemaining() == 0 ? null : ReadCommand.readResult(reader));
+    }
+
+    static byte[] encodeStatus(Status status) {
+        return new byte[] {(byte) status.ordinal()};
+    }
+
+    /** Encodes all but the selection, which the caller may append. */
+    static ByteWriter encodeRows(Status status, int failedStatement, List<byte @Nullable []> rows) {
+        ByteWriter writer = new ByteWriter(64)
+                .writeByte(status.ordinal())
+                .writeVarint(failedStatement)
+                .writeVarint(rows.size());
+        rows.forEach(writer::writeNullableBytes);
+        return writer;
+    }
+
+    static byte[] encodeError(CqlException error) {
+        return new ByteWriter(128)
+                .writeByte(ERROR)
+                .writeBytes(Values.ofText(error.getMessage()))
+                .toArray();
+    }
+
+    static boolean isApplied(byte[] encoded) {
+        return encoded[0] == Status.APPLIED.ordinal();
+    }
+}

@@ -1,0 +1,44 @@
+package io.rondo.cql.command;
+
+import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.row.Cell;
+import io.rondo.protocol.api.Command;
+
+/** The first byte of each encoded command, and the decoder. A changed format takes a new tag. */
+public final class Commands {
+    static final int WRITE = 1;
+    static final int READ = 2;
+    static final int STATUS = 3;
+    static final int RECLAIM = 4;
+
+    private Commands() {}
+
+    /** The {@link io.rondo.protocol.api.CommandDecoder} of CQL. */
+    public static Command decode(byte[] encoded) {
+        ByteReader reader = new ByteReader(encoded);
+        int tag = reader.readByte();
+        return switch (tag) {
+            case WRITE -> WriteCommand.read(reader, encoded);
+            case READ -> ReadCommand.read(reader);
+            case STATUS -> StatusCommand.read(reader);
+            case RECLAIM -> ReclaimCommand.read(reader);
+            default -> throw new IllegalArgumentException("Unknown command tag " + tag);
+        };
+    }
+
+    static void writeIds(int[] ids, ByteWriter writer) {
+        writer.writeVarint(ids.length);
+        for (int id : ids) {
+            writer.writeVarint(id - Cell.EXACT_CLUSTERING);
+        }
+    }
+
+    static int[] readIds(ByteReader reader) {
+        int[] ids = new int[reader.readVarint()];
+        for (int index = 0; index < ids.length; index++) {
+            ids[index] = reader.readVarint() + Cell.EXACT_CLUSTERING;
+        }
+        return ids;
+    }
+}

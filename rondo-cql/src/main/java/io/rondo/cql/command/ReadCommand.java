@@ -1,0 +1,91 @@
+package io.rondo.cql.command;
+
+import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.row.Limits;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads spans of any tokens at one commit timestamp. Each span lies in one token. */
+public record ReadCommand(List<Span> spans) implements Command {
+    @Override
+    public long[] getTokens() {
+        return spans.stream().mapToLong(Span::getFirstToken).distinct().toArray();
+    }
+
+    @Override
+    public List<Span> getReads() {
+        return spans;
+    }
+
+    @Override
+    public byte[] execute(Workspace workspace, long timestampMicros) {
+        ByteWriter writer = new ByteWriter(256);
+        writeResult(workspace, timestampMicros, writer);
+        return writer.toArray();
+    }
+
+    @Override
+    public byte[] encode() {
+        ByteWriter writer = new ByteWriter(128).writeByte(Commands.READ);
+        write(writer);
+        return writer.toArray();
+    }
+
+    /** Decodes the result of {@link #execute}. It has fewer pages than there are spans if it reached its size limit. */
+    public static ReadResult readResult(ByteReader reader) {
+        long timestampMicros = reader.readLong();
+        List<Page> pages = new ArrayList<>();
+        while (reader.readBoolean()) {
+            pages.add(new Page(
+                    reader.readList(input -> new Row(input.readBytes(), input.readBytes())), reader.readBoolean()));
+        }
+        return new ReadResult(pages, timestampMicros, timestampMicros);
+    }
+
+    /** Returns whether the result has every row of every span. */
+    boolean writeResult(Workspace workspace, long timestampMicros, ByteWriter writer) {
+        writer.writeLong(timestampMicros);
+        boolean isComplete = true;
+        for (Span span : spans) {
+            if (writer.getLength() > Limits.MAX_REQUEST_BYTES) {
+                isComplete = false;
+                break;
+            }
+            Page page = workspace.scan(span);
+            writer.writeBoolean(true)
+                    .writeList(
+                            page.rows(),
+                            (row, output) -> output.writeBytes(row.key()).writeBytes(row.value()))
+                    .writeBoolean(page.isTruncated());
+            isComplete &= !page.isTruncated();
+        }
+        writer.writeBoolean(false);
+        return isComplete;
+    }
+
+    void write(ByteWriter writer) {
+        writer.writeList(
+                spans,
+                (span, output) -> output.writeBytes(span.start())
+                        .writeNullableBytes(span.end())
+                        .writeBoolean(span.isReversed())
+                        .writeVarint(span.rowLimit())
+                        .writeVarint(span.byteLimit()));
+    }
+
+    static ReadCommand read(ByteReader reader) {
+        return new ReadCommand(reader.readList(input -> new Span(
+                input.readBytes(),
+                input.readNullableBytes(),
+                input.readBoolean(),
+                input.readVarint(),
+                input.readVarint())));
+    }
+}

@@ -1,0 +1,14 @@
+package io.rondo.cql.row;
+
+/** The first byte after the token of a key. A new key format takes a new value. */
+public final class KeySpace {
+    /** Outcomes of requests, in the order of their expiry. */
+    public static final byte RECENT_OUTCOME = 1;
+
+    /** Statuses that have been reported to a client, and are kept for good. */
+    public static final byte REPORTED_STATUS = 2;
+
+    public static final byte TABLE_ROW = 3;
+
+    private KeySpace() {}
+}

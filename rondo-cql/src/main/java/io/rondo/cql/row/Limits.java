@@ -1,0 +1,31 @@
+package io.rondo.cql.row;
+
+import static io.rondo.cql.CqlException.invalid;
+
+/** The limits on the size of data and statements. Commands enforce some of them, so all nodes must agree on them. */
+public final class Limits {
+    public static final int MAX_KEY_BYTES = 65_535;
+    public static final int MAX_VALUE_BYTES = 4 << 20;
+
+    /** For one request: its encoded size, and separately the size of the rows that it leaves or returns. */
+    public static final int MAX_REQUEST_BYTES = 16 << 20;
+
+    /** The rows and slices that one request names, after the expansion of IN. */
+    public static final int MAX_REQUEST_ROWS = 8192;
+
+    public static final int MAX_REQUEST_PARTITIONS = 1024;
+
+    /** The values in one page of a result, or in a whole result if it cannot be paged. */
+    public static final int MAX_RESULT_BYTES = 64 << 20;
+
+    public static final int MAX_TTL_SECONDS = 20 * 365 * 24 * 60 * 60;
+
+    private Limits() {}
+
+    /** Refuses the request if {@code actual} exceeds {@code limit}. */
+    public static void check(String quantity, long actual, int limit) {
+        if (actual > limit) {
+            throw invalid("The %s is %d, above the limit of %d".formatted(quantity, actual, limit));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.rondo.cql.row;
+
+import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.OrderedEncoding;
+import io.rondo.protocol.row.Keys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows of a partition, as key suffixes. The suffix of the static row is 0; that of another row is 1 followed by the
+ * {@link OrderedEncoding} of its clustering values.
+ *
+ * @param end the exclusive upper bound, or null for the row {@code start} alone
+ */
+public record Slice(byte[] start, byte @Nullable [] end) {
+    public static final Slice STATIC_ROW = new Slice(new byte[] {0}, null);
+    public static final Slice ALL_ROWS = ofPrefix(new byte[] {1});
+    public static final Slice WHOLE_PARTITION = new Slice(STATIC_ROW.start, ALL_ROWS.end);
+    public static final Comparator<Slice> ORDER = Comparator.comparing(Slice::start, Keys.ORDER);
+
+    public static Slice ofPrefix(byte[] prefix) {
+        return new Slice(prefix, getPrefixEnd(prefix));
+    }
+
+    /** The lowest byte string above all that start with {@code prefix}, which has a byte below 0xFF. */
+    public static byte[] getPrefixEnd(byte[] prefix) {
+        int length = prefix.length;
+        while (prefix[length - 1] == (byte) 0xFF) {
+            length--;
+        }
+        byte[] end = Arrays.copyOf(prefix, length);
+        end[length - 1]++;
+        return end;
+    }
+
+    /** Extends {@code prefix} by the value of the next clustering column. */
+    public static byte[] append(byte[] prefix, Column column, byte[] value) {
+        Limits.check("length of a clustering value", value.length, Limits.MAX_KEY_BYTES);
+        int terminatorLength = column.type() instanceof NativeType type && type.getFixedLength() > 0 ? 0 : 2;
+        ByteWriter writer = new ByteWriter(prefix.length + value.length + terminatorLength).writeRaw(prefix);
+        OrderedEncoding.write(column.type(), value, column.isDescending(), writer);
+        return writer.toArray();
+    }
+
+    /** The clustering values in the row key {@code key}, whose suffix starts at {@code suffixOffset}. */
+    public static List<byte[]> readClustering(List<Column> clusteringKey, byte[] key, int suffixOffset) {
+        ByteReader reader = new ByteReader(key, suffixOffset + 1);
+        List<byte[]> values = new ArrayList<>(clusteringKey.size());
+        for (Column column : clusteringKey) {
+            values.add(OrderedEncoding.read(column.type(), column.isDescending(), reader));
+        }
+        return values;
+    }
+
+    public boolean contains(byte[] suffix) {
+        return Keys.ORDER.compare(start, suffix) <= 0 && Keys.ORDER.compare(suffix, getExclusiveEnd()) < 0;
+    }
+
+    /** The rows in both slices, or null if there are none. */
+    public @Nullable Slice intersect(Slice other) {
+        if (end == null) {
+            return other.contains(start) ? this : null;
+        }
+        byte[] otherEnd = other.getExclusiveEnd();
+        byte[] lower = Keys.ORDER.compare(start, other.start) >= 0 ? start : other.start;
+        byte[] upper = Keys.ORDER.compare(end, otherEnd) <= 0 ? end : otherEnd;
+        return Keys.ORDER.compare(lower, upper) < 0 ? new Slice(lower, upper) : null;
+    }
+
+    private byte[] getExclusiveEnd() {
+        return end == null ? Keys.getSuccessor(start) : end;
+    }
+}

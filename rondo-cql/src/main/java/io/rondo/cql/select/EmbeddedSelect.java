@@ -1,0 +1,55 @@
+package io.rondo.cql.select;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.plan.ColumnSpec;
+import io.rondo.cql.plan.Result;
+import io.rondo.cql.row.Limits;
+import io.rondo.cql.syntax.DataStatement;
+import io.rondo.cql.term.Bindings;
+import io.rondo.cql.term.TermCompiler;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.row.Span;
+import java.util.List;
+import java.util.function.Function;
+
+/** The SELECT of a transaction, whose rows the transaction's command reads. */
+public final class EmbeddedSelect {
+    private final Query query;
+
+    public EmbeddedSelect(TermCompiler compiler, DataStatement.Select select) {
+        query = Query.compile(compiler, select);
+        if (!query.where().namesPartitions()) {
+            throw invalid("The SELECT of a transaction must restrict the partition key by = or IN");
+        }
+    }
+
+    public List<ColumnSpec> getResultColumns() {
+        return query.selection().columns();
+    }
+
+    public List<Integer> getPartitionKeyIndexes() {
+        return query.where().getPartitionKeyIndexes();
+    }
+
+    /** The spans that a transaction reads for this statement. */
+    public List<Span> bindSpans(Bindings bindings) {
+        return PartitionSource.bindSpans(query, bindings, null).stream()
+                .map(span -> PartitionSource.limit(span, query.isReversed(), Span.UNLIMITED, Limits.MAX_REQUEST_BYTES))
+                .toList();
+    }
+
+    /**
+     * Returns the function that computes the result from all rows of {@link #bindSpans}. Invalid limits and filter
+     * values are refused now, before the transaction runs.
+     */
+    public Function<ReadResult, Result> bindFormatter(Bindings bindings) {
+        ResultBuilder builder = new ResultBuilder(query, bindings, Integer.MAX_VALUE, null);
+        return result -> {
+            boolean isExhausted = result.pages().stream()
+                    .flatMap(page -> page.rows().stream())
+                    .allMatch(row -> builder.add(row, result));
+            return builder.build(isExhausted);
+        };
+    }
+}

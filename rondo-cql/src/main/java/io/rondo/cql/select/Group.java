@@ -1,0 +1,58 @@
+package io.rondo.cql.select;
+
+import io.rondo.cql.command.Comparison;
+import io.rondo.cql.row.RowView;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.syntax.Relation;
+import io.rondo.cql.term.Aggregate;
+import io.rondo.cql.term.Bindings;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive rows that yield one row of an aggregate query. Plain columns take the values of the first. */
+final class Group {
+    private final List<Aggregate.Accumulator> accumulators;
+    private final RowView firstRow;
+    private final int ordinalInPartition;
+    private RowView lastRow;
+
+    Group(List<Aggregate> aggregates, RowView firstRow, int ordinalInPartition) {
+        this.accumulators = aggregates.stream().map(Aggregate.Accumulator::new).toList();
+        this.firstRow = firstRow;
+        this.lastRow = firstRow;
+        this.ordinalInPartition = ordinalInPartition;
+    }
+
+    RowView getLastRow() {
+        return lastRow;
+    }
+
+    int getOrdinalInPartition() {
+        return ordinalInPartition;
+    }
+
+    boolean includes(RowView row, List<Column> groupKey) {
+        for (Column column : groupKey) {
+            if (!Comparison.test(
+                    column.type(), firstRow.getValue(column), Relation.Operator.EQUAL, row.getValue(column))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void add(RowView row, Bindings bindings, long timeMicros) {
+        lastRow = row;
+        bindings.setRow(row, timeMicros);
+        accumulators.forEach(accumulator -> accumulator.add(bindings));
+    }
+
+    /** Prepares {@code bindings} for evaluating the selectors. */
+    void bindResults(Bindings bindings, long timeMicros) {
+        List<byte @Nullable []> results = new ArrayList<>(accumulators.size());
+        accumulators.forEach(accumulator -> results.add(accumulator.getResult()));
+        bindings.setRow(firstRow, timeMicros);
+        bindings.setComputedValues(results);
+    }
+}

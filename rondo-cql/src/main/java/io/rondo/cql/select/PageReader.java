@@ -1,0 +1,74 @@
+package io.rondo.cql.select;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.Result;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Fetches from a {@link RowSource} until a page is full or the source is exhausted. */
+final class PageReader implements Callback<List<ReadResult>> {
+    /** Stops an aggregate or filter whose client has long given up. */
+    private static final long TIMEOUT_MICROS = 60_000_000;
+
+    private final Execution execution;
+    private final RowSource source;
+    private final ResultBuilder builder;
+
+    /** Turns fetches whose callbacks run synchronously into a loop instead of a recursion. */
+    private final AtomicInteger pendingFetchCount = new AtomicInteger();
+
+    /** Set by the second fetch; most pages need only one. */
+    private long deadlineMicros = Long.MAX_VALUE;
+
+    PageReader(Execution execution, RowSource source, ResultBuilder builder) {
+        this.execution = execution;
+        this.source = source;
+        this.builder = builder;
+    }
+
+    void start() {
+        if (source.isExhausted()) {
+            execution.complete(builder.build(true));
+        } else {
+            source.fetch(execution.getDatabase(), builder.getRowDemand(), this);
+        }
+    }
+
+    @Override
+    public void onSuccess(List<ReadResult> results) {
+        Result page;
+        try {
+            boolean isExhausted = source.consume(results, builder) && source.isExhausted();
+            page = isExhausted || builder.isFull() ? builder.build(isExhausted) : null;
+        } catch (CqlException e) {
+            execution.fail(e);
+            return;
+        }
+        if (page == null) {
+            fetchMore();
+        } else {
+            execution.complete(page);
+        }
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        execution.fail(CqlException.ofReadFailure(failure));
+    }
+
+    private void fetchMore() {
+        long nowMicros = execution.getClock().getMonotonicMicros();
+        deadlineMicros = Math.min(deadlineMicros, nowMicros + TIMEOUT_MICROS);
+        if (nowMicros > deadlineMicros) {
+            onFailure(Failure.TIMEOUT);
+        } else if (pendingFetchCount.getAndIncrement() == 0) {
+            do {
+                source.fetch(execution.getDatabase(), builder.getRowDemand(), this);
+            } while (pendingFetchCount.decrementAndGet() > 0);
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.rondo.cql.select;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.row.Partition;
+
+/**
+ * Where the previous page ended. It comes from the client, so it only ever narrows what the statement selects.
+ *
+ * @param lastKey the key of the last row that the previous pages cover
+ * @param returnedCount the rows returned so far
+ * @param partitionReturnedCount those of them in the partition of {@code lastKey}
+ */
+record PagingState(byte[] lastKey, int returnedCount, int partitionReturnedCount) {
+    private static final int FORMAT_VERSION = 1;
+
+    static PagingState decode(byte[] encoded, int tableId) {
+        try {
+            ByteReader reader = new ByteReader(encoded);
+            if (reader.readByte() == FORMAT_VERSION) {
+                PagingState state = new PagingState(reader.readBytes(), reader.readVarint(), reader.readVarint());
+                if (Partition.getTableId(state.lastKey) == tableId
+                        && state.getPartition().contains(state.lastKey)
+                        && state.returnedCount >= 0
+                        && state.partitionReturnedCount >= 0) {
+                    return state;
+                }
+            }
+            throw createError();
+        } catch (IndexOutOfBoundsException e) {
+            throw createError();
+        }
+    }
+
+    static CqlException createError() {
+        return CqlException.protocol("Invalid value for the paging state");
+    }
+
+    Partition getPartition() {
+        return Partition.ofKey(lastKey);
+    }
+
+    byte[] encode() {
+        return new ByteWriter(lastKey.length + 8)
+                .writeByte(FORMAT_VERSION)
+                .writeBytes(lastKey)
+                .writeVarint(returnedCount)
+                .writeVarint(partitionReturnedCount)
+                .toArray();
+    }
+}

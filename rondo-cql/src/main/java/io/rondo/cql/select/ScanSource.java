@@ -1,0 +1,124 @@
+package io.rondo.cql.select;
+
+import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.Partition;
+import io.rondo.cql.row.Slice;
+import io.rondo.cql.where.TokenRange;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's rows in a range of tokens. One read covers one range of the ring, so a fetch reads several ranges at once:
+ * twice as many as the last fetch if that exhausted all of its ranges, otherwise one.
+ */
+final class ScanSource implements RowSource {
+    private static final int MAX_PARALLEL_READS = 256;
+    private static final int FETCH_BYTES = 4 << 20;
+    private static final int MAX_SPAN_BYTES = 1 << 20;
+    private static final int MIN_SPAN_ROWS = 64;
+
+    /** Bounds the tokens of the command that settles the expiry of a page. */
+    private static final int MAX_SPAN_ROWS = Limits.MAX_REQUEST_PARTITIONS;
+
+    private final Ranges ranges;
+    private final int tableId;
+    private final long lastToken;
+    private final byte[] end;
+    private final List<Span> fetched = new ArrayList<>();
+    private byte[] position;
+    private @Nullable Span staticRow;
+    private int readCount = 1;
+
+    /** Grows with each truncated read, because rows of other tables count toward the limit. */
+    private int minRowLimit = MIN_SPAN_ROWS;
+
+    ScanSource(Query query, TokenRange tokens, Ranges ranges, @Nullable PagingState state) {
+        this.ranges = ranges;
+        this.tableId = query.layout().table().id();
+        this.lastToken = tokens.last();
+        end = Keys.getTokenEnd(tokens.last());
+        position = Keys.getTokenStart(tokens.first());
+        if (state != null) {
+            if (!tokens.contains(state.getPartition().token())) {
+                throw PagingState.createError();
+            }
+            position = Keys.getSuccessor(state.lastKey());
+            staticRow = query.readsStaticRow() ? state.getPartition().getSpan(Slice.STATIC_ROW) : null;
+        }
+    }
+
+    @Override
+    public boolean isExhausted() {
+        return Keys.ORDER.compare(position, end) >= 0;
+    }
+
+    @Override
+    public void fetch(Database database, int rowDemand, Callback<List<ReadResult>> callback) {
+        fetched.clear();
+        if (staticRow != null) {
+            fetched.add(staticRow);
+            staticRow = null;
+        }
+        int rowLimit = Math.clamp(rowDemand, minRowLimit, MAX_SPAN_ROWS);
+        int byteLimit = Math.min(MAX_SPAN_BYTES, FETCH_BYTES / readCount);
+        byte[] start = position;
+        for (int index = 0; index < readCount && Keys.ORDER.compare(start, end) < 0; index++) {
+            long spanLastToken = Math.min(lastToken, ranges.getLastToken(ranges.getRange(Keys.getToken(start))));
+            fetched.add(new Span(start, Keys.getTokenEnd(spanLastToken), false, rowLimit, byteLimit));
+            start = getStartAfter(spanLastToken);
+        }
+        List<Span> spans = List.copyOf(fetched);
+        List<Callback<ReadResult>> callbacks = Callbacks.join(spans.size(), callback);
+        for (int index = 0; index < spans.size(); index++) {
+            ConsistentReads.scan(database, spans.get(index), tableId, callbacks.get(index));
+        }
+    }
+
+    @Override
+    public boolean consume(List<ReadResult> results, ResultBuilder builder) {
+        readCount = Math.min(MAX_PARALLEL_READS, 2 * readCount);
+        for (int index = 0; index < results.size(); index++) {
+            Page page = results.get(index).pages().getFirst();
+            for (Row row : page.rows()) {
+                if (Partition.getTableId(row.key()) == tableId && !builder.add(row, results.get(index))) {
+                    return false;
+                }
+            }
+            Span span = fetched.get(index);
+            if (span.end() != null && page.isTruncated()) {
+                position = getResumeKey(page.rows().getLast().key(), builder);
+                readCount = 1;
+                minRowLimit = Math.min(MAX_SPAN_ROWS, 2 * minRowLimit);
+                break;
+            } else if (span.end() != null) {
+                position = getStartAfter(span.getLastToken());
+            }
+        }
+        return true;
+    }
+
+    /** Skips what remains of a complete partition, of another table or of the outcomes, any of which can be large. */
+    private byte[] getResumeKey(byte[] lastKey, ResultBuilder builder) {
+        long token = Keys.getToken(lastKey);
+        if (Partition.getTableId(lastKey) == tableId) {
+            return builder.isPartitionComplete(lastKey)
+                    ? Slice.getPrefixEnd(Partition.ofKey(lastKey).prefix())
+                    : Keys.getSuccessor(lastKey);
+        }
+        byte[] tablePrefix = Partition.getTablePrefix(token, tableId);
+        return Keys.ORDER.compare(lastKey, tablePrefix) < 0 ? tablePrefix : getStartAfter(token);
+    }
+
+    private byte[] getStartAfter(long token) {
+        return token == lastToken ? end : Keys.getTokenStart(token + 1);
+    }
+}

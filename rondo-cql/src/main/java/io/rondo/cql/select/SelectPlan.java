@@ -1,0 +1,47 @@
+package io.rondo.cql.select;
+
+import io.rondo.cql.plan.ColumnSpec;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.Plan;
+import io.rondo.cql.term.Bindings;
+import java.util.List;
+
+/** A planned SELECT. */
+public final class SelectPlan implements Plan {
+    private final Query query;
+    private final List<ColumnSpec> variables;
+
+    public SelectPlan(Query query, List<ColumnSpec> variables) {
+        this.query = query;
+        this.variables = variables;
+    }
+
+    @Override
+    public List<ColumnSpec> getVariables() {
+        return variables;
+    }
+
+    @Override
+    public List<Integer> getPartitionKeyIndexes() {
+        return query.where().getPartitionKeyIndexes();
+    }
+
+    @Override
+    public List<ColumnSpec> getResultColumns() {
+        return query.selection().columns();
+    }
+
+    @Override
+    public void execute(Execution execution) {
+        Bindings bindings = new Bindings(execution, 0);
+        byte[] encodedState = execution.getPagingState();
+        PagingState state = encodedState == null
+                ? null
+                : PagingState.decode(encodedState, query.layout().table().id());
+        ResultBuilder builder = new ResultBuilder(query, bindings, execution.getPageSize(), state);
+        RowSource source = query.where().namesPartitions()
+                ? new PartitionSource(PartitionSource.bindSpans(query, bindings, state), query.isReversed())
+                : new ScanSource(query, query.where().bindTokenRange(bindings), execution.getRanges(), state);
+        new PageReader(execution, source, builder).start();
+    }
+}

@@ -1,0 +1,2 @@
+/** Plans and runs SELECT. */
+package io.rondo.cql.select;

@@ -1,0 +1,232 @@
+package io.rondo.cql.term;
+
+import static io.rondo.cql.CqlException.invalid;
+import static io.rondo.cql.CqlException.unsupported;
+
+import io.rondo.cql.Murmur3Partitioner;
+import io.rondo.cql.row.Cell;
+import io.rondo.cql.row.Partition;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.syntax.Expression;
+import io.rondo.cql.type.CollectionType;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.Json;
+import io.rondo.cql.type.ListType;
+import io.rondo.cql.type.Literals;
+import io.rondo.cql.type.MapType;
+import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.SetType;
+import io.rondo.cql.type.Values;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.LongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles calls of the native functions. Underscores in their names are optional, as in Cassandra 5. */
+final class FunctionCalls {
+    private static final long MICROS_PER_DAY = 86_400_000_000L;
+    private static final Pattern BLOB_CONVERSION = Pattern.compile("blobas(\\w+)|(\\w+)asblob");
+
+    private final TermCompiler compiler;
+    private final Expression.Call call;
+    private final String name;
+
+    private FunctionCalls(TermCompiler compiler, Expression.Call call) {
+        this.compiler = compiler;
+        this.call = call;
+        this.name = call.function().name().replace("_", "");
+    }
+
+    static Term compile(TermCompiler compiler, Expression.Call call, @Nullable DataType hint) {
+        String keyspace = call.function().keyspace();
+        if (keyspace != null && !keyspace.equals("system")) {
+            throw unsupported("user-defined function " + call.function());
+        }
+        return new FunctionCalls(compiler, call).compile(hint);
+    }
+
+    private Term compile(@Nullable DataType hint) {
+        return switch (name) {
+            case "now", "currenttimeuuid" -> compileVolatile(NativeType.TIMEUUID, TimeUuids::generate);
+            case "uuid" -> compileVolatile(NativeType.UUID, micros -> Values.ofUuid(UUID.randomUUID()));
+            case "currenttimestamp" -> compileVolatile(NativeType.TIMESTAMP, micros -> Values.ofLong(micros / 1000));
+            case "currentdate" -> compileVolatile(NativeType.DATE, micros -> Literals.toDate(micros / MICROS_PER_DAY));
+            case "currenttime" ->
+                compileVolatile(NativeType.TIME, micros -> Values.ofLong(micros % MICROS_PER_DAY * 1000));
+            case "mintimeuuid" -> compileInstantFunction(NativeType.TIMEUUID, TimeUuids::getLowest);
+            case "maxtimeuuid" -> compileInstantFunction(NativeType.TIMEUUID, TimeUuids::getHighest);
+            case "todate" ->
+                compileInstantFunction(NativeType.DATE, millis -> Conversions.fromUnixMillis(NativeType.DATE, millis));
+            case "totimestamp" -> compileInstantFunction(NativeType.TIMESTAMP, Values::ofLong);
+            case "tounixtimestamp" -> compileInstantFunction(NativeType.BIGINT, Values::ofLong);
+            case "token" -> compileToken();
+            case "ttl", "writetime", "maxwritetime" -> compileCellMetadata();
+            case "tojson" -> {
+                Term argument = compileArgument(null);
+                yield new Term(
+                        NativeType.TEXT,
+                        bindings -> Values.ofText(Json.format(argument.type(), argument.evaluate(bindings))));
+            }
+            case "fromjson" -> {
+                if (hint == null) {
+                    throw invalid("from_json is only allowed where the type of its result is known");
+                }
+                DataType type = hint;
+                yield compileTypedArgument(NativeType.TEXT).map(type, json -> Json.parse(type, Values.toText(json)));
+            }
+            case "count", "countrows", "min", "max", "sum", "avg" -> compileAggregate();
+            case "mapkeys", "mapvalues", "collectioncount" -> compileCollectionFunction();
+            default -> compileBlobConversion();
+        };
+    }
+
+    private Term compileVolatile(NativeType type, LongFunction<byte[]> ofClusterMicros) {
+        checkArgumentCount(0);
+        compiler.recordVolatileCall();
+        return new Term(type, bindings -> ofClusterMicros.apply(bindings.getClusterMicros()));
+    }
+
+    private Term compileInstantFunction(NativeType type, LongFunction<byte[]> ofUnixMillis) {
+        checkArgumentCount(1);
+        Term argument = call.arguments().getFirst() instanceof Expression.Literal literal
+                ? compileTypedArgument(
+                        literal.kind() == Expression.Literal.Kind.UUID ? NativeType.TIMEUUID : NativeType.TIMESTAMP)
+                : compileArgument(NativeType.TIMESTAMP);
+        checkArgumentType(argument, Conversions.isInstant(argument.type()) || argument.type() == NativeType.BIGINT);
+        return argument.map(type, value -> ofUnixMillis.apply(Conversions.toUnixMillis(argument.type(), value)));
+    }
+
+    private Term compileToken() {
+        List<Column> partitionKey = compiler.getLayout().partitionKey();
+        checkArgumentCount(partitionKey.size());
+        List<Term> arguments = new ArrayList<>();
+        for (Column column : partitionKey) {
+            arguments.add(compiler.compile(
+                    call.arguments().get(column.position()), getArgumentName(column.position()), column.type()));
+        }
+        return new Term(NativeType.BIGINT, bindings -> {
+            List<byte[]> values = new ArrayList<>(arguments.size());
+            for (Term argument : arguments) {
+                byte[] value = argument.evaluate(bindings);
+                if (value == null) {
+                    return null;
+                }
+                values.add(value);
+            }
+            return Values.ofLong(Murmur3Partitioner.getToken(Partition.serializeKey(values)));
+        });
+    }
+
+    private Term compileCellMetadata() {
+        checkArgumentCount(1);
+        if (!(call.arguments().getFirst() instanceof Expression.Identifier identifier)) {
+            throw unsupported(name + " of anything but a column");
+        }
+        Column column = compiler.resolveColumn(identifier);
+        if (column.isPrimaryKey()) {
+            throw invalid("Cannot use selection function %s on PRIMARY KEY part %s".formatted(name, column.name()));
+        }
+        if (column.type().isMultiCell() && !name.equals("maxwritetime")) {
+            throw unsupported(name + " of a collection or user-defined type that is not frozen");
+        }
+        boolean isTtl = name.equals("ttl");
+        return new Term(isTtl ? NativeType.INT : NativeType.BIGINT, bindings -> {
+            Cell cell = bindings.getRow().getCells(column).stream()
+                    .max(Comparator.comparingLong(Cell::writeMicros))
+                    .orElse(null);
+            if (cell == null || (isTtl && cell.ttlSeconds() == 0)) {
+                return null;
+            }
+            long remainingSeconds = Math.ceilDiv(cell.getExpiryMicros() - bindings.getRowTimeMicros(), 1_000_000);
+            return isTtl
+                    ? Values.ofInt(Math.clamp(remainingSeconds, 1, cell.ttlSeconds()))
+                    : Values.ofLong(cell.writeMicros());
+        });
+    }
+
+    private Term compileAggregate() {
+        List<Aggregate> aggregates = compiler.getAggregates();
+        int index = aggregates.size();
+        boolean countsRows = name.startsWith("count") && call.arguments().isEmpty();
+        Term argument = countsRows ? Term.ofConstant(NativeType.INT, Values.ofInt(1)) : compileArgument(null);
+        if (aggregates.size() != index) {
+            throw invalid("Aggregate functions cannot be nested");
+        }
+        Aggregate.Kind kind =
+                name.startsWith("count") ? Aggregate.Kind.COUNT : Aggregate.Kind.valueOf(name.toUpperCase(Locale.ROOT));
+        boolean isNumeric = argument.type() instanceof NativeType type && type.isNumeric();
+        checkArgumentType(argument, isNumeric || (kind != Aggregate.Kind.SUM && kind != Aggregate.Kind.AVG));
+        aggregates.add(new Aggregate(kind, argument));
+        return Term.ofComputedValue(kind == Aggregate.Kind.COUNT ? NativeType.BIGINT : argument.type(), index);
+    }
+
+    private Term compileCollectionFunction() {
+        Term argument = compileArgument(null);
+        boolean isCount = name.equals("collectioncount");
+        checkArgumentType(
+                argument, isCount ? argument.type() instanceof CollectionType : argument.type() instanceof MapType);
+        CollectionType type = (CollectionType) argument.type();
+        if (isCount) {
+            return argument.map(
+                    NativeType.INT,
+                    value -> Values.ofInt(
+                            type.unpack(value).size() / type.getSubtypes().size()));
+        }
+        int offset = name.equals("mapkeys") ? 0 : 1;
+        CollectionType resultType =
+                offset == 0 ? new SetType(type.getElementType(0), true) : new ListType(type.getElementType(1), true);
+        return argument.map(resultType, value -> {
+            List<byte[]> elements = type.unpack(value);
+            return resultType.pack(IntStream.range(0, elements.size() / 2)
+                    .mapToObj(entry -> elements.get(2 * entry + offset))
+                    .toList());
+        });
+    }
+
+    private Term compileBlobConversion() {
+        Matcher matcher = BLOB_CONVERSION.matcher(name);
+        NativeType type = matcher.matches()
+                ? NativeType.findByName(Objects.requireNonNullElse(matcher.group(1), matcher.group(2)))
+                : null;
+        if (type == null) {
+            throw invalid("Unknown function " + call.function() + "; user-defined functions are unsupported");
+        }
+        return matcher.group(1) == null
+                ? compileTypedArgument(type).map(NativeType.BLOB, value -> value)
+                : compileTypedArgument(NativeType.BLOB).map(type, type::normalize);
+    }
+
+    private Term compileArgument(@Nullable DataType hint) {
+        checkArgumentCount(1);
+        return compiler.compileOperand(call.arguments().getFirst(), getArgumentName(0), hint);
+    }
+
+    private Term compileTypedArgument(DataType type) {
+        checkArgumentCount(1);
+        return compiler.compile(call.arguments().getFirst(), getArgumentName(0), type);
+    }
+
+    private String getArgumentName(int index) {
+        return "arg" + index + "(system." + call.function().name() + ")";
+    }
+
+    private void checkArgumentCount(int expected) {
+        if (call.arguments().size() != expected) {
+            throw invalid("Function %s takes %d arguments, got %d"
+                    .formatted(call.function(), expected, call.arguments().size()));
+        }
+    }
+
+    private void checkArgumentType(Term argument, boolean isValid) {
+        if (!isValid) {
+            throw invalid("Function %s takes no argument of type %s".formatted(call.function(), argument.type()));
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.rondo.cql.term;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.syntax.Expression;
+import io.rondo.cql.type.CollectionType;
+import io.rondo.cql.type.CqlDuration;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.DurationText;
+import io.rondo.cql.type.Elements;
+import io.rondo.cql.type.ListType;
+import io.rondo.cql.type.Literals;
+import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.Numbers;
+import io.rondo.cql.type.UserType;
+import io.rondo.cql.type.Values;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles arithmetic, and the selection of fields, elements and slices. */
+final class Operators {
+    private Operators() {}
+
+    static Term compileBinary(
+            TermCompiler compiler, Expression.Arithmetic arithmetic, String name, @Nullable DataType hint) {
+        char operator = arithmetic.operator();
+        Term left;
+        Term right;
+        if (isFlexible(arithmetic.left()) && !isFlexible(arithmetic.right())) {
+            right = compiler.compileInferred(arithmetic.right(), name, hint);
+            left = compileFlexible(
+                    compiler,
+                    arithmetic.left(),
+                    name,
+                    right.type() == NativeType.DURATION ? hint : right.type(),
+                    false);
+        } else {
+            left = compileFlexible(compiler, arithmetic.left(), name, hint, true);
+            DataType rightHint = Conversions.isInstant(left.type()) ? NativeType.DURATION : left.type();
+            right = compileFlexible(
+                    compiler, arithmetic.right(), name, rightHint, isFlexible(arithmetic.left()) && hint != null);
+        }
+        if (left.type() instanceof NativeType leftType && right.type() instanceof NativeType rightType) {
+            if (leftType.isNumeric() && rightType.isNumeric()) {
+                NativeType type = Numbers.promote(leftType, rightType);
+                return left.combine(
+                        right,
+                        type,
+                        (first, second) -> Numbers.apply(
+                                type,
+                                Numbers.convert(leftType, first, type),
+                                operator,
+                                Numbers.convert(rightType, second, type),
+                                false));
+            }
+            if (leftType.isString() && rightType.isString() && operator == '+') {
+                return left.combine(
+                        right,
+                        leftType == rightType ? leftType : NativeType.TEXT,
+                        (first, second) -> new ByteWriter(first.length + second.length)
+                                .writeRaw(first)
+                                .writeRaw(second)
+                                .toArray());
+            }
+            if ((leftType == NativeType.TIMESTAMP || leftType == NativeType.DATE)
+                    && rightType == NativeType.DURATION
+                    && (operator == '+' || operator == '-')) {
+                return left.combine(
+                        right,
+                        leftType,
+                        (instant, duration) ->
+                                addDuration(leftType, instant, CqlDuration.decode(duration), operator == '+' ? 1 : -1));
+            }
+        }
+        throw invalid("The operator %s is not defined for %s and %s".formatted(operator, left.type(), right.type()));
+    }
+
+    static Term negate(Term operand) {
+        if (!(operand.type() instanceof NativeType type) || !type.isNumeric()) {
+            throw invalid("A value of type " + operand.type() + " cannot be negated");
+        }
+        byte[] minusOne = Numbers.convert(NativeType.INT, Values.ofInt(-1), type);
+        return operand.map(Numbers.promote(type, type), value -> Numbers.apply(type, value, '*', minusOne, false));
+    }
+
+    static Term selectField(Term target, String fieldName) {
+        if (!(target.type() instanceof UserType type)) {
+            throw invalid("Invalid selection of field %s from a value of type %s".formatted(fieldName, target.type()));
+        }
+        int index = type.getFieldIndex(fieldName);
+        return target.map(type.getFieldType(index), value -> type.unpack(value).get(index));
+    }
+
+    static Term selectElement(TermCompiler compiler, Expression.Element element, String name) {
+        Term target = compiler.compileInferred(element.target(), name, null);
+        CollectionType type = requireKeyedCollection(target);
+        Term key = compiler.compile(element.key(), name, Elements.getKeyType(type));
+        return new Term(
+                type.getSubtypes().getLast(),
+                bindings -> Elements.find(
+                        type, target.evaluate(bindings), key.evaluateNonNull(bindings, "the key of an element")));
+    }
+
+    static Term selectSlice(TermCompiler compiler, Expression.Slice slice, String name) {
+        Term target = compiler.compileInferred(slice.target(), name, null);
+        CollectionType type = requireKeyedCollection(target);
+        DataType keyType = Elements.getKeyType(type);
+        Term from = slice.from() == null ? null : compiler.compile(slice.from(), name, keyType);
+        Term to = slice.to() == null ? null : compiler.compile(slice.to(), name, keyType);
+        int width = type.getSubtypes().size();
+        return new Term(type, bindings -> {
+            byte[] value = target.evaluate(bindings);
+            byte[] lower = from == null ? null : from.evaluateNonNull(bindings, "the start of a slice");
+            byte[] upper = to == null ? null : to.evaluateNonNull(bindings, "the end of a slice");
+            List<byte[]> elements = value == null ? List.of() : type.unpack(value);
+            List<byte[]> selected = new ArrayList<>();
+            for (int index = 0; index < elements.size(); index += width) {
+                byte[] key = elements.get(index);
+                if ((lower == null || keyType.compare(key, lower) >= 0)
+                        && (upper == null || keyType.compare(key, upper) <= 0)) {
+                    selected.addAll(elements.subList(index, index + width));
+                }
+            }
+            return value == null || (selected.isEmpty() && type.isMultiCell()) ? null : type.pack(selected);
+        });
+    }
+
+    /** Whether {@code operand} can take its type from the other operand. */
+    private static boolean isFlexible(Expression operand) {
+        return operand instanceof Expression.Literal || TermCompiler.isUntyped(operand);
+    }
+
+    /** With {@code prefersHint}, a literal takes the type {@code hint} where it can, instead of its default type. */
+    private static Term compileFlexible(
+            TermCompiler compiler, Expression operand, String name, @Nullable DataType hint, boolean prefersHint) {
+        if (operand instanceof Expression.Literal literal
+                && hint instanceof NativeType type
+                && (prefersHint || !type.isNumeric())
+                && Literals.accepts(type, literal.kind())) {
+            return compiler.compile(literal, name, type);
+        }
+        return compiler.compileOperand(operand, name, hint);
+    }
+
+    private static byte[] addDuration(NativeType type, byte[] instant, CqlDuration duration, long sign) {
+        if (type == NativeType.DATE ? duration.nanos() != 0 : duration.nanos() % 1_000_000 != 0) {
+            throw invalid("The duration %s is more precise than a %s".formatted(DurationText.format(duration), type));
+        }
+        try {
+            ZonedDateTime result = Instant.ofEpochMilli(Conversions.toUnixMillis(type, instant))
+                    .atZone(ZoneOffset.UTC)
+                    .plusMonths(sign * duration.months())
+                    .plusDays(sign * duration.days())
+                    .plusNanos(sign * duration.nanos());
+            return Conversions.fromUnixMillis(type, result.toInstant().toEpochMilli());
+        } catch (DateTimeException | ArithmeticException e) {
+            throw invalid("Adding the duration %s overflows a %s".formatted(DurationText.format(duration), type));
+        }
+    }
+
+    private static CollectionType requireKeyedCollection(Term target) {
+        if (target.type() instanceof CollectionType type && !(type instanceof ListType)) {
+            return type;
+        }
+        throw invalid("Elements can only be selected from sets and maps, not from " + target.type());
+    }
+}

@@ -1,0 +1,46 @@
+package io.rondo.cql.term;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.plan.ColumnSpec;
+import io.rondo.cql.plan.PlanContext;
+import io.rondo.cql.row.TableLayout;
+import io.rondo.cql.syntax.QualifiedName;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one statement share while it is planned: the schema, and the bind markers found so far. */
+public final class StatementScope {
+    private final PlanContext context;
+    private final @Nullable ColumnSpec[] variables;
+
+    public StatementScope(PlanContext context, int markerCount) {
+        this.context = context;
+        variables = new @Nullable ColumnSpec[markerCount];
+    }
+
+    public TermCompiler createCompiler(QualifiedName table) {
+        return new TermCompiler(this, TableLayout.create(context.getTable(table)), null);
+    }
+
+    /** The bind markers, once every part of the statement has been compiled. */
+    public List<ColumnSpec> getVariables() {
+        List<ColumnSpec> list = new ArrayList<>(variables.length);
+        for (ColumnSpec variable : variables) {
+            if (variable == null) {
+                throw invalid("Bind marker " + (list.size() + 1) + " is in a position that takes no value");
+            }
+            list.add(variable);
+        }
+        return list;
+    }
+
+    PlanContext getContext() {
+        return context;
+    }
+
+    void defineVariable(int index, ColumnSpec variable) {
+        variables[index] = variable;
+    }
+}

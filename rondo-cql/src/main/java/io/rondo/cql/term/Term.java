@@ -1,0 +1,87 @@
+package io.rondo.cql.term;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.type.DataType;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A type-checked expression.
+ *
+ * @param markerIndex the index of the bind marker if the term is nothing else, otherwise {@link #NO_MARKER}
+ */
+public record Term(DataType type, int markerIndex, Evaluator evaluator) {
+    public static final int NO_MARKER = -1;
+
+    /** Computes a valid value, null or {@link Execution#UNSET}. */
+    @FunctionalInterface
+    public interface Evaluator {
+        byte @Nullable [] evaluate(Bindings bindings);
+    }
+
+    public Term(DataType type, Evaluator evaluator) {
+        this(type, NO_MARKER, evaluator);
+    }
+
+    public static Term ofConstant(DataType type, byte @Nullable [] value) {
+        return new Term(type, bindings -> value);
+    }
+
+    public static Term ofColumn(Column column) {
+        return new Term(column.type(), bindings -> bindings.getRow().getValue(column));
+    }
+
+    public static Term ofComputedValue(DataType type, int index) {
+        return new Term(type, bindings -> bindings.getComputedValue(index));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    public static boolean isUnset(byte @Nullable [] value) {
+        return value == Execution.UNSET;
+    }
+
+    /** Refuses null and unset as the value of {@code subject}. */
+    public static byte[] checkPresent(byte @Nullable [] value, String subject) {
+        if (value == null || isUnset(value)) {
+            throw invalid("Invalid " + (value == null ? "null" : "unset") + " value for " + subject);
+        }
+        return value;
+    }
+
+    public byte @Nullable [] evaluateOrUnset(Bindings bindings) {
+        return evaluator.evaluate(bindings);
+    }
+
+    public byte @Nullable [] evaluate(Bindings bindings) {
+        byte[] value = evaluator.evaluate(bindings);
+        if (isUnset(value)) {
+            throw invalid("Invalid unset value of type " + type + " in an expression");
+        }
+        return value;
+    }
+
+    public byte[] evaluateNonNull(Bindings bindings, String subject) {
+        return checkPresent(evaluator.evaluate(bindings), subject);
+    }
+
+    /** A term that applies {@code function} to the value of this one, and is null if that is. */
+    Term map(DataType resultType, Function<byte[], byte @Nullable []> function) {
+        return new Term(resultType, bindings -> {
+            byte[] value = evaluate(bindings);
+            return value == null ? null : function.apply(value);
+        });
+    }
+
+    /** As {@link #map}, for two operands. */
+    Term combine(Term other, DataType resultType, BiFunction<byte[], byte[], byte @Nullable []> function) {
+        return new Term(resultType, bindings -> {
+            byte[] left = evaluate(bindings);
+            byte[] right = other.evaluate(bindings);
+            return left == null || right == null ? null : function.apply(left, right);
+        });
+    }
+}

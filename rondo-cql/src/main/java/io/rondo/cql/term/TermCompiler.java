@@ -1,0 +1,160 @@
+package io.rondo.cql.term;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.TableLayout;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.syntax.Expression;
+import io.rondo.cql.syntax.TypeName;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.Literals;
+import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.TupleType;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the expressions of a statement on one table into {@link Term}s. */
+public final class TermCompiler {
+    private final StatementScope scope;
+    private final TableLayout layout;
+
+    /** Null outside the SELECT clause, where columns and aggregates are not allowed. */
+    private final @Nullable List<Aggregate> aggregates;
+
+    private final Set<Column> referencedColumns = new HashSet<>();
+    private int volatileCallCount;
+
+    TermCompiler(StatementScope scope, TableLayout layout, @Nullable List<Aggregate> aggregates) {
+        this.scope = scope;
+        this.layout = layout;
+        this.aggregates = aggregates;
+    }
+
+    /** A compiler for selectors, which appends each aggregate call to {@code aggregateCalls}. */
+    public TermCompiler forSelectors(List<Aggregate> aggregateCalls) {
+        return new TermCompiler(scope, layout, aggregateCalls);
+    }
+
+    public TableLayout getLayout() {
+        return layout;
+    }
+
+    /** The columns that the compiled selectors read. */
+    public Set<Column> getReferencedColumns() {
+        return referencedColumns;
+    }
+
+    /** The number of compiled calls whose result differs between executions, such as {@code now()}. */
+    public int getVolatileCallCount() {
+        return volatileCallCount;
+    }
+
+    public Term compile(Expression expression, Column receiver) {
+        return compile(expression, receiver.name(), receiver.type());
+    }
+
+    /** Compiles {@code expression} as a value of {@code type}. An anonymous marker gets {@code name}. */
+    public Term compile(Expression expression, String name, DataType type) {
+        return switch (expression) {
+            case Expression.Null _ -> Term.ofConstant(type, null);
+            case Expression.Marker marker -> compileMarker(marker, name, type);
+            case Expression.Literal literal -> {
+                if (!(type instanceof NativeType scalar) || !Literals.accepts(scalar, literal.kind())) {
+                    throw invalid("Invalid %s constant (%.100s) for \"%s\" of type %s"
+                            .formatted(literal.kind(), literal.text(), name, type));
+                }
+                yield Term.ofConstant(type, Literals.parse(scalar, literal.text()));
+            }
+            case Expression.Tuple tuple
+            when tuple.elements().size() == 1 && !(type instanceof TupleType) ->
+                compile(tuple.elements().getFirst(), name, type);
+            case Expression.ListLiteral _, Expression.SetLiteral _, Expression.MapLiteral _, Expression.Tuple _ ->
+                CompositeLiterals.compile(this, expression, name, type);
+            default -> {
+                Term term = compileInferred(expression, name, type);
+                if (!Conversions.isAssignable(term.type(), type)) {
+                    throw invalid(
+                            "Cannot assign a value of type %s to \"%s\" of type %s".formatted(term.type(), name, type));
+                }
+                yield term.type().equals(type) ? term : term.map(type, type::normalize);
+            }
+        };
+    }
+
+    /** Compiles an expression that determines its own type. {@code hint} is the type that the context prefers. */
+    public Term compileInferred(Expression expression, String name, @Nullable DataType hint) {
+        return switch (expression) {
+            case Expression.Identifier identifier -> Term.ofColumn(resolveColumn(identifier));
+            case Expression.Literal literal -> compile(literal, name, Literals.getDefaultType(literal));
+            case Expression.TypeHint typeHint -> compile(typeHint.operand(), name, resolveType(typeHint.type()));
+            case Expression.Cast cast ->
+                Conversions.cast(compileInferred(cast.operand(), name, null), resolveType(cast.type()));
+            case Expression.Call call -> FunctionCalls.compile(this, call, hint);
+            case Expression.Arithmetic arithmetic -> Operators.compileBinary(this, arithmetic, name, hint);
+            case Expression.Negation negation -> Operators.negate(compileOperand(negation.operand(), name, hint));
+            case Expression.Field field ->
+                Operators.selectField(compileInferred(field.target(), name, null), field.name());
+            case Expression.Element element -> Operators.selectElement(this, element, name);
+            case Expression.Slice slice -> Operators.selectSlice(this, slice, name);
+            case Expression.Tuple tuple
+            when tuple.elements().size() == 1 -> compileOperand(tuple.elements().getFirst(), name, hint);
+            case Expression.ListLiteral _, Expression.SetLiteral _, Expression.MapLiteral _, Expression.Tuple _ ->
+                CompositeLiterals.compileInferred(this, expression, name);
+            case Expression.Null _, Expression.Marker _ ->
+                throw invalid("Cannot infer the type of a value in " + name + "; add a type hint such as (int) ?");
+        };
+    }
+
+    /** Gives a marker or null the type {@code hint}, if there is one, and infers the type of anything else. */
+    Term compileOperand(Expression expression, String name, @Nullable DataType hint) {
+        return hint != null && isUntyped(expression)
+                ? compile(expression, name, hint)
+                : compileInferred(expression, name, hint);
+    }
+
+    static boolean isUntyped(Expression expression) {
+        return expression instanceof Expression.Marker || expression instanceof Expression.Null;
+    }
+
+    Column resolveColumn(Expression.Identifier identifier) {
+        if (aggregates == null) {
+            throw CqlException.syntax("Expected a value, got the name " + identifier.name());
+        }
+        Column column = layout.table().getColumn(identifier.name());
+        referencedColumns.add(column);
+        return column;
+    }
+
+    void recordVolatileCall() {
+        volatileCallCount++;
+    }
+
+    List<Aggregate> getAggregates() {
+        if (aggregates == null) {
+            throw invalid("Aggregate functions are only allowed in the SELECT clause");
+        }
+        return aggregates;
+    }
+
+    private DataType resolveType(TypeName typeName) {
+        return scope.getContext().resolveType(typeName, layout.table().keyspace());
+    }
+
+    private Term compileMarker(Expression.Marker marker, String name, DataType type) {
+        int index = marker.index();
+        scope.defineVariable(index, layout.describe(Objects.requireNonNullElse(marker.name(), name), type));
+        return new Term(type, index, bindings -> {
+            byte[] value = bindings.getMarkerValue(index);
+            if (value == null || Term.isUnset(value)) {
+                return value;
+            }
+            Limits.check("size in bytes of a value", value.length, Limits.MAX_VALUE_BYTES);
+            return type.normalize(value);
+        });
+    }
+}

@@ -1,0 +1,38 @@
+package io.rondo.cql.term;
+
+import io.rondo.cql.type.Uuids;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Creates values of type timeuuid. */
+final class TimeUuids {
+    private static final long TICKS_PER_MICRO = Uuids.TICKS_PER_MILLI / 1000;
+    private static final long MAX_LEAD_TICKS = 1000 * Uuids.TICKS_PER_MILLI;
+    private static final long LOWEST_LOW_BITS = 0x8080808080808080L;
+    private static final long HIGHEST_LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
+
+    /** The variant bits of RFC 9562, and random bits that tell processes apart. */
+    private static final long PROCESS_LOW_BITS = UUID.randomUUID().getLeastSignificantBits();
+
+    private static final AtomicLong LAST_TICKS = new AtomicLong();
+    private static final AtomicLong CLOCK_SEQUENCE = new AtomicLong();
+
+    private TimeUuids() {}
+
+    /** A unique value. Values increase within a process, unless the clock steps back by more than a second. */
+    static byte[] generate(long clusterMicros) {
+        long clockTicks = clusterMicros * TICKS_PER_MICRO;
+        long ticks = LAST_TICKS.updateAndGet(
+                last -> last < clockTicks || last > clockTicks + MAX_LEAD_TICKS ? clockTicks : last + 1);
+        // The sequence keeps values unique when ticks repeat after a step of the clock.
+        return Uuids.createTimeBased(ticks, PROCESS_LOW_BITS ^ CLOCK_SEQUENCE.incrementAndGet());
+    }
+
+    static byte[] getLowest(long unixMillis) {
+        return Uuids.createTimeBased(unixMillis * Uuids.TICKS_PER_MILLI, LOWEST_LOW_BITS);
+    }
+
+    static byte[] getHighest(long unixMillis) {
+        return Uuids.createTimeBased((unixMillis + 1) * Uuids.TICKS_PER_MILLI - 1, HIGHEST_LOW_BITS);
+    }
+}

@@ -1,0 +1,154 @@
+package io.rondo.cql.where;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.command.Comparison;
+import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.Slice;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.term.Bindings;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The restrictions that select slices of a partition.
+ *
+ * @param enumerations {@code =} and {@code IN} on a prefix of the clustering key, in key order
+ * @param bounds inequalities that start at the column after that prefix
+ */
+public record ClusteringRestrictions(
+        List<Restriction> enumerations, List<Restriction> bounds, int prefixLength, int columnCount) {
+    private static final List<byte[]> EMPTY_PREFIX = List.of(Slice.ALL_ROWS.start());
+
+    /** Takes from {@code restrictions} those that select slices. */
+    static ClusteringRestrictions extract(List<Column> clusteringKey, List<Restriction> restrictions) {
+        List<Restriction> enumerations = new ArrayList<>();
+        List<Restriction> bounds = new ArrayList<>();
+        int prefixLength = 0;
+        for (Column column : clusteringKey) {
+            if (column.position() > prefixLength) {
+                break;
+            }
+            for (Restriction restriction : restrictions) {
+                if (restriction.getFirstColumn().equals(column) && restriction.isEnumeration()) {
+                    enumerations.add(restriction);
+                    prefixLength += restriction.columns().size();
+                } else if (restriction.getFirstColumn().equals(column)
+                        && Comparison.isOrdering(restriction.operator())) {
+                    bounds.add(restriction);
+                }
+            }
+        }
+        restrictions.removeAll(enumerations);
+        restrictions.removeAll(bounds);
+        return new ClusteringRestrictions(enumerations, bounds, prefixLength, clusteringKey.size());
+    }
+
+    public boolean isEmpty() {
+        return enumerations.isEmpty() && bounds.isEmpty();
+    }
+
+    /** Whether every slice is a single row. */
+    public boolean namesRows() {
+        return prefixLength == columnCount;
+    }
+
+    /** The selected slices: disjoint, not empty, and in key order. */
+    public List<Slice> bindSlices(Bindings bindings) {
+        List<byte[]> prefixes = EMPTY_PREFIX;
+        for (Restriction restriction : enumerations) {
+            List<byte[]> operands = restriction.evaluate(bindings);
+            Limits.check(
+                    "number of rows that IN selects",
+                    (long) prefixes.size() * operands.size(),
+                    Limits.MAX_REQUEST_ROWS);
+            List<byte[]> extended = new ArrayList<>(prefixes.size() * operands.size());
+            for (byte[] prefix : prefixes) {
+                for (byte[] operand : operands) {
+                    extended.add(append(prefix, restriction, operand));
+                }
+            }
+            prefixes = extended;
+        }
+        List<Slice> slices = new ArrayList<>(prefixes.size());
+        for (byte[] prefix : prefixes) {
+            if (namesRows()) {
+                slices.add(new Slice(prefix, null));
+            } else {
+                slices.addAll(bindBounds(prefix, bindings));
+            }
+        }
+        if (slices.size() > 1) {
+            slices.sort(Slice.ORDER);
+        }
+        return slices;
+    }
+
+    /** The value of {@link Cell#EXACT_CLUSTERING} for {@code row}, which is one of {@link #bindSlices}. */
+    public byte[] bindExactValues(Bindings bindings, Slice row, List<Column> clusteringKey) {
+        List<byte[]> values = Slice.readClustering(clusteringKey, row.start(), 0);
+        for (Restriction restriction : enumerations) {
+            for (byte[] operand : restriction.evaluate(bindings)) {
+                List<byte[]> parts = restriction.split(operand);
+                for (int index = 0; index < parts.size(); index++) {
+                    Column column = restriction.columns().get(index);
+                    if (column.type().compare(values.get(column.position()), parts.get(index)) == 0) {
+                        values.set(column.position(), parts.get(index));
+                    }
+                }
+            }
+        }
+        return new ByteWriter(32)
+                .writeList(values, (value, writer) -> writer.writeBytes(value))
+                .toArray();
+    }
+
+    private static byte[] append(byte[] prefix, Restriction restriction, byte[] operand) {
+        byte[] extended = prefix;
+        List<byte[]> values = restriction.split(operand);
+        for (int index = 0; index < values.size(); index++) {
+            extended = Slice.append(extended, restriction.columns().get(index), values.get(index));
+        }
+        return extended;
+    }
+
+    private List<Slice> bindBounds(byte[] prefix, Bindings bindings) {
+        List<Slice> slices = List.of(Slice.ofPrefix(prefix));
+        for (Restriction bound : bounds) {
+            List<Slice> intersections = new ArrayList<>();
+            for (Slice allowed : expandBound(
+                    prefix, bound, bound.split(bound.evaluate(bindings).getFirst()))) {
+                for (Slice slice : slices) {
+                    Slice intersection = slice.intersect(allowed);
+                    if (intersection != null) {
+                        intersections.add(intersection);
+                    }
+                }
+            }
+            slices = intersections;
+        }
+        return slices;
+    }
+
+    /**
+     * Expands {@code (a, b) > (x, y)} to the slices {@code a > x} and {@code a = x AND b > y}, which are not adjacent
+     * if the columns differ in order. Some may be empty.
+     */
+    private static List<Slice> expandBound(byte[] prefix, Restriction bound, List<byte[]> values) {
+        List<Slice> slices = new ArrayList<>(values.size());
+        Slice outer = Slice.ofPrefix(prefix);
+        for (int index = 0; index < values.size(); index++) {
+            Column column = bound.columns().get(index);
+            Slice equal = Slice.ofPrefix(Slice.append(outer.start(), column, values.get(index)));
+            boolean includesEqual = index == values.size() - 1 && Comparison.isInclusive(bound.operator());
+            if (Comparison.isLowerBound(bound.operator()) != column.isDescending()) {
+                slices.add(new Slice(includesEqual ? equal.start() : requireNonNull(equal.end()), outer.end()));
+            } else {
+                slices.add(new Slice(outer.start(), includesEqual ? equal.end() : equal.start()));
+            }
+            outer = equal;
+        }
+        return slices;
+    }
+}

@@ -1,0 +1,178 @@
+package io.rondo.cql.where;
+
+import static io.rondo.cql.CqlException.invalid;
+import static io.rondo.cql.CqlException.unsupported;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.command.Comparison;
+import io.rondo.cql.row.RowView;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.syntax.Expression;
+import io.rondo.cql.syntax.Relation;
+import io.rondo.cql.syntax.Relation.Operator;
+import io.rondo.cql.term.Bindings;
+import io.rondo.cql.term.Term;
+import io.rondo.cql.term.TermCompiler;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.Elements;
+import io.rondo.cql.type.MapType;
+import io.rondo.cql.type.StructType;
+import io.rondo.cql.type.TupleType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One relation of a WHERE clause, on columns.
+ *
+ * @param type that of the column, of its element if {@code mapKey} is present, or a tuple for {@code (a, b) > ...}
+ * @param isVolatile whether the operands can differ between executions with the same values
+ */
+public record Restriction(
+        List<Column> columns,
+        boolean isTuple,
+        @Nullable Term mapKey,
+        DataType type,
+        Operator operator,
+        RightOperands operands,
+        boolean isVolatile) {
+
+    public static Restriction ofEquality(Column column, Term term) {
+        return new Restriction(
+                List.of(column), false, null, column.type(), Operator.EQUAL, RightOperands.of(term), false);
+    }
+
+    public static Restriction compile(TermCompiler compiler, Relation relation) {
+        Table table = compiler.getLayout().table();
+        Operator operator = relation.operator();
+        if (operator == Operator.NOT_EQUAL || operator == Operator.IS_NULL || operator == Operator.IS_NOT_NULL) {
+            throw unsupported("the operator " + operator + " in a WHERE clause");
+        }
+        int volatileCallCount = compiler.getVolatileCallCount();
+        switch (relation.left()) {
+            case Expression.Identifier(String name) -> {
+                Column column = table.getColumn(name);
+                if (column.type().isMultiCell() && operator != Operator.CONTAINS && operator != Operator.CONTAINS_KEY) {
+                    throw invalid(
+                            "Column %s is not frozen, so it cannot be restricted by %s".formatted(name, operator));
+                }
+                RightOperands operands = RightOperands.compile(compiler, relation, name, column.type());
+                boolean isVolatile = compiler.getVolatileCallCount() != volatileCallCount;
+                return new Restriction(List.of(column), false, null, column.type(), operator, operands, isVolatile);
+            }
+            case Expression.Element(Expression.Identifier(String name), Expression key) -> {
+                Column column = table.getColumn(name);
+                if (!(column.type() instanceof MapType map) || map.isFrozen() || operator != Operator.EQUAL) {
+                    throw invalid(
+                            "Only an entry of a map that is not frozen can be restricted, and only by =: " + name);
+                }
+                Term mapKey = compiler.compile(key, "key(" + name + ")", map.key());
+                RightOperands operands = RightOperands.compile(compiler, relation, "value(" + name + ")", map.value());
+                return new Restriction(List.of(column), false, mapKey, map.value(), operator, operands, false);
+            }
+            case Expression.Tuple tuple -> {
+                return compileTuple(compiler, relation, tuple);
+            }
+            default ->
+                throw CqlException.syntax(
+                        "The left side of a relation must be a column, a tuple of columns or token()");
+        }
+    }
+
+    Column getFirstColumn() {
+        return columns.getFirst();
+    }
+
+    /** Whether this is {@code =} or {@code IN} on whole values. */
+    boolean isEnumeration() {
+        return mapKey == null && (operator == Operator.EQUAL || operator == Operator.IN);
+    }
+
+    /** The operands, in the order of {@link #type} and without duplicates. */
+    List<byte[]> evaluate(Bindings bindings) {
+        String name = getFirstColumn().name();
+        if (operator != Operator.IN) {
+            return List.of(operands.terms().getFirst().evaluateNonNull(bindings, name));
+        }
+        Set<byte[]> values = new TreeSet<>(type::compare);
+        for (byte[] value : operands.evaluate(bindings, name)) {
+            values.add(Term.checkPresent(value, name));
+        }
+        return List.copyOf(values);
+    }
+
+    /** Splits an operand into one value for each column. */
+    List<byte[]> split(byte[] operand) {
+        if (!isTuple) {
+            return List.of(operand);
+        }
+        List<byte[]> values = new ArrayList<>();
+        for (byte[] field : ((TupleType) type).unpack(operand)) {
+            values.add(Term.checkPresent(field, columns.get(values.size()).name()));
+        }
+        return values;
+    }
+
+    /** This restriction as a test of rows. */
+    Predicate<RowView> bindFilter(Bindings bindings) {
+        List<byte[]> candidates = evaluate(bindings);
+        byte[] key = mapKey == null ? null : mapKey.evaluateNonNull(bindings, "a map key");
+        return row -> {
+            byte[] actual = getActualValue(row, key);
+            return actual != null
+                    && candidates.stream().anyMatch(expected -> Comparison.test(type, actual, operator, expected));
+        };
+    }
+
+    private byte @Nullable [] getActualValue(RowView row, byte @Nullable [] key) {
+        if (isTuple) {
+            List<byte @Nullable []> fields = new ArrayList<>();
+            columns.forEach(column -> fields.add(row.getValue(column)));
+            return StructType.pack(fields);
+        }
+        byte[] value = row.getValue(getFirstColumn());
+        return key == null ? value : Elements.find(getFirstColumn().type(), value, key);
+    }
+
+    private static Restriction compileTuple(TermCompiler compiler, Relation relation, Expression.Tuple left) {
+        List<Column> columns = new ArrayList<>();
+        for (Expression element : left.elements()) {
+            Column column = element instanceof Expression.Identifier(String name)
+                    ? compiler.getLayout().table().getColumn(name)
+                    : null;
+            if (column == null
+                    || column.kind() != Column.Kind.CLUSTERING
+                    || (!columns.isEmpty()
+                            && column.position() != columns.getLast().position() + 1)) {
+                throw invalid("A multi-column relation must name consecutive clustering columns in their order");
+            }
+            columns.add(column);
+        }
+        if (relation.operator() == Operator.CONTAINS || relation.operator() == Operator.CONTAINS_KEY) {
+            throw invalid(relation.operator() + " cannot be used in a multi-column relation");
+        }
+        TupleType type = new TupleType(columns.stream().map(Column::type).toList());
+        String names = columns.stream().map(Column::name).collect(Collectors.joining(","));
+        RightOperands operands = RightOperands.compile(compiler, relation, names, type, operand -> {
+            if (!(operand instanceof Expression.Tuple(List<Expression> elements))) {
+                return compiler.compile(operand, "(" + names + ")", type);
+            }
+            if (elements.size() != columns.size()) {
+                throw invalid("Expected %d values for (%s), got %d".formatted(columns.size(), names, elements.size()));
+            }
+            List<Term> terms = new ArrayList<>();
+            columns.forEach(column -> terms.add(compiler.compile(elements.get(terms.size()), column)));
+            return new Term(type, bindings -> {
+                List<byte @Nullable []> fields = new ArrayList<>();
+                terms.forEach(term -> fields.add(term.evaluateNonNull(bindings, names)));
+                return StructType.pack(fields);
+            });
+        });
+        return new Restriction(columns, true, null, type, relation.operator(), operands, false);
+    }
+}

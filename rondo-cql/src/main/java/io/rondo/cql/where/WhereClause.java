@@ -1,0 +1,226 @@
+package io.rondo.cql.where;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.command.Comparison;
+import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.Partition;
+import io.rondo.cql.row.RowView;
+import io.rondo.cql.row.TableLayout;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.syntax.Expression;
+import io.rondo.cql.syntax.Relation;
+import io.rondo.cql.syntax.Relation.Operator;
+import io.rondo.cql.term.Bindings;
+import io.rondo.cql.term.Term;
+import io.rondo.cql.term.TermCompiler;
+import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.Values;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A WHERE clause, divided into what selects partitions, what selects slices, and filters. */
+public final class WhereClause {
+    private record TokenBound(Operator operator, Term token) {}
+
+    private final int tableId;
+    private final List<Restriction> restrictions;
+    private final List<TokenBound> tokenBounds;
+
+    /** One enumeration for each partition key column; empty if the clause needs a scan. */
+    private final List<Restriction> partitionKey = new ArrayList<>();
+
+    private final ClusteringRestrictions clustering;
+    private final List<Restriction> filters;
+
+    private WhereClause(TableLayout layout, List<Restriction> restrictions, List<TokenBound> tokenBounds) {
+        checkConflicts(restrictions);
+        this.tableId = layout.table().id();
+        this.restrictions = restrictions;
+        this.tokenBounds = tokenBounds;
+        for (Column column : layout.partitionKey()) {
+            restrictions.stream()
+                    .filter(restriction -> restriction.getFirstColumn().equals(column) && restriction.isEnumeration())
+                    .forEach(partitionKey::add);
+        }
+        if (partitionKey.size() < layout.partitionKey().size()) {
+            partitionKey.clear();
+        }
+        filters = new ArrayList<>(restrictions);
+        filters.removeAll(partitionKey);
+        clustering = ClusteringRestrictions.extract(
+                layout.clusteringKey(), partitionKey.isEmpty() ? new ArrayList<>() : filters);
+    }
+
+    public static WhereClause of(TableLayout layout, List<Restriction> restrictions) {
+        return new WhereClause(layout, restrictions, List.of());
+    }
+
+    public static WhereClause compile(TermCompiler compiler, List<Relation> relations) {
+        List<Restriction> restrictions = new ArrayList<>();
+        List<TokenBound> tokenBounds = new ArrayList<>();
+        for (Relation relation : relations) {
+            if (relation.left() instanceof Expression.Call call
+                    && call.function().name().equals("token")) {
+                checkTokenRelation(compiler.getLayout(), call, relation.operator(), tokenBounds);
+                tokenBounds.add(new TokenBound(
+                        relation.operator(),
+                        compiler.compile(relation.right(), "partition key token", NativeType.BIGINT)));
+            } else {
+                restrictions.add(Restriction.compile(compiler, relation));
+            }
+        }
+        return new WhereClause(compiler.getLayout(), restrictions, tokenBounds);
+    }
+
+    /** Whether the clause lists its partitions. Otherwise it needs a scan, and all its restrictions are filters. */
+    public boolean namesPartitions() {
+        return !partitionKey.isEmpty();
+    }
+
+    public boolean hasTokenBounds() {
+        return !tokenBounds.isEmpty();
+    }
+
+    public boolean hasVolatilePartitionKey() {
+        return partitionKey.stream().anyMatch(Restriction::isVolatile);
+    }
+
+    public boolean restricts(Column.Kind kind) {
+        return restrictions.stream()
+                .anyMatch(restriction -> restriction.getFirstColumn().kind() == kind);
+    }
+
+    /** Whether a column of {@code kind} is restricted by IN with possibly several values. */
+    public boolean hasIn(Column.Kind kind) {
+        return restrictions.stream()
+                .anyMatch(restriction -> restriction.getFirstColumn().kind() == kind && isMultiValued(restriction));
+    }
+
+    public boolean hasSingleValue(Column column) {
+        return restrictions.stream()
+                .anyMatch(restriction -> restriction.columns().contains(column)
+                        && restriction.isEnumeration()
+                        && !isMultiValued(restriction));
+    }
+
+    /** The first column that needs a filter, or null if none does. */
+    public @Nullable Column findFilteredColumn() {
+        return filters.isEmpty() ? null : filters.getFirst().getFirstColumn();
+    }
+
+    public ClusteringRestrictions getClustering() {
+        return clustering;
+    }
+
+    /** See {@link Plan#getPartitionKeyIndexes}. */
+    public List<Integer> getPartitionKeyIndexes() {
+        List<Integer> indexes = partitionKey.stream()
+                .map(restriction -> restriction.operator() == Operator.EQUAL
+                        ? restriction.operands().terms().getFirst().markerIndex()
+                        : Term.NO_MARKER)
+                .toList();
+        return indexes.contains(Term.NO_MARKER) ? List.of() : indexes;
+    }
+
+    /** The partitions that the clause names, in the order of their key values. */
+    public List<Partition> bindPartitions(Bindings bindings) {
+        List<Partition> partitions = new ArrayList<>(1);
+        addPartitions(bindings, new ArrayList<>(partitionKey.size()), partitions);
+        if (hasTokenBounds()) {
+            TokenRange range = bindTokenRange(bindings);
+            partitions.removeIf(partition -> !range.contains(partition.token()));
+        }
+        return partitions;
+    }
+
+    public TokenRange bindTokenRange(Bindings bindings) {
+        TokenRange range = TokenRange.ALL;
+        for (TokenBound bound : tokenBounds) {
+            range = range.restrict(
+                    bound.operator(), Values.toLong(bound.token().evaluateNonNull(bindings, "the token")));
+        }
+        return range;
+    }
+
+    public Predicate<RowView> bindFilter(Bindings bindings) {
+        Predicate<RowView> filter = row -> true;
+        for (Restriction restriction : filters) {
+            filter = filter.and(restriction.bindFilter(bindings));
+        }
+        return filter;
+    }
+
+    private void addPartitions(Bindings bindings, List<byte[]> keyValues, List<Partition> partitions) {
+        if (keyValues.size() == partitionKey.size()) {
+            partitions.add(Partition.create(tableId, keyValues));
+            Limits.check("number of partitions in the request", partitions.size(), Limits.MAX_REQUEST_PARTITIONS);
+            return;
+        }
+        for (byte[] value : partitionKey.get(keyValues.size()).evaluate(bindings)) {
+            keyValues.add(value);
+            addPartitions(bindings, keyValues, partitions);
+            keyValues.removeLast();
+            if (partitions.isEmpty()) {
+                // A later column has an empty IN list, so no other value yields a partition either.
+                return;
+            }
+        }
+    }
+
+    private static boolean isMultiValued(Restriction restriction) {
+        return restriction.operands().isList() || restriction.operands().terms().size() != 1;
+    }
+
+    private static void checkTokenRelation(
+            TableLayout layout, Expression.Call call, Operator operator, List<TokenBound> earlier) {
+        List<Expression.Identifier> expected = layout.partitionKey().stream()
+                .map(column -> new Expression.Identifier(column.name()))
+                .toList();
+        if (!call.arguments().equals(expected)) {
+            throw invalid("The arguments of token() must be the partition key columns in their order");
+        }
+        if (operator != Operator.EQUAL && !Comparison.isOrdering(operator)) {
+            throw invalid("The operator " + operator + " cannot be used with token()");
+        }
+        if (earlier.stream().anyMatch(bound -> !areOppositeBounds(bound.operator(), operator))) {
+            throw invalid("The token can have one lower and one upper bound, or one equality");
+        }
+    }
+
+    private static void checkConflicts(List<Restriction> restrictions) {
+        Map<Column, List<Restriction>> byColumn = new HashMap<>();
+        for (Restriction restriction : restrictions) {
+            for (Column column : restriction.columns()) {
+                List<Restriction> others = byColumn.computeIfAbsent(column, _ -> new ArrayList<>());
+                if (!others.isEmpty()
+                        && !(areCompatible(others.getFirst(), restriction)
+                                && areCompatible(others.getLast(), restriction))) {
+                    throw invalid("Column " + column.name()
+                            + " can have one lower and one upper bound, or one = or IN relation");
+                }
+                others.add(restriction);
+            }
+        }
+    }
+
+    private static boolean areCompatible(Restriction first, Restriction second) {
+        return (testsElement(first) && testsElement(second))
+                || (areOppositeBounds(first.operator(), second.operator())
+                        && first.getFirstColumn().equals(second.getFirstColumn()));
+    }
+
+    private static boolean testsElement(Restriction restriction) {
+        return !restriction.isEnumeration() && !Comparison.isOrdering(restriction.operator());
+    }
+
+    private static boolean areOppositeBounds(Operator first, Operator second) {
+        return Comparison.isOrdering(first)
+                && Comparison.isOrdering(second)
+                && Comparison.isLowerBound(first) != Comparison.isLowerBound(second);
+    }
+}

@@ -1,0 +1,85 @@
+package io.rondo.cql.write;
+
+import io.rondo.cql.command.Check;
+import io.rondo.cql.command.Mutation;
+import io.rondo.cql.command.Operation;
+import io.rondo.cql.command.ReadCommand;
+import io.rondo.cql.command.RowTarget;
+import io.rondo.cql.command.WriteProgram;
+import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.Partition;
+import io.rondo.cql.row.Slice;
+import io.rondo.cql.row.TableLayout;
+import io.rondo.protocol.row.Span;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects the parts of a {@link WriteProgram} while the statements of a request are bound to their values. */
+final class ProgramBuilder {
+    /** A row that the result of the command includes. */
+    record ReturnedRow(Partition partition, byte[] key) {}
+
+    private final LongArrayList tokens = new LongArrayList(1);
+    private final List<RowTarget> rows = new ArrayList<>(2);
+    private final List<ReturnedRow> returnedRows = new ArrayList<>(0);
+    private final List<Check> checks = new ArrayList<>(0);
+    private final List<Mutation> mutations = new ArrayList<>(1);
+    private List<Span> selection = List.of();
+
+    /** Adds a row to read, and returns its index. */
+    int addRow(TableLayout layout, Partition partition, Slice row, boolean isReturned) {
+        addToken(partition.token());
+        byte[] key = partition.getKey(row.start());
+        rows.add(new RowTarget(key, layout.droppedColumnIds(), isReturned));
+        if (isReturned) {
+            returnedRows.add(new ReturnedRow(partition, key));
+        }
+        return rows.size() - 1;
+    }
+
+    void addCheck(Check check) {
+        checks.add(check);
+    }
+
+    void addUpdate(int rowIndex, int ttlSeconds, List<Operation> operations) {
+        addMutation(new Mutation.Update(rowIndex, ttlSeconds, operations));
+    }
+
+    void addDelete(Partition partition, Slice slice) {
+        addToken(partition.token());
+        Span span = partition.getSpan(slice);
+        addMutation(new Mutation.Delete(span.start(), span.end()));
+    }
+
+    void setSelection(List<Span> spans) {
+        spans.forEach(span -> addToken(span.getFirstToken()));
+        selection = spans;
+    }
+
+    /** Makes {@code token} one of the request's. The first one routes the request. */
+    void addToken(long token) {
+        if (!tokens.contains(token)) {
+            tokens.add(token);
+            Limits.check("number of partitions in the request", tokens.size(), Limits.MAX_REQUEST_PARTITIONS);
+        }
+    }
+
+    long[] getTokens() {
+        return tokens.toLongArray();
+    }
+
+    List<ReturnedRow> getReturnedRows() {
+        return returnedRows;
+    }
+
+    WriteProgram build(int[] returnedColumnIds, boolean alwaysReturnsRows) {
+        return new WriteProgram(
+                rows, checks, mutations, returnedColumnIds, alwaysReturnsRows, new ReadCommand(selection));
+    }
+
+    private void addMutation(Mutation mutation) {
+        mutations.add(mutation);
+        Limits.check("number of rows that the request writes", mutations.size(), Limits.MAX_REQUEST_ROWS);
+    }
+}

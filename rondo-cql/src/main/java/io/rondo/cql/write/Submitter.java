@@ -1,0 +1,94 @@
+package io.rondo.cql.write;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.Murmur3Partitioner;
+import io.rondo.cql.command.CommandResult;
+import io.rondo.cql.command.RequestId;
+import io.rondo.cql.command.ResultCallback;
+import io.rondo.cql.command.WriteCommand;
+import io.rondo.cql.command.WriteProgram;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.Result;
+import io.rondo.cql.term.Bindings;
+import io.rondo.cql.term.Term;
+import io.rondo.cql.type.Values;
+import io.rondo.protocol.api.Command;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the request ID of a write, and submits its command. */
+final class Submitter {
+    /** A term of a request that is planned as several statements, each with markers from 0. */
+    record OffsetTerm(Term term, int markerOffset) {}
+
+    /** The encoded size of a typical command, apart from its values. */
+    private static final int OVERHEAD_BYTES = 128;
+
+    private final List<OffsetTerm> requestIds;
+    private final boolean hasArithmetic;
+    private final boolean hasVolatilePartitionKey;
+    private final Supplier<String> description;
+
+    /** The hash of {@code description}, or 0 before the first request with an ID. */
+    private volatile long statementHash;
+
+    /** {@code description} supplies a text that identifies the statement, whichever node planned it. */
+    Submitter(List<WriteStatement> statements, List<OffsetTerm> requestIds, Supplier<String> description) {
+        this.requestIds = requestIds;
+        this.description = description;
+        hasArithmetic = statements.stream().anyMatch(WriteStatement::hasArithmetic);
+        hasVolatilePartitionKey =
+                statements.stream().anyMatch(statement -> statement.where().hasVolatilePartitionKey());
+    }
+
+    void submit(Execution execution, long[] tokens, WriteProgram program, Function<CommandResult, Result> formatter) {
+        RequestId requestId = bindRequestId(execution);
+        if (requestId == null && hasArithmetic) {
+            throw invalid(
+                    "Arithmetic on a column requires USING REQUEST_ID, because a driver may send the request twice");
+        }
+        if (requestId != null && hasVolatilePartitionKey) {
+            throw invalid(
+                    "A request with an ID cannot generate its partition key, because a retry would reach another partition");
+        }
+        int expectedLength = OVERHEAD_BYTES;
+        for (byte[] value : execution.getValues()) {
+            expectedLength += value == null ? 0 : value.length;
+        }
+        long fingerprint = requestId == null ? 0 : getFingerprint(execution.getValues());
+        Command command = WriteCommand.create(tokens, requestId, fingerprint, program, expectedLength);
+        execution.getDatabase().submit(command, new ResultCallback(execution, CqlException::ofWriteFailure, formatter));
+    }
+
+    private @Nullable RequestId bindRequestId(Execution execution) {
+        byte[] uuid = execution.getRequestId();
+        for (OffsetTerm source : requestIds) {
+            byte[] value = source.term().evaluateNonNull(new Bindings(execution, source.markerOffset()), "REQUEST_ID");
+            if (uuid != null && !Arrays.equals(uuid, value)) {
+                throw invalid("The request has two different request IDs");
+            }
+            uuid = value;
+        }
+        return uuid == null ? null : RequestId.parse(uuid);
+    }
+
+    /** Hashes the request as the client sent it. The command itself differs between retries if it calls now(). */
+    private long getFingerprint(byte[] @Nullable [] values) {
+        long hash = statementHash;
+        if (hash == 0) {
+            hash = Murmur3Partitioner.getToken(Values.ofText(description.get()));
+            statementHash = hash;
+        }
+        for (byte[] value : values) {
+            long valueHash = value == null ? 1 : Term.isUnset(value) ? 2 : Murmur3Partitioner.getToken(value);
+            hash = HashCommon.murmurHash3(hash + valueHash);
+        }
+        return hash;
+    }
+}

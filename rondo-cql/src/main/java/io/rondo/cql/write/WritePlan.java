@@ -1,0 +1,154 @@
+package io.rondo.cql.write;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.plan.ColumnSpec;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.Plan;
+import io.rondo.cql.plan.Result;
+import io.rondo.cql.syntax.DataStatement;
+import io.rondo.cql.term.Bindings;
+import io.rondo.cql.term.StatementScope;
+import io.rondo.cql.term.TermCompiler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A planned INSERT, UPDATE, DELETE or batch. Its statements apply atomically and in order. */
+public final class WritePlan implements Plan {
+    private record Entry(WriteStatement statement, int markerOffset, DataStatement syntax) {}
+
+    private static final int[] NO_COLUMNS = new int[0];
+
+    private final List<Entry> entries;
+    private final List<ColumnSpec> variables;
+    private final List<Submitter.OffsetTerm> requestIds;
+    private final Submitter submitter;
+    private final @Nullable ConditionalResults conditionalResults;
+
+    private WritePlan(
+            List<Entry> entries,
+            List<ColumnSpec> variables,
+            List<Submitter.OffsetTerm> requestIds,
+            DataStatement.Batch.@Nullable Kind batchKind) {
+        this.entries = entries;
+        this.variables = variables;
+        this.requestIds = requestIds;
+        List<WriteStatement> statements = entries.stream().map(Entry::statement).toList();
+        if (batchKind != null) {
+            checkCounters(statements, batchKind);
+        }
+        submitter = new Submitter(
+                statements,
+                requestIds,
+                () -> entries.stream()
+                        .map(entry -> entry.statement().layout().table() + " " + entry.syntax())
+                        .collect(Collectors.joining(";")));
+        conditionalResults = statements.stream().anyMatch(WriteStatement::isConditional)
+                ? new ConditionalResults(statements, batchKind != null)
+                : null;
+    }
+
+    public static WritePlan plan(DataStatement.Modification statement, StatementScope scope) {
+        return plan(List.of(statement), DataStatement.Using.NONE, null, scope);
+    }
+
+    public static WritePlan plan(DataStatement.Batch batch, StatementScope scope) {
+        if (batch.using().ttl() != null) {
+            throw invalid("A TTL belongs on the statements of a batch, not on the batch");
+        }
+        return plan(batch.statements(), batch.using(), batch.kind(), scope);
+    }
+
+    /** Combines the plans of a BATCH message, whose values are concatenated in order. */
+    public static WritePlan combine(DataStatement.Batch.Kind kind, List<WritePlan> plans) {
+        List<Entry> entries = new ArrayList<>();
+        List<ColumnSpec> variables = new ArrayList<>();
+        List<Submitter.OffsetTerm> requestIds = new ArrayList<>();
+        for (WritePlan plan : plans) {
+            int offset = variables.size();
+            plan.entries.forEach(entry -> entries.add(new Entry(entry.statement(), offset, entry.syntax())));
+            plan.requestIds.forEach(id -> requestIds.add(new Submitter.OffsetTerm(id.term(), offset)));
+            variables.addAll(plan.variables);
+        }
+        return new WritePlan(entries, variables, requestIds, kind);
+    }
+
+    @Override
+    public List<ColumnSpec> getVariables() {
+        return variables;
+    }
+
+    @Override
+    public List<Integer> getPartitionKeyIndexes() {
+        return entries.isEmpty()
+                ? List.of()
+                : entries.getFirst().statement().where().getPartitionKeyIndexes();
+    }
+
+    @Override
+    public List<ColumnSpec> getResultColumns() {
+        return List.of();
+    }
+
+    @Override
+    public void execute(Execution execution) {
+        ConditionalResults results = conditionalResults;
+        ProgramBuilder program = new ProgramBuilder();
+        for (int index = 0; index < entries.size(); index++) {
+            Entry entry = entries.get(index);
+            entry.statement()
+                    .bind(
+                            new Bindings(execution, entry.markerOffset()),
+                            program,
+                            index,
+                            results != null && results.returnsRows());
+        }
+        long[] tokens = program.getTokens();
+        if (tokens.length == 0) {
+            execution.complete(Result.EMPTY);
+        } else if (results == null) {
+            submitter.submit(execution, tokens, program.build(NO_COLUMNS, false), result -> Result.EMPTY);
+        } else {
+            submitter.submit(
+                    execution,
+                    tokens,
+                    program.build(results.getColumnIds(), false),
+                    result -> results.format(result, program.getReturnedRows()));
+        }
+    }
+
+    private static WritePlan plan(
+            List<DataStatement.Modification> statements,
+            DataStatement.Using using,
+            DataStatement.Batch.@Nullable Kind batchKind,
+            StatementScope scope) {
+        List<Entry> entries = new ArrayList<>();
+        List<Submitter.OffsetTerm> requestIds = new ArrayList<>();
+        for (DataStatement.Modification syntax : statements) {
+            TermCompiler compiler = scope.createCompiler(syntax.table());
+            WriteStatement statement = WriteStatementCompiler.compile(compiler, Lets.NONE, syntax);
+            Stream.of(
+                            entries.isEmpty() ? WriteStatementCompiler.compileRequestId(compiler, using) : null,
+                            statement.requestId())
+                    .filter(Objects::nonNull)
+                    .forEach(term -> requestIds.add(new Submitter.OffsetTerm(term, 0)));
+            entries.add(new Entry(statement, 0, syntax));
+        }
+        return new WritePlan(entries, scope.getVariables(), requestIds, batchKind);
+    }
+
+    private static void checkCounters(List<WriteStatement> statements, DataStatement.Batch.Kind kind) {
+        boolean hasCounters = statements.stream().anyMatch(WriteStatement::isOnCounterTable);
+        boolean hasOthers = !statements.stream().allMatch(WriteStatement::isOnCounterTable);
+        if (hasCounters && (hasOthers || kind == DataStatement.Batch.Kind.LOGGED)) {
+            throw invalid("Counter updates need a COUNTER or UNLOGGED batch of their own");
+        }
+        if (hasOthers && kind == DataStatement.Batch.Kind.COUNTER) {
+            throw invalid("Cannot include a non-counter statement in a counter batch");
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package io.rondo.cql.write;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.command.Check;
+import io.rondo.cql.command.ColumnReference;
+import io.rondo.cql.command.Operation;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.row.Cell;
+import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.Partition;
+import io.rondo.cql.row.Slice;
+import io.rondo.cql.row.TableLayout;
+import io.rondo.cql.syntax.DataStatement.Condition;
+import io.rondo.cql.term.Bindings;
+import io.rondo.cql.term.Term;
+import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.Values;
+import io.rondo.cql.where.ClusteringRestrictions;
+import io.rondo.cql.where.WhereClause;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A validated INSERT, UPDATE or DELETE.
+ *
+ * @param isStaticOnly whether the statement names no row but the static one
+ * @param jsonParser for INSERT JSON, computes the values of the columns
+ */
+record WriteStatement(
+        Kind kind,
+        TableLayout layout,
+        WhereClause where,
+        List<ColumnUpdate> staticUpdates,
+        List<ColumnUpdate> rowUpdates,
+        Condition.Kind conditionKind,
+        List<ColumnCondition> conditions,
+        boolean isStaticOnly,
+        @Nullable Term ttl,
+        @Nullable Term requestId,
+        @Nullable Function<Bindings, List<byte @Nullable []>> jsonParser) {
+
+    private static final Operation MARK_ROW = Operation.ofCell(Cell.ROW_MARKER, new byte[0]);
+    private static final List<Slice> WHOLE_PARTITION = List.of(Slice.WHOLE_PARTITION);
+    private static final int NO_ROW = -1;
+
+    enum Kind {
+        INSERT,
+        /** UPDATE, and DELETE of columns. */
+        UPDATE,
+        DELETE_ROWS
+    }
+
+    boolean isConditional() {
+        return conditionKind != Condition.Kind.NONE;
+    }
+
+    boolean isOnCounterTable() {
+        return layout.table().columns().stream().anyMatch(column -> column.type() == NativeType.COUNTER);
+    }
+
+    boolean hasArithmetic() {
+        return Stream.concat(staticUpdates.stream(), rowUpdates.stream()).anyMatch(ColumnUpdate::isArithmetic);
+    }
+
+    /** Adds this statement to {@code program}. With {@code returnsRows}, a failed condition reports what it read. */
+    void bind(Bindings bindings, ProgramBuilder program, int statementIndex, boolean returnsRows) {
+        if (jsonParser != null) {
+            bindings.setComputedValues(jsonParser.apply(bindings));
+        }
+        int ttlSeconds = bindTtlSeconds(bindings);
+        List<Operation> staticOperations = bindOperations(bindings, staticUpdates, false);
+        List<Operation> rowOperations = bindOperations(bindings, rowUpdates, kind == Kind.INSERT);
+        List<Slice> slices = bindSlices(bindings);
+        boolean isReturned = returnsRows && isConditional();
+        for (Partition partition : where.bindPartitions(bindings)) {
+            program.addToken(partition.token());
+            int staticIndex =
+                    readsStaticRow() ? program.addRow(layout, partition, Slice.STATIC_ROW, isReturned) : NO_ROW;
+            if (!staticOperations.isEmpty()) {
+                program.addUpdate(staticIndex, ttlSeconds, staticOperations);
+            }
+            int rowIndex = staticIndex;
+            for (Slice slice : slices) {
+                boolean updatesRow = kind != Kind.DELETE_ROWS && !rowOperations.isEmpty();
+                if (slice.end() == null && (updatesRow || isConditional())) {
+                    rowIndex = program.addRow(layout, partition, slice, isReturned);
+                }
+                if (updatesRow) {
+                    program.addUpdate(rowIndex, ttlSeconds, addExactClustering(rowOperations, bindings, slice));
+                } else if (kind == Kind.DELETE_ROWS) {
+                    program.addDelete(partition, slice);
+                }
+            }
+            addChecks(bindings, program, statementIndex, staticIndex, rowIndex);
+        }
+    }
+
+    private boolean readsStaticRow() {
+        for (ColumnCondition condition : conditions) {
+            if (condition.subject().isStatic()) {
+                return true;
+            }
+        }
+        return !staticUpdates.isEmpty();
+    }
+
+    private List<Slice> bindSlices(Bindings bindings) {
+        if (isStaticOnly) {
+            return List.of();
+        }
+        ClusteringRestrictions clustering = where.getClustering();
+        return clustering.isEmpty() && !clustering.namesRows() ? WHOLE_PARTITION : clustering.bindSlices(bindings);
+    }
+
+    private void addChecks(
+            Bindings bindings, ProgramBuilder program, int statementIndex, int staticIndex, int rowIndex) {
+        if (conditionKind == Condition.Kind.EXISTS || conditionKind == Condition.Kind.NOT_EXISTS) {
+            program.addCheck(Check.ofPresence(
+                    statementIndex, ColumnReference.ofRow(rowIndex), conditionKind == Condition.Kind.EXISTS));
+        }
+        for (ColumnCondition condition : conditions) {
+            program.addCheck(
+                    condition.bind(bindings, statementIndex, condition.subject().isStatic() ? staticIndex : rowIndex));
+        }
+    }
+
+    private List<Operation> addExactClustering(List<Operation> operations, Bindings bindings, Slice row) {
+        if (!layout.needsExactClustering()) {
+            return operations;
+        }
+        List<Operation> extended = new ArrayList<>(operations);
+        extended.add(Operation.ofCell(
+                Cell.EXACT_CLUSTERING, where.getClustering().bindExactValues(bindings, row, layout.clusteringKey())));
+        return extended;
+    }
+
+    private static List<Operation> bindOperations(Bindings bindings, List<ColumnUpdate> updates, boolean marksRow) {
+        if (updates.isEmpty() && !marksRow) {
+            return List.of();
+        }
+        List<Operation> operations = new ArrayList<>(updates.size() + 1);
+        if (marksRow) {
+            operations.add(MARK_ROW);
+        }
+        for (ColumnUpdate update : updates) {
+            update.bind(bindings, operations);
+        }
+        return operations;
+    }
+
+    private int bindTtlSeconds(Bindings bindings) {
+        byte[] value = ttl == null ? Execution.UNSET : ttl.evaluateOrUnset(bindings);
+        if (Term.isUnset(value)) {
+            return layout.table().defaultTtlSeconds();
+        }
+        long seconds = value == null ? 0 : Values.toLong(value);
+        if (seconds < 0 || seconds > Limits.MAX_TTL_SECONDS) {
+            throw invalid("A TTL must be from 0 to %d seconds, got %d".formatted(Limits.MAX_TTL_SECONDS, seconds));
+        }
+        return (int) seconds;
+    }
+}

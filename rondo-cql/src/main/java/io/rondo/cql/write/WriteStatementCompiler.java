@@ -1,0 +1,194 @@
+package io.rondo.cql.write;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.command.Operand;
+import io.rondo.cql.command.Operation;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.row.TableLayout;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.syntax.DataStatement;
+import io.rondo.cql.syntax.DataStatement.Condition;
+import io.rondo.cql.syntax.Expression;
+import io.rondo.cql.syntax.Relation;
+import io.rondo.cql.term.Bindings;
+import io.rondo.cql.term.Term;
+import io.rondo.cql.term.TermCompiler;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.Json;
+import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.Values;
+import io.rondo.cql.where.Restriction;
+import io.rondo.cql.where.WhereClause;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Validates one INSERT, UPDATE or DELETE against its table. */
+final class WriteStatementCompiler {
+    private final TermCompiler compiler;
+    private final TableLayout layout;
+    private final Lets lets;
+    private final List<ColumnUpdate> updates = new ArrayList<>();
+    private @Nullable Function<Bindings, List<byte @Nullable []>> jsonParser;
+
+    private WriteStatementCompiler(TermCompiler compiler, Lets lets) {
+        this.compiler = compiler;
+        this.layout = compiler.getLayout();
+        this.lets = lets;
+    }
+
+    static WriteStatement compile(TermCompiler compiler, Lets lets, DataStatement.Modification statement) {
+        return new WriteStatementCompiler(compiler, lets).compile(statement);
+    }
+
+    static @Nullable Term compileRequestId(TermCompiler compiler, DataStatement.Using using) {
+        return using.requestId() == null ? null : compiler.compile(using.requestId(), "[request_id]", NativeType.UUID);
+    }
+
+    private WriteStatement compile(DataStatement.Modification statement) {
+        WhereClause where = switch (statement) {
+            case DataStatement.Insert insert -> compileInsert(insert);
+            case DataStatement.InsertJson insert -> compileInsertJson(insert);
+            case DataStatement.Update update -> compileUpdate(update);
+            case DataStatement.Delete delete -> compileDelete(delete);
+        };
+        WriteStatement.Kind kind = switch (statement) {
+            case DataStatement.Insert _, DataStatement.InsertJson _ -> WriteStatement.Kind.INSERT;
+            case DataStatement.Delete delete when delete.targets().isEmpty() -> WriteStatement.Kind.DELETE_ROWS;
+            default -> WriteStatement.Kind.UPDATE;
+        };
+        List<ColumnCondition> conditions = statement.condition().relations().stream()
+                .map(relation -> ColumnCondition.compile(compiler, relation))
+                .toList();
+        List<ColumnUpdate> staticUpdates =
+                updates.stream().filter(update -> update.target().isStatic()).toList();
+        List<ColumnUpdate> rowUpdates =
+                updates.stream().filter(update -> !update.target().isStatic()).toList();
+        boolean isStaticOnly = !staticUpdates.isEmpty()
+                && rowUpdates.isEmpty()
+                && conditions.stream().allMatch(condition -> condition.subject().isStatic())
+                && (kind != WriteStatement.Kind.INSERT || !where.restricts(Column.Kind.CLUSTERING));
+        Expression ttl = statement.using().ttl();
+        WriteStatement compiled = new WriteStatement(
+                kind,
+                layout,
+                where,
+                staticUpdates,
+                rowUpdates,
+                statement.condition().kind(),
+                conditions,
+                isStaticOnly,
+                ttl == null ? null : compiler.compile(ttl, "[ttl]", NativeType.INT),
+                compileRequestId(compiler, statement.using()),
+                jsonParser);
+        checkKeys(compiled);
+        if (compiled.isOnCounterTable()
+                && (kind == WriteStatement.Kind.INSERT || compiled.isConditional() || ttl != null)) {
+            throw invalid("A table with counters takes no INSERT, condition or TTL");
+        }
+        return compiled;
+    }
+
+    private WhereClause compileInsert(DataStatement.Insert insert) {
+        if (insert.columns().size() != insert.values().size()) {
+            throw invalid("Unmatched column names/values");
+        }
+        if (Set.copyOf(insert.columns()).size() != insert.columns().size()) {
+            throw invalid("The column names contain duplicates");
+        }
+        List<Relation> key = new ArrayList<>();
+        for (int index = 0; index < insert.columns().size(); index++) {
+            Column column = layout.table().getColumn(insert.columns().get(index));
+            Expression value = insert.values().get(index);
+            if (column.isPrimaryKey()) {
+                key.add(new Relation(new Expression.Identifier(column.name()), Relation.Operator.EQUAL, value));
+            } else {
+                updates.add(ColumnUpdate.ofValue(
+                        ColumnPath.of(column), lets.compileOperand(compiler, value, column.name(), column.type())));
+            }
+        }
+        return WhereClause.compile(compiler, key);
+    }
+
+    private WhereClause compileInsertJson(DataStatement.InsertJson insert) {
+        List<Column> columns = layout.table().columns();
+        List<String> names = columns.stream().map(Column::name).toList();
+        List<DataType> types = columns.stream().map(Column::type).toList();
+        Term json = compiler.compile(insert.json(), "[json]", NativeType.TEXT);
+        byte[] omitted = insert.isDefaultUnset() ? Execution.UNSET : null;
+        jsonParser = bindings ->
+                Json.parseObject(names, types, Values.toText(json.evaluateNonNull(bindings, "JSON")), omitted);
+        List<Restriction> key = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            Column column = columns.get(index);
+            Term value = Term.ofComputedValue(column.type(), index);
+            if (column.isPrimaryKey()) {
+                key.add(Restriction.ofEquality(column, value));
+            } else {
+                updates.add(ColumnUpdate.ofValue(ColumnPath.of(column), value));
+            }
+        }
+        return WhereClause.of(layout, key);
+    }
+
+    private WhereClause compileUpdate(DataStatement.Update update) {
+        Map<Column, Boolean> isReplacedByColumn = new HashMap<>();
+        for (DataStatement.Assignment assignment : update.assignments()) {
+            List<ColumnUpdate> steps = ColumnUpdate.compile(compiler, lets, assignment);
+            Column column = steps.getFirst().target().column();
+            boolean isReplaced = steps.getFirst().kind() == Operation.Kind.SET;
+            Boolean wasReplaced = isReplacedByColumn.put(column, isReplaced);
+            if (wasReplaced != null && (wasReplaced || isReplaced)) {
+                throw CqlException.syntax("Multiple incompatible setting of column " + column.name());
+            }
+            updates.addAll(steps);
+        }
+        return WhereClause.compile(compiler, update.where());
+    }
+
+    private WhereClause compileDelete(DataStatement.Delete delete) {
+        for (Expression target : delete.targets()) {
+            updates.add(ColumnUpdate.ofValue(ColumnPath.compile(compiler, target), bindings -> Operand.NULL));
+        }
+        return WhereClause.compile(compiler, delete.where());
+    }
+
+    private void checkKeys(WriteStatement statement) {
+        WhereClause where = statement.where();
+        if (!where.namesPartitions() || where.hasTokenBounds()) {
+            throw invalid("A write must restrict every partition key column by = or IN, and cannot use token(): "
+                    + joinNames(layout.partitionKey()));
+        }
+        Column filtered = where.findFilteredColumn();
+        if (filtered != null) {
+            throw invalid(
+                    "A write can only restrict a prefix of the primary key, which does not allow this relation on "
+                            + filtered.name());
+        }
+        boolean isConditional = statement.conditionKind() != Condition.Kind.NONE;
+        if (statement.isStaticOnly()) {
+            if (where.restricts(Column.Kind.CLUSTERING)) {
+                throw invalid(
+                        "Invalid restrictions on clustering columns, since the statement modifies only static columns");
+            }
+        } else if (!where.getClustering().namesRows()
+                && (statement.kind() != WriteStatement.Kind.DELETE_ROWS || isConditional)) {
+            throw invalid("The statement must restrict every clustering column by = or IN: "
+                    + joinNames(layout.clusteringKey()));
+        }
+        if (isConditional && (where.hasIn(Column.Kind.PARTITION_KEY) || where.hasIn(Column.Kind.CLUSTERING))) {
+            throw invalid("IN on the primary key is not supported with conditions; use a batch");
+        }
+    }
+
+    private static String joinNames(List<Column> columns) {
+        return columns.stream().map(Column::name).collect(Collectors.joining(", "));
+    }
+}
