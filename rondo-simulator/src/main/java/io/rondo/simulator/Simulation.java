@@ -87,8 +87,8 @@ public final class Simulation {
         boolean hasLostNode = false;
         if (cluster.getControlPlane() instanceof MembershipRing ring) {
             ring.initialize(cluster);
-            long durationMicros = parameters.getRoundMicros() * random.nextLogUniform(400, 2_500);
-            RingChanger changer = new RingChanger(cluster, ring, random.nextInt(2, 12), durationMicros);
+            long durationMicros = parameters.getRoundMicros() * random.nextLogUniform(500, 3_000);
+            RingChanger changer = new RingChanger(cluster, ring, random.nextInt(3, 16), durationMicros);
             changer.start();
             runFaults(durationMicros);
             changer.stop();

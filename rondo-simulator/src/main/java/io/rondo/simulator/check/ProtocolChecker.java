@@ -125,6 +125,11 @@ public final class ProtocolChecker {
         }
     }
 
+    /** Lets {@code replica}, which has dropped a range and may receive it again, apply transactions a second time. */
+    public void forgetApplies(Object replica) {
+        lastApplied.keySet().removeIf(key -> key.replica().equals(replica));
+    }
+
     public void checkCompleteness(int range, long completeMicros, int drainedEpoch) {
         Completeness completeness = completenessByRange.merge(
                 range,

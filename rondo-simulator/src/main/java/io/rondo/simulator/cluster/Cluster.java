@@ -1,5 +1,6 @@
 package io.rondo.simulator.cluster;
 
+import io.rondo.protocol.message.Message;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.core.Environment;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class Cluster {
     private final CRC32C messageDigest = new CRC32C();
     private BiConsumer<Machine, Object> stepListener = (_, _) -> {};
     private long messageCount;
+    private long lastActivityMicros;
 
     public Cluster(Environment environment, ControlPlane controlPlane, ProtocolChecker checker) {
         this.environment = environment;
@@ -75,6 +77,11 @@ public final class Cluster {
         return messageCount;
     }
 
+    /** The time since an engine last sent a message that is not periodic. */
+    public long getIdleMicros() {
+        return environment.getNowMicros() - lastActivityMicros;
+    }
+
     /** A checksum of all messages that engines have sent, in order. */
     public long getMessageDigest() {
         return messageDigest.getValue();
@@ -105,8 +112,11 @@ public final class Cluster {
         machinesByNodeId.put(nodeId, machine);
     }
 
-    void recordMessage(byte[] encoded) {
+    void recordMessage(Message message, byte[] encoded) {
         messageCount++;
+        if (!controlPlane.isPeriodic(message)) {
+            lastActivityMicros = environment.getNowMicros();
+        }
         messageDigest.update(encoded);
     }
 }

@@ -1,5 +1,6 @@
 package io.rondo.simulator.cluster;
 
+import io.rondo.protocol.message.Message;
 import io.rondo.protocol.ring.Topology;
 
 /** Supplies nodes with their identity, topology and cluster time. */
@@ -12,4 +13,7 @@ public interface ControlPlane {
 
     /** Whether every ring change has finished. */
     boolean isSettled();
+
+    /** Whether the control plane makes the engines of an idle cluster send messages like {@code message}. */
+    boolean isPeriodic(Message message);
 }

@@ -68,7 +68,7 @@ public final class EngineLoop {
 
     private void send(int nodeId, int receiverLoopIndex, Message message) {
         MessageCodec.encode(message, encodingBuffer.clear());
-        cluster.recordMessage(ByteBufUtil.getBytes(encodingBuffer));
+        cluster.recordMessage(message, ByteBufUtil.getBytes(encodingBuffer));
         Message decoded = MessageCodec.decode(encodingBuffer);
         if (encodingBuffer.isReadable()) {
             throw Invariant.NO_INTERNAL_ERROR.createViolation("decoding leaves unread bytes of %s", message);

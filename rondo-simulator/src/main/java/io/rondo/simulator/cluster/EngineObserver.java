@@ -30,6 +30,9 @@ final class EngineObserver implements Observer {
     @Override
     public void onEvent(Event event, int count) {
         trace.log(loop, "counts", event);
+        if (event == Event.RANGE_DROPPED) {
+            checker.forgetApplies(loop);
+        }
         cluster.countEvent(event, count);
         cluster.reportStep(process.getMachine(), event);
     }

@@ -51,6 +51,10 @@ public final class Machine {
         return Trace.START_WALL_MICROS + environment.getNowMicros() + clockOffsetMicros;
     }
 
+    public boolean isEnabled() {
+        return isEnabled;
+    }
+
     /** Disabling ends the process and prevents every start. */
     public void setEnabled(boolean isEnabled) {
         this.isEnabled = isEnabled;

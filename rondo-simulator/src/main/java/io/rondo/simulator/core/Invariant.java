@@ -27,6 +27,8 @@ public enum Invariant {
     PROGRESS,
     /** No scrub finds a difference. After healing, the replicas and no other nodes have the rows of the serial order. */
     CONVERGENCE,
+    /** No ring change leaves a range with fewer replicas than the replication factor. */
+    REPLICATION_FACTOR,
     /** After healing, the engines stop sending messages. */
     QUIESCENCE,
     /** After healing, memory holds no transaction and the journal is within its configured size. */

@@ -154,7 +154,7 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     }
 
     private void send(Address address, byte[] message) {
-        Machine receiver = process.getCluster().getMachines().get(MembershipRing.getMachineNumber(address) - 1);
+        Machine receiver = MembershipRing.getMachine(process.getCluster(), address);
         process.getCluster().reportStep(machine, ControlMessage.class);
         process.getCluster().getNetwork().send(new Packet(machine, receiver, new ControlMessage(message)), () -> {
             MembershipNode node = ring.findNode(receiver);

@@ -7,7 +7,11 @@ import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.NodeDescriptor;
-import io.rondo.membership.state.NodeState;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.Ping;
+import io.rondo.protocol.message.Pong;
+import io.rondo.protocol.message.Probe;
+import io.rondo.protocol.message.ProbeReply;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.simulator.cluster.Cluster;
@@ -38,8 +42,8 @@ public final class MembershipRing implements ControlPlane {
         this.environment = environment;
     }
 
-    static int getMachineNumber(Address address) {
-        return address.port();
+    static Machine getMachine(Cluster cluster, Address address) {
+        return cluster.getMachines().get(address.port() - 1);
     }
 
     /** Founds the cluster on the machines of {@code cluster}, and waits until all of them serve. */
@@ -88,14 +92,23 @@ public final class MembershipRing implements ControlPlane {
     @Override
     public boolean isSettled() {
         ClusterState newest = getState();
+        if (!newest.isStable()) {
+            return false;
+        }
         List<MembershipNode> running = getRunningNodes();
         return running.size() == newest.nodes().size()
-                && newest.nodes().stream().allMatch(node -> node.state() == NodeState.ACTIVE)
-                && newest.topology().placements().stream()
-                        .allMatch(placement -> placement.phase() == Placement.Phase.STABLE)
                 && running.stream()
                         .allMatch(node -> newest.findNode(node.getProcess().getNodeId()) != null
                                 && requireNonNull(node.getState()).getEpoch() == newest.getEpoch());
+    }
+
+    /** The metadata replicas read the registers every few seconds. */
+    @Override
+    public boolean isPeriodic(Message message) {
+        return message instanceof Probe
+                || message instanceof ProbeReply
+                || message instanceof Ping
+                || message instanceof Pong;
     }
 
     /** The newest state that any node has known. */
@@ -126,6 +139,12 @@ public final class MembershipRing implements ControlPlane {
                         state.topology().getPlacement(range),
                         newState.topology().getPlacement(range));
             }
+            Invariant.REPLICATION_FACTOR.require(
+                    newState.topology().placements().stream()
+                            .allMatch(placement -> placement.target().size() >= newState.replicationFactor()),
+                    "epoch %d has the placements %s",
+                    newState.getEpoch(),
+                    newState.topology().placements());
             state = newState;
         } else if (newState.getEpoch() == state.getEpoch()) {
             Invariant.AGREEMENT.require(
@@ -164,7 +183,7 @@ public final class MembershipRing implements ControlPlane {
 
     private static List<String> describeNodes(ClusterState state) {
         return state.nodes().stream()
-                .map(node -> "n" + node.id() + "@m" + getMachineNumber(node.getAddress()) + " " + node.state())
+                .map(node -> "n" + node.id() + "@m" + node.getAddress().port() + " " + node.state())
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package io.rondo.simulator.ring;
 
 import io.rondo.membership.Membership;
 import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeState;
 import io.rondo.simulator.cluster.Cluster;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class RingChanger {
     private static final int MAX_MACHINE_COUNT = 9;
     private static final int MAX_ATTEMPT_COUNT = 10;
+    private static final long MIN_RETRY_MICROS = 500_000;
+    private static final long REPAIR_INTERVAL_MICROS = 5_000_000;
 
     /** An administrative request of {@link Membership}. */
     @FunctionalInterface
@@ -49,9 +52,10 @@ public final class RingChanger {
         scheduleChange(meanIntervalMicros / 4);
     }
 
-    /** Starts no further change. The changes in progress continue. */
+    /** Starts no further random change. The changes in progress continue. */
     public void stop() {
         isRunning = false;
+        removeDeadNodes();
     }
 
     /** Whether the directory still has a node that is wiped or kept down. */
@@ -78,6 +82,32 @@ public final class RingChanger {
                 scheduleChange(meanIntervalMicros);
             }
         });
+    }
+
+    /**
+     * A cancelled replacement, or a delayed request of a node that has left, leaves a node in the directory that will never
+     * run. The operator removes it, after adding a machine if too few would remain.
+     */
+    private void removeDeadNodes() {
+        ClusterState state = ring.getState();
+        for (Node node : state.nodes()) {
+            if (!getMachine(node).isEnabled() && node.state() != NodeState.REMOVING) {
+                long leaverCount = state.nodes().stream()
+                        .filter(other ->
+                                !other.state().isOwner() && getMachine(other).isEnabled())
+                        .count();
+                if (cluster.getMachines().stream().filter(Machine::isEnabled).count() - leaverCount
+                        < state.replicationFactor()) {
+                    cluster.addMachine().start();
+                }
+                sendRequest(Membership::remove, node.id(), RingEvent.REMOVAL_ACCEPTED, MAX_ATTEMPT_COUNT);
+            }
+        }
+        environment.queue().schedule(REPAIR_INTERVAL_MICROS, this::removeDeadNodes);
+    }
+
+    private Machine getMachine(Node node) {
+        return MembershipRing.getMachine(cluster, node.getAddress());
     }
 
     private void join() {
@@ -133,8 +163,8 @@ public final class RingChanger {
 
     /** Returns the machine of {@code node} if the cluster can lose it, and then counts it as lost. */
     private @Nullable Machine tryToLose(Node node) {
-        Machine machine = cluster.findMachine(node.id());
-        NodeProcess process = machine == null ? null : machine.getProcess();
+        Machine machine = getMachine(node);
+        NodeProcess process = machine.getProcess();
         if (environment.parameters().replicationFactor() == 1
                 || hasLostNode()
                 || process == null
@@ -147,18 +177,18 @@ public final class RingChanger {
 
     private void sendRequest(AdminRequest request, int nodeId, RingEvent event, int attemptCount) {
         List<MembershipNode> nodes = ring.getRunningNodes();
-        if (isRunning && !nodes.isEmpty()) {
+        if (!nodes.isEmpty()) {
             random.choose(nodes)
                     .execute(membership -> request.send(membership, nodeId, result -> {
                         environment.trace().log("ring", "request for node:", event, nodeId, result);
                         if (result.isAccepted()) {
                             cluster.countEvent(event, 1);
                         } else if (attemptCount < MAX_ATTEMPT_COUNT) {
-                            environment
-                                    .queue()
-                                    .schedule(
-                                            meanIntervalMicros / 5,
-                                            () -> sendRequest(request, nodeId, event, attemptCount + 1));
+                            environment.queue().schedule(Math.max(meanIntervalMicros / 5, MIN_RETRY_MICROS), () -> {
+                                if (isRunning) {
+                                    sendRequest(request, nodeId, event, attemptCount + 1);
+                                }
+                            });
                         }
                     }));
         }

@@ -3,6 +3,7 @@ package io.rondo.simulator.ring;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.message.Message;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Topology;
@@ -69,6 +70,11 @@ public final class StaticRing implements ControlPlane {
     @Override
     public boolean isSettled() {
         return true;
+    }
+
+    @Override
+    public boolean isPeriodic(Message message) {
+        return false;
     }
 
     /** Creates the next epoch, in which {@code range} has {@code placement}. No node knows it yet. */

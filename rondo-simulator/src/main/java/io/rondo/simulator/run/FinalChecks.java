@@ -25,6 +25,9 @@ import java.util.function.Supplier;
 
 /** The checks that hold once faults have stopped. */
 public final class FinalChecks {
+    /** The timeouts of membership are fixed, and the longest is a minute. */
+    private static final long RING_TIMEOUT_MICROS = 300_000_000;
+
     private static final int MAX_RANGE_RECORD_BYTES = 300;
 
     /** The manifest, and the first, last, spare and unflushed segments. */
@@ -77,7 +80,11 @@ public final class FinalChecks {
                 "%s never executes",
                 environment.trace().describe(checker.findUnexecuted()));
         Invariant.PROGRESS.require(
-                waitUntil(cluster.getControlPlane()::isSettled),
+                environment
+                        .queue()
+                        .runUntil(
+                                cluster.getControlPlane()::isSettled,
+                                RING_TIMEOUT_MICROS + parameters.getProgressTimeoutMicros()),
                 "the ring does not settle: %s",
                 cluster.getControlPlane());
         checkQuiescence();
@@ -116,14 +123,10 @@ public final class FinalChecks {
 
     private void checkQuiescence() {
         environment.trace().log("check", "quiescence");
-        long deadlineMicros = environment.getNowMicros() + parameters.getProgressTimeoutMicros();
-        long messageCount;
-        do {
-            Invariant.QUIESCENCE.require(
-                    environment.getNowMicros() < deadlineMicros, "the engines keep sending messages");
-            messageCount = cluster.getMessageCount();
-            environment.queue().runFor(parameters.getProgressTimeoutMicros() / 10);
-        } while (cluster.getMessageCount() != messageCount);
+        long idleMicros = parameters.getProgressTimeoutMicros() / 10;
+        environment.queue().runFor(idleMicros);
+        Invariant.QUIESCENCE.require(
+                waitUntil(() -> cluster.getIdleMicros() >= idleMicros), "the engines keep sending messages");
     }
 
     private void checkConvergence(NavigableMap<byte[], byte[]> expectedRows) {
