@@ -15,5 +15,10 @@
       <groupId>io.rondo</groupId>
       <artifactId>rondo-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.cassandra</groupId>
+      <artifactId>java-driver-core</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -23,12 +23,20 @@ public final class RingPlanner {
     private static final int METADATA_REPLICA_COUNT = 5;
     private static final int SMALL_METADATA_REPLICA_COUNT = 3;
 
+    /**
+     * How far from its quota a node may stay. Unless every zone has one replica, the peers of a leaving node cannot take
+     * its ranges, and exact balance would copy much more than that node held.
+     */
+    private static final double QUOTA_TOLERANCE = 0.045;
+
     private final List<NodeSet> current;
     private final ZoneRules rules;
     private final List<List<Integer>> assignment = new ArrayList<>();
     /** The quota of each owner minus the ranges assigned to it. */
     private final Map<Integer, Integer> deficits;
-    /** The nodes that have received a range in this plan and still have a deficit. */
+
+    private final Int2IntOpenHashMap tolerances = new Int2IntOpenHashMap();
+    /** The nodes that have received a range in this plan and still need more. */
     private final Set<Integer> activeReceivers = new LinkedHashSet<>();
 
     private RingPlanner(List<Node> owners, int replicationFactor, List<NodeSet> current) {
@@ -37,6 +45,9 @@ public final class RingPlanner {
         Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
         current.forEach(replicas -> replicas.stream().forEach(nodeId -> counts.addTo(nodeId, 1)));
         this.deficits = rules.computeQuotas(current.size(), counts);
+        if (!rules.areZonesIndependent()) {
+            deficits.forEach((nodeId, quota) -> tolerances.put(nodeId.intValue(), (int) (QUOTA_TOLERANCE * quota)));
+        }
         deficits.replaceAll((nodeId, quota) -> quota - counts.get(nodeId.intValue()));
     }
 
@@ -50,7 +61,14 @@ public final class RingPlanner {
         planner.keepValidReplicas();
         planner.fillVacancies();
         planner.transferSurplus(false);
-        planner.transferSurplus(true);
+        int previousImbalance = Integer.MAX_VALUE;
+        for (int imbalance = planner.getImbalance();
+                imbalance < previousImbalance;
+                imbalance = planner.getImbalance()) {
+            previousImbalance = imbalance;
+            planner.transferSurplus(true);
+            owners.forEach(node -> planner.relaySurplus(node.id()));
+        }
         List<NodeSet> goals = new ArrayList<>();
         planner.assignment.forEach(replicas -> goals.add(toNodeSet(replicas)));
         goals.add(selectMetadataReplicas(owners, replicationFactor, current.getLast()));
@@ -100,16 +118,71 @@ public final class RingPlanner {
                 if (getDeficit(donor) >= 0 || (!mayMoveTokens && hasToken(donor, range))) {
                     continue;
                 }
-                replicas.remove(donor);
-                Integer receiver = findReceiver(replicas);
-                if (receiver != null && getDeficit(receiver) > 0) {
-                    deficits.merge(donor, 1, Integer::sum);
-                    addReplica(replicas, receiver);
-                } else {
-                    replicas.add(donor);
+                Integer receiver = findReceiver(copyWithout(replicas, donor));
+                if (receiver != null && shouldTransfer(donor, receiver)) {
+                    replaceReplica(replicas, donor, receiver);
                 }
             }
         }
+    }
+
+    /**
+     * Where the zone rules allow no direct transfer, as between a donor whose ranges all have a replica in the
+     * receiver's zone, a third node takes one range from the donor and gives another to the receiver.
+     */
+    private void relaySurplus(int relayId) {
+        if (deficits.keySet().stream().noneMatch(this::isOutsideTolerance)) {
+            return;
+        }
+        int takenRange = 0;
+        for (List<Integer> given : assignment) {
+            Integer receiver = given.contains(relayId) ? findReceiver(copyWithout(given, relayId)) : null;
+            if (receiver == null || getDeficit(receiver) <= 0) {
+                continue;
+            }
+            Integer donor = null;
+            for (; donor == null && takenRange < assignment.size(); takenRange++) {
+                donor = findDonor(assignment.get(takenRange), relayId, receiver);
+            }
+            if (donor == null) {
+                return;
+            }
+            replaceReplica(assignment.get(takenRange - 1), donor, relayId);
+            replaceReplica(given, relayId, receiver);
+        }
+    }
+
+    private @Nullable Integer findDonor(List<Integer> replicas, int relayId, int receiver) {
+        return replicas.stream()
+                .filter(donor -> donor != relayId
+                        && shouldTransfer(donor, receiver)
+                        && rules.canAdd(copyWithout(replicas, donor), relayId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean shouldTransfer(int donor, int receiver) {
+        return getDeficit(donor) < 0
+                && getDeficit(receiver) > 0
+                && (isOutsideTolerance(donor) || isOutsideTolerance(receiver));
+    }
+
+    private boolean isOutsideTolerance(int nodeId) {
+        return Math.abs(getDeficit(nodeId)) > tolerances.get(nodeId);
+    }
+
+    private int getImbalance() {
+        return deficits.values().stream().mapToInt(Math::abs).sum();
+    }
+
+    private static List<Integer> copyWithout(List<Integer> replicas, int nodeId) {
+        return replicas.stream().filter(replica -> replica != nodeId).toList();
+    }
+
+    private void replaceReplica(List<Integer> replicas, Integer donor, int receiver) {
+        replicas.remove(donor);
+        deficits.merge(donor, 1, Integer::sum);
+        addReplica(replicas, receiver);
     }
 
     private boolean hasToken(int nodeId, int range) {
@@ -138,7 +211,7 @@ public final class RingPlanner {
 
     private void addReplica(List<Integer> replicas, int nodeId) {
         replicas.add(nodeId);
-        if (deficits.merge(nodeId, -1, Integer::sum) > 0) {
+        if (deficits.merge(nodeId, -1, Integer::sum) > tolerances.get(nodeId)) {
             activeReceivers.add(nodeId);
         } else {
             activeReceivers.remove(nodeId);

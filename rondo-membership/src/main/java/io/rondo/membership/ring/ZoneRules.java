@@ -45,6 +45,11 @@ final class ZoneRules {
         return replicaCount;
     }
 
+    /** Whether every range has exactly one replica in every zone. */
+    boolean areZonesIndependent() {
+        return nodesByZone.size() == replicaCount;
+    }
+
     /** Whether {@code replicas} and {@code nodeId} are, or can be extended to, a replica set that follows the rules. */
     boolean canAdd(List<Integer> replicas, int nodeId) {
         String zone = zonesByNode.get(nodeId);

@@ -1,0 +1,154 @@
+package io.rondo.membership;
+
+import static io.rondo.membership.fake.FakeCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.membership.fake.FakeCluster;
+import io.rondo.membership.fake.FakeNode;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterClockTest {
+    private static final long YEAR = 365 * 24 * 3600 * SECOND;
+    private static final long TOLERANCE_MICROS = 2000;
+
+    private final FakeCluster cluster = new FakeCluster(1);
+
+    static Stream<Arguments> listWrongClocks() {
+        return Stream.of(300_000L, -300_000L, YEAR, -YEAR)
+                .flatMap(skewMicros -> Stream.of(
+                        Arguments.of(3, 3, false, skewMicros),
+                        Arguments.of(3, 1, false, skewMicros),
+                        Arguments.of(3, 2, false, skewMicros),
+                        Arguments.of(6, 3, false, skewMicros),
+                        Arguments.of(6, 3, true, skewMicros),
+                        Arguments.of(8, 4, true, skewMicros),
+                        Arguments.of(30, 3, true, skewMicros)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listWrongClocks")
+    void ignoresWrongClockFromFoundingAndItsJumps(int nodeCount, int zoneCount, boolean isWholeZone, long skewMicros) {
+        cluster.addNodes(nodeCount, zoneCount);
+        List<FakeNode> wrongNodes = isWholeZone ? getZone("z1") : List.of(cluster.getNode(1));
+        wrongNodes.forEach(node -> node.skewMicros = skewMicros);
+        cluster.nodes.forEach(FakeNode::start);
+        FakeNode client = cluster.getNode(2);
+        client.run(() -> client.membership.initialize(cluster.getAddresses(), FakeCluster.PARAMETERS, result -> {}));
+        assertTimeStaysTrue(8 * SECOND);
+        assertThat(cluster.nodes).allMatch(FakeNode::isReady);
+
+        for (long newSkewMicros : new long[] {-skewMicros, 0, skewMicros}) {
+            wrongNodes.forEach(node -> node.skewMicros = newSkewMicros);
+            assertTimeStaysTrue(7 * SECOND);
+        }
+
+        for (FakeNode node : cluster.nodes) {
+            assertThat(Math.abs(node.membership.getClock().getOffsetMicros() - node.skewMicros))
+                    .isLessThan(TOLERANCE_MICROS);
+            assertThat(node.warnings)
+                    .hasSize(wrongNodes.contains(node) ? 2 : 0)
+                    .allMatch(warning -> warning.contains("wall clock"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {300_000, -300_000, YEAR, -YEAR})
+    void keepsTimeWithOneZoneDownAndAnotherWrong(long skewMicros) {
+        startNineNodes();
+        getZone("z3").forEach(FakeNode::kill);
+        assertTimeStaysTrue(10 * SECOND);
+        getZone("z1").forEach(node -> node.skewMicros = skewMicros);
+        assertTimeStaysTrue(20 * SECOND);
+
+        getZone("z1").forEach(FakeNode::start);
+        assertTimeStaysTrue(5 * SECOND);
+
+        assertThat(cluster.getRunningNodes()).allMatch(FakeNode::isReady);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {300_000, YEAR, -YEAR})
+    void coldStartWithOneZoneDownAndAnotherWrongServes(long skewMicros) {
+        startNineNodes();
+        cluster.nodes.forEach(FakeNode::kill);
+        getZone("z1").forEach(node -> node.skewMicros = skewMicros);
+        getZone("z1").forEach(FakeNode::start);
+        getZone("z2").forEach(FakeNode::start);
+
+        assertTimeStaysTrue(10 * SECOND);
+
+        assertThat(cluster.getRunningNodes()).hasSize(6).allMatch(FakeNode::isReady);
+    }
+
+    @Test
+    void wrongZoneThatStartsAloneWaits() {
+        startNineNodes();
+        cluster.nodes.forEach(FakeNode::kill);
+        getZone("z1").forEach(node -> node.skewMicros = YEAR);
+        getZone("z1").forEach(FakeNode::start);
+
+        cluster.events.runFor(60 * SECOND);
+
+        assertThat(cluster.nodes).noneMatch(FakeNode::isReady);
+    }
+
+    @Test
+    void isolatedZoneIgnoresItsOwnJump() {
+        startNineNodes();
+        cluster.isolatedNodes.addAll(getZone("z1"));
+        cluster.events.runFor(10 * SECOND);
+        getZone("z1").forEach(node -> node.skewMicros = YEAR);
+
+        assertTimeStaysTrue(30 * SECOND);
+    }
+
+    @Test
+    void followsCorrectionOfAllClocks() {
+        startNineNodes();
+        cluster.nodes.forEach(node -> node.skewMicros = -3600 * SECOND);
+        cluster.events.runFor(3 * SECOND);
+
+        assertThat(cluster.nodes)
+                .allMatch(node -> Math.abs(node.membership.getClock().getOffsetMicros()) < TOLERANCE_MICROS);
+    }
+
+    @Test
+    void congestionDoesNotDisturbEstimate() {
+        startNineNodes();
+        cluster.events.runFor(2 * SECOND);
+        cluster.maxDelayMicros = 400_000;
+
+        assertTimeStaysTrue(10 * SECOND);
+    }
+
+    private void startNineNodes() {
+        cluster.addNodes(9, 3);
+        cluster.initializeAndWait(FakeCluster.PARAMETERS);
+    }
+
+    private List<FakeNode> getZone(String zone) {
+        return cluster.nodes.stream()
+                .filter(node -> node.descriptor.zone().equals(zone))
+                .toList();
+    }
+
+    private void assertTimeStaysTrue(long durationMicros) {
+        for (long elapsedMicros = 0; elapsedMicros < durationMicros; elapsedMicros += 1000) {
+            cluster.events.runFor(1000);
+            for (FakeNode node : cluster.nodes) {
+                long errorMicros =
+                        node.isReady() ? node.membership.getClock().getClusterMicros() - cluster.getTrueMicros() : 0;
+                if (Math.abs(errorMicros) > TOLERANCE_MICROS) {
+                    throw new AssertionError(
+                            "cluster time at " + node.getAddress() + " is off by " + errorMicros + " us");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.rondo.membership.ring;
+
+import static io.rondo.membership.ring.PlannedRing.RANGE_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.ClusterStateCodec;
+import io.rondo.membership.state.Move;
+import io.rondo.membership.state.Node;
+import io.rondo.protocol.api.Register;
+import io.rondo.protocol.ring.NodeSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RingPlannerTest {
+    @Property(tries = 100)
+    void everyChangeIsBalancedAndMovesLittle(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int zoneCount = random.nextInt(1, 7);
+        PlannedRing ring = PlannedRing.create(
+                random.nextInt(1, 30), zoneCount, List.of(1, 2, 3, 3, 3, 5).get(random.nextInt(6)));
+        assertValid(ring);
+        for (int step = 0; step < 4; step++) {
+            PlannedRing next = ring.nodes().size() > 1 && random.nextBoolean()
+                    ? ring.removeNode(ring.nodes()
+                            .get(random.nextInt(ring.nodes().size()))
+                            .id())
+                    : ring.addNodes(random.nextInt(1, 8), zoneCount);
+            assertValid(next);
+            assertThat(countCopies(ring, next))
+                    .as("copies from %s to %s", ring.countRanges(), next.countRanges())
+                    .isLessThanOrEqualTo((hasIndependentZones(next) ? 1 : 2) * countMinCopies(ring, next));
+            ring = next;
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,9,2", "12,3,2", "300,30,2", "300,3,2", "300,1,80", "999,1,24"})
+    void joinCopiesOnlyToJoinersAndKeepsPeersFew(int nodeCount, int addedCount, int maxPeerCount) {
+        PlannedRing ring = PlannedRing.create(nodeCount, 3, 3);
+        PlannedRing grown = ring.addNodes(addedCount, 3);
+
+        assertValid(ring);
+        assertValid(grown);
+        Map<Integer, Long> counts = grown.countRanges();
+        assertThat(countCopies(ring, grown))
+                .isEqualTo(IntStream.rangeClosed(nodeCount + 1, nodeCount + addedCount)
+                        .mapToLong(counts::get)
+                        .sum());
+        assertThat(countMaxPeers(ring)).isLessThanOrEqualTo(4);
+        assertThat(countMaxPeers(grown)).isLessThanOrEqualTo(maxPeerCount);
+    }
+
+    @Test
+    void newZoneGetsOneReplicaOfEveryRange() {
+        PlannedRing ring = PlannedRing.create(4, 2, 3);
+        PlannedRing grown = ring.addNodes(1, 3);
+
+        assertValid(grown);
+        assertThat(grown.countRanges().get(5)).isEqualTo(RANGE_COUNT);
+    }
+
+    private static void assertValid(PlannedRing ring) {
+        ClusterState state = ring.toState();
+        Map<String, List<Node>> zones = ring.nodes().stream().collect(Collectors.groupingBy(Node::getZone));
+        int replicaCount = Math.min(ring.replicationFactor(), ring.nodes().size());
+        for (NodeSet replicas : new HashSet<>(ring.getDataGoals())) {
+            assertThat(replicas.size()).isEqualTo(replicaCount);
+            assertThat(countZones(state, replicas)).isEqualTo(Math.min(replicaCount, zones.size()));
+        }
+        NodeSet metadataReplicas = ring.goals().getLast();
+        assertThat(metadataReplicas.size()).isGreaterThanOrEqualTo(ring.nodes().size() >= 5 ? 5 : replicaCount);
+        assertThat(countZones(state, metadataReplicas)).isEqualTo(Math.min(metadataReplicas.size(), zones.size()));
+        Map<Integer, Long> counts = ring.countRanges();
+        for (List<Node> zone : zones.values()) {
+            double mean = zone.stream()
+                    .mapToLong(node -> counts.get(node.id()))
+                    .average()
+                    .orElseThrow();
+            assertThat(zone).as("%s", counts).allMatch(node -> Math.abs(counts.get(node.id()) - mean) <= 0.1 * mean);
+        }
+        if (hasIndependentZones(ring)) {
+            assertThat(ring.replan(ring.nodes()).goals().equals(ring.goals()))
+                    .as("a second plan changes nothing: %s", counts)
+                    .isTrue();
+        }
+        assertThat(ClusterStateCodec.decode(new Register.Value(1, ClusterStateCodec.encode(state)))
+                        .equals(state))
+                .isTrue();
+    }
+
+    private static boolean hasIndependentZones(PlannedRing ring) {
+        return ring.nodes().stream().map(Node::getZone).distinct().count() == ring.replicationFactor();
+    }
+
+    private static long countZones(ClusterState state, NodeSet replicas) {
+        return replicas.stream()
+                .mapToObj(nodeId -> state.getNode(nodeId).getZone())
+                .distinct()
+                .count();
+    }
+
+    private static long countCopies(PlannedRing before, PlannedRing after) {
+        return IntStream.range(0, RANGE_COUNT)
+                .mapToLong(range -> Move.subtract(
+                                after.goals().get(range), before.goals().get(range))
+                        .count())
+                .sum();
+    }
+
+    /** A lower bound, which the zone rules can put out of reach unless the zones are independent. */
+    private static long countMinCopies(PlannedRing before, PlannedRing after) {
+        Map<Integer, Long> counts = before.countRanges();
+        return after.countRanges().entrySet().stream()
+                .mapToLong(entry -> Math.max(0, entry.getValue() - counts.getOrDefault(entry.getKey(), 0L)))
+                .sum();
+    }
+
+    private static int countMaxPeers(PlannedRing ring) {
+        Map<Integer, NodeSet> peers = new HashMap<>();
+        ring.getDataGoals()
+                .forEach(
+                        replicas -> replicas.stream().forEach(nodeId -> peers.merge(nodeId, replicas, NodeSet::union)));
+        return peers.values().stream().mapToInt(NodeSet::size).max().orElseThrow() - 1;
+    }
+}

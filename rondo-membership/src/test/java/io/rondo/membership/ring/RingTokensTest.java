@@ -1,0 +1,132 @@
+package io.rondo.membership.ring;
+
+import static io.rondo.membership.ring.PlannedRing.RANGE_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.metadata.token.Token;
+import com.datastax.oss.driver.internal.core.context.InternalDriverContext;
+import com.datastax.oss.driver.internal.core.metadata.token.DefaultReplicationStrategyFactory;
+import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeState;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Ranges;
+import java.lang.reflect.Proxy;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class RingTokensTest {
+    private static final Ranges RANGES = new Ranges(RANGE_COUNT);
+    private static final long MISROUTED_TOKEN_COUNT = 1 << 23;
+
+    @Property(tries = 100)
+    void driverComputesTrueReplicas(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int zoneCount = List.of(1, 2, 3, 3, 3, 4, 7).get(random.nextInt(7));
+        PlannedRing ring = PlannedRing.create(
+                        random.nextInt(1, 20),
+                        zoneCount,
+                        List.of(1, 2, 3, 3, 3, 5).get(random.nextInt(6)))
+                .addNodes(random.nextInt(1, 8), zoneCount)
+                .removeNode(1);
+
+        assertThat(countMisroutedRanges(ring, RingTokens.compute(ring.toState())))
+                .isZero();
+    }
+
+    @Test
+    void driverThatLearnsOnlyNewNodesComputesTrueReplicas() {
+        PlannedRing ring = PlannedRing.create(3, 3, 3);
+        Map<Integer, List<Long>> knownTokens = new HashMap<>(RingTokens.compute(ring.toState()));
+        for (int addedCount : new int[] {9, 1, 2, 30}) {
+            ring = ring.addNodes(addedCount, 3);
+            RingTokens.compute(ring.toState()).forEach(knownTokens::putIfAbsent);
+
+            assertThat(countMisroutedRanges(ring, knownTokens)).isZero();
+        }
+    }
+
+    @Test
+    void oracleDetectsOutdatedTokens() {
+        PlannedRing ring = PlannedRing.create(6, 3, 3);
+
+        assertThat(countMisroutedRanges(ring.addNodes(3, 3), RingTokens.compute(ring.toState())))
+                .isPositive();
+    }
+
+    @Test
+    void runsOfRangesShareOneToken() {
+        assertThat(RingTokens.compute(PlannedRing.create(300, 3, 3).toState()).values())
+                .hasSize(300)
+                .allMatch(tokens -> tokens.size() <= 2);
+    }
+
+    @Test
+    void replacedNodeIsNotListedBesideItsReplacement() {
+        PlannedRing ring = PlannedRing.create(3, 3, 3);
+        Node replacement = new Node(4, new UUID(0, 4), ring.nodes().getFirst().descriptor(), NodeState.JOINING);
+        List<Node> nodes =
+                Stream.concat(ring.nodes().stream(), Stream.of(replacement)).toList();
+
+        assertThat(RingTokens.compute(new PlannedRing(nodes, 3, ring.goals()).toState()))
+                .containsOnlyKeys(2, 3);
+    }
+
+    private static long countMisroutedRanges(PlannedRing ring, Map<Integer, List<Long>> tokens) {
+        ClusterState state = ring.toState();
+        TreeMap<Token, com.datastax.oss.driver.api.core.metadata.Node> owners = new TreeMap<>();
+        tokens.forEach((nodeId, nodeTokens) -> {
+            var node = createFake(
+                    com.datastax.oss.driver.api.core.metadata.Node.class,
+                    Map.of(
+                            "getDatacenter",
+                            "dc1",
+                            "getRack",
+                            state.getNode(nodeId).getZone(),
+                            "hashCode",
+                            nodeId));
+            nodeTokens.forEach(token -> assertThat(owners.put(new Murmur3Token(token), node) == null)
+                    .as("tokens are unique")
+                    .isTrue());
+        });
+        var replicasByToken = new DefaultReplicationStrategyFactory(
+                        createFake(InternalDriverContext.class, Map.of("getSessionName", "test")))
+                .newInstance(Map.of(
+                        "class",
+                        "org.apache.cassandra.locator.NetworkTopologyStrategy",
+                        "dc1",
+                        Integer.toString(ring.replicationFactor())))
+                .computeReplicasByToken(owners, List.copyOf(owners.keySet()));
+        return IntStream.range(0, RANGE_COUNT)
+                .filter(range -> LongStream.of(
+                                RANGES.getFirstToken(range), RANGES.getLastToken(range) - MISROUTED_TOKEN_COUNT)
+                        .anyMatch(token -> {
+                            var replicas = replicasByToken.get(owners.ceilingKey(new Murmur3Token(token)));
+                            return !NodeSet.of(replicas.stream()
+                                            .mapToInt(Object::hashCode)
+                                            .toArray())
+                                    .equals(ring.goals().get(range));
+                        }))
+                .count();
+    }
+
+    /** An instance of a driver interface whose methods return {@code results}, by name. */
+    private static <T> T createFake(Class<T> type, Map<String, Object> results) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                (proxy, method, arguments) ->
+                        method.getName().equals("equals") ? proxy == arguments[0] : results.get(method.getName())));
+    }
+}
