@@ -53,6 +53,15 @@ public class CqlException extends RuntimeException {
         return new CqlException(ErrorCode.AUTH_ERROR, message);
     }
 
+    public static CqlException truncateError(String message) {
+        return new CqlException(ErrorCode.TRUNCATE_ERROR, message);
+    }
+
+    /** A defect in this node. Some drivers resend after it, so the request must not have been applied. */
+    public static CqlException serverError(String message) {
+        return new CqlException(ErrorCode.SERVER_ERROR, message);
+    }
+
     /** The error for a failed {@code Database.read}. */
     public static CqlException ofReadFailure(Failure failure) {
         return failure == Failure.TIMEOUT

@@ -5,8 +5,9 @@ import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** An immutable value kept in a {@link Register}, decoded once for each version. Thread-safe. */
 public final class StoredValue<T> {
@@ -28,15 +29,7 @@ public final class StoredValue<T> {
 
     public record Snapshot<T>(long version, T value) {}
 
-    /** One change of the value. Its methods run on the executor, and {@link #apply} may run several times. */
-    public interface Update<T> {
-        /** Returns the new value, or throws a {@link CqlException}. An equal value is not written. */
-        T apply(T current);
-
-        void onSuccess(T before, T after);
-
-        void onError(RuntimeException error);
-    }
+    public record Change<T>(T before, T after) {}
 
     private final Register register;
     private final Codec<T> codec;
@@ -71,45 +64,37 @@ public final class StoredValue<T> {
         register.addListener(_ -> executor.execute(listener));
     }
 
-    /** Catches up with the cluster, then runs one of the two callbacks on the executor. */
-    public void refresh(Runnable onSuccess, Consumer<Failure> onFailure) {
-        register.refresh(createCallback(_ -> onSuccess.run(), onFailure));
+    /** Catches up with the cluster. Any failure is Unavailable or Overloaded, because nothing was written. */
+    public CompletableFuture<Snapshot<T>> refresh() {
+        CompletableFuture<Register.Value> refreshed = new CompletableFuture<>();
+        register.refresh(createCallback(refreshed, Failure.UNAVAILABLE));
+        return refreshed.thenApplyAsync(_ -> getSnapshot(), executor);
     }
 
-    /** Applies {@code update} atomically to the cluster's current value. */
-    public void update(Update<T> update) {
-        refresh(
-                () -> attemptUpdate(update, MAX_ATTEMPT_COUNT),
-                // Nothing has been written yet, so a timeout is a definite failure too.
-                failure -> update.onError(
-                        CqlException.ofWriteFailure(failure == Failure.TIMEOUT ? Failure.UNAVAILABLE : failure)));
+    /**
+     * Applies {@code edit} atomically to the cluster's current value. It runs on the executor, possibly several times,
+     * and may throw to fail the update. An unchanged value is not written.
+     */
+    public CompletableFuture<Change<T>> update(UnaryOperator<T> edit) {
+        return refresh().thenComposeAsync(_ -> attemptUpdate(edit, MAX_ATTEMPT_COUNT), executor);
     }
 
-    private void attemptUpdate(Update<T> update, int remainingAttemptCount) {
-        try {
-            if (remainingAttemptCount == 0) {
-                throw CqlException.ofWriteFailure(Failure.OVERLOADED);
-            }
-            Snapshot<T> before = getSnapshot();
-            T after = update.apply(before.value());
-            if (after.equals(before.value())) {
-                update.onSuccess(after, after);
-                return;
-            }
-            Consumer<Boolean> onResult = isWritten -> {
-                if (isWritten) {
-                    update.onSuccess(before.value(), after);
-                } else {
-                    attemptUpdate(update, remainingAttemptCount - 1);
-                }
-            };
-            register.compareAndSet(
-                    before.version(),
-                    encode(after),
-                    createCallback(onResult, failure -> update.onError(CqlException.ofWriteFailure(failure))));
-        } catch (RuntimeException error) {
-            update.onError(error);
+    private CompletableFuture<Change<T>> attemptUpdate(UnaryOperator<T> edit, int remainingAttemptCount) {
+        if (remainingAttemptCount == 0) {
+            throw CqlException.ofWriteFailure(Failure.OVERLOADED);
         }
+        Snapshot<T> current = getSnapshot();
+        Change<T> change = new Change<>(current.value(), edit.apply(current.value()));
+        if (change.after().equals(change.before())) {
+            return CompletableFuture.completedFuture(change);
+        }
+        CompletableFuture<Boolean> written = new CompletableFuture<>();
+        register.compareAndSet(current.version(), encode(change.after()), createCallback(written, Failure.TIMEOUT));
+        return written.thenComposeAsync(
+                isWritten -> isWritten
+                        ? CompletableFuture.completedFuture(change)
+                        : attemptUpdate(edit, remainingAttemptCount - 1),
+                executor);
     }
 
     private byte[] encode(T value) {
@@ -132,16 +117,17 @@ public final class StoredValue<T> {
         return codec.read(reader);
     }
 
-    private <R> Callback<R> createCallback(Consumer<R> onSuccess, Consumer<Failure> onFailure) {
+    private static <R> Callback<R> createCallback(CompletableFuture<R> future, Failure timeoutMeaning) {
         return new Callback<>() {
             @Override
             public void onSuccess(R result) {
-                executor.execute(() -> onSuccess.accept(result));
+                future.complete(result);
             }
 
             @Override
             public void onFailure(Failure failure) {
-                executor.execute(() -> onFailure.accept(failure));
+                future.completeExceptionally(
+                        CqlException.ofWriteFailure(failure == Failure.TIMEOUT ? timeoutMeaning : failure));
             }
         };
     }

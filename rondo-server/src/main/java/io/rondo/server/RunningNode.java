@@ -3,9 +3,12 @@ package io.rondo.server;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.ChannelHandler;
+import io.rondo.cql.command.Commands;
+import io.rondo.cql.request.RequestProcessor;
 import io.rondo.membership.Membership;
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.host.MembershipListener;
+import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
@@ -38,9 +41,11 @@ import io.rondo.server.security.TlsContexts;
 import io.rondo.storage.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -80,6 +85,7 @@ final class RunningNode implements MembershipListener {
     private final Acceptor acceptor;
     private final CompletableFuture<EngineGroup> startedEngines = new CompletableFuture<>();
     private volatile Phase phase = Phase.WAITING;
+    private @Nullable ClientService clients;
 
     // Confined to the control loop.
     private @Nullable EngineGroup engines;
@@ -149,7 +155,7 @@ final class RunningNode implements MembershipListener {
         }
         if (awaitUnlessTerminated(startedEngines)) {
             awaitRestartHandshake(startedEngines.join());
-            phase = Phase.SERVING;
+            startClients();
         }
     }
 
@@ -166,6 +172,9 @@ final class RunningNode implements MembershipListener {
     void stop() throws IOException, InterruptedException {
         LOGGER.info("Stopping");
         phase = Phase.STOPPING;
+        if (clients != null) {
+            clients.drain();
+        }
         loops.stop();
         observations.save();
     }
@@ -224,9 +233,7 @@ final class RunningNode implements MembershipListener {
                 loops.getEngineLoops(),
                 storage,
                 membership,
-                Membership.extendDecoder(_ -> {
-                    throw new IllegalArgumentException("unknown command");
-                }),
+                Membership.extendDecoder(Commands::decode),
                 connector,
                 handshaker,
                 loopMetrics,
@@ -249,6 +256,22 @@ final class RunningNode implements MembershipListener {
             }
             Thread.sleep(HANDSHAKE_POLL_MILLIS);
         }
+    }
+
+    private void startClients() throws IOException {
+        RequestProcessor processor = new RequestProcessor(
+                database,
+                membership.getRegister(RegisterName.SCHEMA),
+                requireNonNull(driverView),
+                membership.getClock(),
+                Executors.newFixedThreadPool(
+                        identity.loopCount(),
+                        Thread.ofPlatform().name("cql-", 0).daemon().factory()));
+        InetSocketAddress address =
+                config.getSocketAddress(config.getDescriptor().clientPort());
+        clients = new ClientService(loops, address, tls == null ? null : tls.cqlServer(), processor);
+        phase = Phase.SERVING;
+        LOGGER.info("Serving CQL on {}:{}", address.getHostString(), address.getPort());
     }
 
     private boolean awaitUnlessTerminated(CompletableFuture<?> future) {

@@ -1,5 +1,7 @@
 package io.rondo.cql.bytes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -74,6 +76,10 @@ public final class ByteReader {
 
     public byte[] readBytes() {
         return readRaw(readVarint());
+    }
+
+    public String readString() {
+        return new String(readBytes(), UTF_8);
     }
 
     public byte @Nullable [] readNullableBytes() {

@@ -1,5 +1,7 @@
 package io.rondo.cql.bytes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -60,6 +62,10 @@ public final class ByteWriter {
 
     public ByteWriter writeBytes(byte[] bytes) {
         return writeVarint(bytes.length).writeRaw(bytes);
+    }
+
+    public ByteWriter writeString(String text) {
+        return writeBytes(text.getBytes(UTF_8));
     }
 
     public ByteWriter writeNullableBytes(byte @Nullable [] bytes) {

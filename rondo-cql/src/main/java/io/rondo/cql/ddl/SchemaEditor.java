@@ -71,6 +71,11 @@ public final class SchemaEditor {
         };
     }
 
+    /** Returns a schema in which the table has a new ID, and therefore no rows. */
+    public Schema truncateTable(QualifiedName name) {
+        return editTable(name, false, (keyspace, table) -> keyspace.withTable(table.withId(schema.nextTableId())));
+    }
+
     /** What the client should know about the statements applied so far. */
     public List<String> getWarnings() {
         return warnings;

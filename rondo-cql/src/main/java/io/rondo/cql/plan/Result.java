@@ -1,6 +1,8 @@
 package io.rondo.cql.plan;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a statement. */
@@ -17,5 +19,12 @@ public sealed interface Result {
      * @param pagingState null on the last page
      */
     record Rows(List<ColumnSpec> columns, List<byte[] @Nullable []> rows, byte @Nullable [] pagingState)
-            implements Result {}
+            implements Result {
+        /** A single page without null values. */
+        public static Rows of(List<ColumnSpec> columns, Stream<Stream<byte[]>> rows) {
+            List<byte[] @Nullable []> arrays = new ArrayList<>();
+            rows.forEachOrdered(row -> arrays.add(row.toArray(byte[][]::new)));
+            return new Rows(columns, arrays, null);
+        }
+    }
 }

@@ -5,7 +5,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,12 @@ public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, BitSet re
      */
     public boolean mayBeRedefined(Table table) {
         return redefinedNames.get(getFilterIndex(table));
+    }
+
+    /** Matches the IDs that DROP and TRUNCATE have retired. No later schema uses them, so their rows are garbage. */
+    public IntPredicate getRetiredTableIds() {
+        Set<Integer> liveIds = getTables().map(Table::id).collect(Collectors.toSet());
+        return id -> id > 0 && id < nextTableId && !liveIds.contains(id);
     }
 
     public Schema withKeyspace(Keyspace keyspace) {

@@ -10,7 +10,6 @@ import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.TupleType;
 import io.rondo.cql.type.UserType;
-import io.rondo.cql.type.Values;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -52,13 +51,13 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     }
 
     private static void writeKeyspace(Keyspace keyspace, ByteWriter writer) {
-        writeString(keyspace.name(), writer);
+        writer.writeString(keyspace.name());
         writer.writeList(List.copyOf(keyspace.types().values()), SchemaCodec::writeType)
                 .writeList(List.copyOf(keyspace.tables().values()), SchemaCodec::writeTable);
     }
 
     private static Keyspace readKeyspace(ByteReader reader) {
-        String name = readString(reader);
+        String name = reader.readString();
         return new Keyspace(
                 name,
                 indexByName(reader.readList(input -> (UserType) readType(input, name)), UserType::name),
@@ -66,27 +65,27 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     }
 
     private static void writeTable(Table table, ByteWriter writer) {
-        writeString(table.name(), writer);
+        writer.writeString(table.name());
         writer.writeVarint(table.id())
                 .writeList(table.columns(), SchemaCodec::writeColumn)
                 .writeVarint(table.nextColumnId())
                 .writeVarint(table.defaultTtlSeconds());
-        writeString(table.comment(), writer);
+        writer.writeString(table.comment());
     }
 
     private static Table readTable(ByteReader reader, String keyspace) {
         return new Table(
                 keyspace,
-                readString(reader),
+                reader.readString(),
                 reader.readVarint(),
                 reader.readList(input -> readColumn(input, keyspace)),
                 reader.readVarint(),
                 reader.readVarint(),
-                readString(reader));
+                reader.readString());
     }
 
     private static void writeColumn(Column column, ByteWriter writer) {
-        writeString(column.name(), writer);
+        writer.writeString(column.name());
         writer.writeVarint(column.id());
         writeType(column.type(), writer);
         writer.writeByte(column.kind().ordinal())
@@ -96,7 +95,7 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
 
     private static Column readColumn(ByteReader reader, String keyspace) {
         return new Column(
-                readString(reader),
+                reader.readString(),
                 reader.readVarint(),
                 readType(reader, keyspace),
                 Column.Kind.values()[reader.readByte()],
@@ -113,8 +112,8 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
             case MapType _ -> writer.writeByte(MAP);
             case TupleType _ -> writer.writeByte(TUPLE);
             case UserType userType -> {
-                writeString(userType.name(), writer.writeByte(USER));
-                writer.writeList(userType.fieldNames(), SchemaCodec::writeString);
+                writer.writeByte(USER).writeString(userType.name());
+                writer.writeList(userType.fieldNames(), (name, output) -> output.writeString(name));
             }
         }
     }
@@ -131,17 +130,9 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
             case TUPLE -> new TupleType(subtypes);
             case USER ->
                 new UserType(
-                        keyspace, readString(reader), reader.readList(SchemaCodec::readString), subtypes, isFrozen);
+                        keyspace, reader.readString(), reader.readList(ByteReader::readString), subtypes, isFrozen);
             default -> throw new IllegalArgumentException("Unknown type tag " + tag);
         };
-    }
-
-    private static void writeString(String text, ByteWriter writer) {
-        writer.writeBytes(Values.ofText(text));
-    }
-
-    private static String readString(ByteReader reader) {
-        return Values.toText(reader.readBytes());
     }
 
     private static <T> Map<String, T> indexByName(List<T> elements, Function<T, String> getName) {

@@ -59,6 +59,10 @@ public record Table(
         return column;
     }
 
+    public Table withId(int newId) {
+        return new Table(keyspace, name, newId, columns, nextColumnId, defaultTtlSeconds, comment);
+    }
+
     public Table withColumns(List<Column> newColumns) {
         int highestId = newColumns.stream().mapToInt(Column::id).max().orElseThrow();
         return new Table(

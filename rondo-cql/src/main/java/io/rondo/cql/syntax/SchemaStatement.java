@@ -8,6 +8,21 @@ public sealed interface SchemaStatement extends Statement {
     /** Whether the statement has IF EXISTS or IF NOT EXISTS. */
     boolean isConditional();
 
+    /** The name of the table or type; for a keyspace, its name in both parts. */
+    default QualifiedName getTarget() {
+        return switch (this) {
+            case CreateKeyspace create -> new QualifiedName(create.keyspace(), create.keyspace());
+            case AlterKeyspace alter -> new QualifiedName(alter.keyspace(), alter.keyspace());
+            case DropKeyspace drop -> new QualifiedName(drop.keyspace(), drop.keyspace());
+            case CreateTable create -> create.table();
+            case AlterTable alter -> alter.table();
+            case DropTable drop -> drop.table();
+            case CreateType create -> create.type();
+            case AlterType alter -> alter.type();
+            case DropType drop -> drop.type();
+        };
+    }
+
     record CreateKeyspace(String keyspace, boolean isConditional, Map<String, Expression> options)
             implements SchemaStatement {}
 

@@ -1,5 +1,6 @@
 package io.rondo.cql.system;
 
+import io.rondo.cql.ddl.Replication;
 import io.rondo.protocol.ring.Ranges;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -37,6 +38,10 @@ public interface ClusterView {
     String getClusterName();
 
     int getReplicationFactor();
+
+    default Replication getReplication() {
+        return new Replication(getLocalNode().datacenter(), getReplicationFactor());
+    }
 
     Ranges getRanges();
 

@@ -1,0 +1,142 @@
+package io.rondo.cql.auth;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.rondo.cql.CqlException;
+import io.rondo.cql.StoredValue;
+import io.rondo.cql.plan.Result;
+import io.rondo.cql.schema.SchemaScope;
+import io.rondo.cql.syntax.RoleStatement;
+import io.rondo.cql.syntax.RoleStatement.Permission;
+import io.rondo.cql.syntax.RoleStatement.Resource;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.Register;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's view of the cluster's roles. There are none until {@link #setSuperuser} creates one. Thread-safe and
+ * non-blocking; a future fails with a {@link CqlException} as its cause.
+ */
+public final class AccessControl {
+    private static final int MAX_QUEUED_HASHES = 256;
+    private static final int MAX_REMEMBERED_LOGINS = 10_000;
+
+    private final StoredValue<Roles> roles;
+    private final Executor hashExecutor;
+    private final Semaphore hashPermits = new Semaphore(MAX_QUEUED_HASHES);
+
+    /** Lets applications reconnect by the thousand, also while wrong passwords fill the hash queue. */
+    private final Cache<String, Boolean> verifiedFingerprints = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_REMEMBERED_LOGINS)
+            .build();
+
+    /**
+     * Creates the view. Neither executor may reject tasks.
+     *
+     * @param executor runs short tasks
+     * @param hashExecutor hashes passwords, which takes about 0.1 s each
+     */
+    public AccessControl(Register register, Executor executor, Executor hashExecutor) {
+        roles = new StoredValue<>(register, new Roles.Codec(), executor);
+        this.hashExecutor = hashExecutor;
+    }
+
+    /** Creates or resets a superuser. For operators who are authenticated by other means. */
+    public CompletableFuture<?> setSuperuser(String name, String password) {
+        return runHash(() -> PasswordHash.create(password))
+                .thenCompose(hash -> roles.update(current -> current.withRole(
+                        current.byName().getOrDefault(name, Role.create(name)).withOptions(hash, true, true))));
+    }
+
+    public CompletableFuture<Identity> logIn(String name, String password) {
+        StoredValue.Snapshot<Roles> cached = roles.getSnapshot();
+        if (isRemembered(findPassword(cached.value(), name), password)) {
+            return CompletableFuture.completedFuture(createIdentity(name, cached));
+        }
+        // The role may be new. If the register is unavailable, the cached roles still serve.
+        return roles.refresh()
+                .exceptionally(_ -> roles.getSnapshot())
+                .thenCompose(snapshot -> runHash(() -> verify(name, password, snapshot)));
+    }
+
+    /** {@code identity} under the newest roles that this node knows. */
+    public Identity getCurrent(Identity identity) {
+        if (identity.getVersion() == roles.getVersion()) {
+            return identity;
+        }
+        StoredValue.Snapshot<Roles> snapshot = roles.getSnapshot();
+        return identity.under(snapshot.value(), snapshot.version());
+    }
+
+    /** Fails unless {@code identity} holds {@code required} under the cluster's current roles. */
+    public CompletableFuture<?> authorize(Identity identity, List<Grant> required) {
+        return roles.refresh()
+                .exceptionally(_ -> roles.getSnapshot())
+                .thenRun(() -> getCurrent(identity).checkHolds(required));
+    }
+
+    public CompletableFuture<Result> execute(RoleStatement statement, Identity actor, SchemaScope scope) {
+        String password = switch (statement) {
+            case RoleStatement.CreateRole create -> create.options().password();
+            case RoleStatement.AlterRole alter -> alter.options().password();
+            default -> null;
+        };
+        Function<@Nullable PasswordHash, CompletableFuture<StoredValue.Change<Roles>>> update =
+                hash -> roles.update(current -> new RoleEditor(current, actor, scope).apply(statement, hash));
+        return (password == null
+                        ? update.apply(null)
+                        : runHash(() -> PasswordHash.create(password)).thenCompose(update))
+                .thenApply(change -> new RoleEditor(change.before(), actor, scope).getResult(statement));
+    }
+
+    /** Revokes all grants in a resource that was just created or dropped, and gives its {@code creator} all on it. */
+    public CompletableFuture<?> resetGrants(Resource resource, @Nullable Identity creator) {
+        String owner = creator == null || creator.isSuperuser() ? null : creator.getName();
+        return roles.update(current -> Roles.of(current.stream()
+                .map(role -> role.editGrants(grants -> {
+                    grants.removeIf(grant -> Grant.contains(resource, grant.resource()));
+                    if (role.name().equals(owner)) {
+                        Stream.of(Permission.values())
+                                .filter(permission -> RoleEditor.isApplicable(permission, resource))
+                                .forEach(permission -> grants.add(new Grant(permission, resource)));
+                    }
+                }))));
+    }
+
+    private Identity verify(String name, String password, StoredValue.Snapshot<Roles> snapshot) {
+        PasswordHash hash = findPassword(snapshot.value(), name);
+        if (!isRemembered(hash, password) && !hash.matches(password)) {
+            throw CqlException.badCredentials("The role name or the password is incorrect");
+        }
+        verifiedFingerprints.put(hash.computeFingerprint(password), true);
+        return createIdentity(name, snapshot);
+    }
+
+    private boolean isRemembered(PasswordHash hash, String password) {
+        return verifiedFingerprints.getIfPresent(hash.computeFingerprint(password)) != null;
+    }
+
+    private static PasswordHash findPassword(Roles roles, String name) {
+        Role role = roles.byName().get(name);
+        return role == null || !role.canLogin() || role.password() == null ? PasswordHash.NONE : role.password();
+    }
+
+    private static Identity createIdentity(String name, StoredValue.Snapshot<Roles> snapshot) {
+        return new Identity(name, snapshot.value().getRole(name).id(), snapshot.value(), snapshot.version());
+    }
+
+    private <T> CompletableFuture<T> runHash(Supplier<T> task) {
+        if (!hashPermits.tryAcquire()) {
+            return CompletableFuture.failedFuture(CqlException.ofWriteFailure(Failure.OVERLOADED));
+        }
+        return CompletableFuture.supplyAsync(task, hashExecutor).whenComplete((_, _) -> hashPermits.release());
+    }
+}

@@ -1,0 +1,85 @@
+package io.rondo.cql.auth;
+
+import io.rondo.cql.schema.SchemaScope;
+import io.rondo.cql.syntax.DataStatement;
+import io.rondo.cql.syntax.QualifiedName;
+import io.rondo.cql.syntax.RoleStatement;
+import io.rondo.cql.syntax.RoleStatement.Permission;
+import io.rondo.cql.syntax.RoleStatement.Resource;
+import io.rondo.cql.syntax.SchemaStatement;
+import io.rondo.cql.syntax.Statement;
+import io.rondo.cql.system.SystemSchema;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A permission on a resource: one that a role holds, or that a statement requires. */
+public record Grant(Permission permission, Resource resource) {
+    static final Resource ALL_KEYSPACES = new Resource(null, null);
+
+    /** Whether {@code inner} is {@code outer} or lies in it. */
+    static boolean contains(Resource outer, Resource inner) {
+        return outer.keyspace() == null
+                || (outer.keyspace().equals(inner.keyspace())
+                        && (outer.table() == null || outer.table().equals(inner.table())));
+    }
+
+    /** The grants that {@code statement} requires. The checks of a {@link RoleStatement} depend on the roles instead. */
+    public static List<Grant> getRequired(Statement statement, SchemaScope scope) {
+        return streamRequired(statement, scope)
+                .filter(grant -> !isPublic(grant))
+                .distinct()
+                .toList();
+    }
+
+    private static boolean isPublic(Grant grant) {
+        String keyspace = grant.resource.keyspace();
+        return grant.permission == Permission.SELECT && keyspace != null && SystemSchema.isSystemKeyspace(keyspace);
+    }
+
+    private static Stream<Grant> streamRequired(Statement statement, SchemaScope scope) {
+        return switch (statement) {
+            case DataStatement.Select select -> Stream.of(onTable(Permission.SELECT, select.table(), scope));
+            // The result of a condition shows the row.
+            case DataStatement.Modification write ->
+                Stream.of(Permission.MODIFY, Permission.SELECT)
+                        .limit(write.condition().kind() == DataStatement.Condition.Kind.NONE ? 1 : 2)
+                        .map(permission -> onTable(permission, write.table(), scope));
+            case DataStatement.Batch batch -> batch.statements().stream().flatMap(part -> streamRequired(part, scope));
+            case DataStatement.Transaction transaction ->
+                Stream.<Statement>concat(
+                                Stream.concat(
+                                        transaction.lets().stream().map(DataStatement.Let::select),
+                                        Stream.ofNullable(transaction.select())),
+                                transaction.statements().stream())
+                        .flatMap(part -> streamRequired(part, scope));
+            case Statement.Truncate truncate -> Stream.of(onTable(Permission.MODIFY, truncate.table(), scope));
+            case SchemaStatement change -> Stream.of(getRequiredForChange(change, scope));
+            case Statement.Use _, Statement.Describe _, RoleStatement _ -> Stream.of();
+        };
+    }
+
+    private static Grant getRequiredForChange(SchemaStatement statement, SchemaScope scope) {
+        Resource keyspace = new Resource(scope.getKeyspaceName(statement.getTarget()), null);
+        return switch (statement) {
+            case SchemaStatement.CreateKeyspace _ -> new Grant(Permission.CREATE, ALL_KEYSPACES);
+            case SchemaStatement.CreateTable _, SchemaStatement.CreateType _ -> new Grant(Permission.CREATE, keyspace);
+            case SchemaStatement.AlterKeyspace _, SchemaStatement.AlterType _ -> new Grant(Permission.ALTER, keyspace);
+            case SchemaStatement.DropKeyspace _, SchemaStatement.DropType _ -> new Grant(Permission.DROP, keyspace);
+            case SchemaStatement.AlterTable alter -> onTable(Permission.ALTER, alter.table(), scope);
+            case SchemaStatement.DropTable drop -> onTable(Permission.DROP, drop.table(), scope);
+        };
+    }
+
+    private static Grant onTable(Permission permission, QualifiedName table, SchemaScope scope) {
+        return new Grant(permission, new Resource(scope.getKeyspaceName(table), table.name()));
+    }
+
+    String formatResource() {
+        if (resource.keyspace() == null) {
+            return "<all keyspaces>";
+        }
+        return resource.table() == null
+                ? "<keyspace " + resource.keyspace() + ">"
+                : "<table " + resource.keyspace() + "." + resource.table() + ">";
+    }
+}

@@ -1,0 +1,2 @@
+/** Password login, roles and permissions. */
+package io.rondo.cql.auth;

@@ -1,0 +1,24 @@
+package io.rondo.cql.request;
+
+import io.rondo.cql.StoredValue;
+import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.system.ClusterView;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.host.Clock;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What statements need from the node.
+ *
+ * @param executor runs work that is too slow for an event loop
+ * @param accessControl null if clients need not log in
+ */
+record Environment(
+        Database database,
+        StoredValue<Schema> schema,
+        ClusterView cluster,
+        Clock clock,
+        Executor executor,
+        @Nullable AccessControl accessControl) {}

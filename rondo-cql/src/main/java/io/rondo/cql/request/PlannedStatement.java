@@ -1,0 +1,122 @@
+package io.rondo.cql.request;
+
+import com.datastax.oss.protocol.internal.response.result.Prepared;
+import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
+import io.rondo.cql.CqlException;
+import io.rondo.cql.StoredValue;
+import io.rondo.cql.auth.Grant;
+import io.rondo.cql.plan.ColumnSpec;
+import io.rondo.cql.plan.Plan;
+import io.rondo.cql.plan.Result;
+import io.rondo.cql.planner.Planner;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaScope;
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.syntax.DataStatement;
+import io.rondo.cql.syntax.ParsedStatement;
+import io.rondo.cql.syntax.Statement;
+import io.rondo.cql.system.SystemSchema;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A statement, resolved against one version of the schema. Immutable. */
+final class PlannedStatement {
+    private final ParsedStatement parsed;
+    private final @Nullable String keyspace;
+    private final long schemaVersion;
+    private final @Nullable Plan plan;
+    private final @Nullable Table generatedTable;
+    private final List<Grant> requiredGrants;
+    private final List<ColumnSpec> resultColumns;
+    private final RowsMetadata resultMetadata;
+    private final @Nullable RowsMetadata skippedMetadata;
+
+    PlannedStatement(ParsedStatement parsed, @Nullable String sessionKeyspace, StoredValue.Snapshot<Schema> schema) {
+        this.parsed = parsed;
+        schemaVersion = schema.version();
+        SchemaScope scope = SystemSchema.createScope(schema.value(), sessionKeyspace);
+        if (parsed.statement() instanceof DataStatement statement) {
+            plan = Planner.plan(statement, parsed.markerCount(), scope);
+            keyspace = scope.usesSessionKeyspace() ? sessionKeyspace : null;
+            resultColumns = plan.getResultColumns();
+        } else if (parsed.markerCount() > 0) {
+            throw CqlException.invalid("Only statements that read or write rows can have bind markers");
+        } else {
+            plan = null;
+            keyspace = sessionKeyspace;
+            resultColumns = List.of();
+        }
+        requiredGrants = Grant.getRequired(parsed.statement(), scope);
+        Set<Table> tables = scope.getUsedTables();
+        if (isWrite() && tables.stream().anyMatch(table -> SystemSchema.isSystemKeyspace(table.keyspace()))) {
+            throw CqlException.unauthorized("System tables can only be read, with a plain SELECT");
+        }
+        generatedTable =
+                tables.stream().filter(SystemSchema::isGenerated).findAny().orElse(null);
+        RowsMetadata countOnly = Responses.toSkippedMetadata(resultColumns.size(), null);
+        resultMetadata = resultColumns.isEmpty() ? countOnly : Responses.toMetadata(resultColumns, null, null);
+        skippedMetadata = tables.stream().anyMatch(schema.value()::mayBeRedefined) ? null : countOnly;
+    }
+
+    PlannedStatement replan(StoredValue.Snapshot<Schema> schema) {
+        return new PlannedStatement(parsed, keyspace, schema);
+    }
+
+    Statement getStatement() {
+        return parsed.statement();
+    }
+
+    /** The keyspace of the session that planned the statement, or null if the meaning does not depend on it. */
+    @Nullable
+    String getKeyspace() {
+        return keyspace;
+    }
+
+    long getSchemaVersion() {
+        return schemaVersion;
+    }
+
+    /** Null unless this is a {@link DataStatement}. */
+    @Nullable
+    Plan getPlan() {
+        return plan;
+    }
+
+    /** The system table that the node must generate for this SELECT. */
+    @Nullable
+    Table getGeneratedTable() {
+        return generatedTable;
+    }
+
+    List<Grant> getRequiredGrants() {
+        return requiredGrants;
+    }
+
+    boolean isWrite() {
+        return !(parsed.statement() instanceof DataStatement.Select);
+    }
+
+    Prepared toPrepared(byte[] id) {
+        List<ColumnSpec> variables = plan == null ? List.of() : plan.getVariables();
+        int[] keyIndexes = plan == null
+                ? null
+                : plan.getPartitionKeyIndexes().stream()
+                        .mapToInt(Integer::intValue)
+                        .toArray();
+        return new Prepared(id, null, Responses.toMetadata(variables, null, keyIndexes), resultMetadata);
+    }
+
+    /** The metadata for {@code rows}, without the columns if the client asks for that and is sure to know them. */
+    RowsMetadata getMetadata(Result.Rows rows, boolean isSkipRequested) {
+        boolean hasPreparedColumns = !resultColumns.isEmpty() && rows.columns().equals(resultColumns);
+        if (hasPreparedColumns && isSkipRequested && skippedMetadata != null) {
+            return rows.pagingState() == null
+                    ? skippedMetadata
+                    : Responses.toSkippedMetadata(resultColumns.size(), rows.pagingState());
+        }
+        return hasPreparedColumns && rows.pagingState() == null
+                ? resultMetadata
+                : Responses.toMetadata(rows.columns(), rows.pagingState(), null);
+    }
+}

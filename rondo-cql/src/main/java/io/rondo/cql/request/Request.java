@@ -1,0 +1,200 @@
+package io.rondo.cql.request;
+
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.protocol.internal.Frame;
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
+import com.datastax.oss.protocol.internal.request.Batch;
+import com.datastax.oss.protocol.internal.request.Execute;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.query.QueryOptions;
+import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
+import io.rondo.cql.CqlException;
+import io.rondo.cql.StoredValue;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.Plan;
+import io.rondo.cql.plan.Result;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.system.SystemTables;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.Ranges;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One request, from its frame to its response. One thread at a time works on it. */
+final class Request implements Execution {
+    private static final Logger LOG = LoggerFactory.getLogger(Request.class);
+    private static final String REQUEST_ID_KEY = "request-id";
+    private static final byte[] @Nullable [] NO_VALUES = {};
+
+    private final Environment environment;
+    private final Session session;
+    private final Frame frame;
+    private final QueryOptions options;
+    private Database database;
+    private Ranges ranges;
+    private byte[] @Nullable [] values = NO_VALUES;
+    private @Nullable PlannedStatement statement;
+    private boolean mayHaveWritten;
+    private boolean isAnswered;
+
+    Request(Environment environment, Session session, Frame frame) {
+        this.environment = environment;
+        this.session = session;
+        this.frame = frame;
+        options = switch (frame.message) {
+            case Execute execute -> execute.options;
+            case Query query -> query.options;
+            default -> QueryOptions.DEFAULT;
+        };
+        database = environment.database();
+        ranges = environment.cluster().getRanges();
+    }
+
+    Session getSession() {
+        return session;
+    }
+
+    void executeStatement(PlannedStatement planned, Plan plan) {
+        statement = planned;
+        values = BoundValues.bind(plan.getVariables(), options);
+        Table generatedTable = planned.getGeneratedTable();
+        if (generatedTable != null) {
+            database = SystemTables.generate(
+                    generatedTable, environment.cluster(), environment.schema().getSnapshot(), environment.clock());
+            ranges = SystemTables.RANGES;
+        }
+        mayHaveWritten = planned.isWrite();
+        plan.execute(this);
+    }
+
+    void executeBatch(Plan plan, List<ByteBuffer> batchValues) {
+        values = BoundValues.toArrays(batchValues);
+        mayHaveWritten = true;
+        plan.execute(this);
+    }
+
+    /** Wraps {@code step} so that an exception from it fails this request. */
+    Runnable guard(Runnable step) {
+        return () -> {
+            try {
+                step.run();
+            } catch (RuntimeException e) {
+                failWith(e);
+            }
+        };
+    }
+
+    /**
+     * Passes the result of {@code resolver} to {@code action}. If the resolver finds the statement invalid, this node may
+     * lack a recent schema change, so it fetches the schema and tries once more.
+     */
+    <T> void resolve(Function<StoredValue.Snapshot<Schema>, T> resolver, Consumer<T> action) {
+        StoredValue<Schema> schema = environment.schema();
+        T result;
+        try {
+            result = resolver.apply(schema.getSnapshot());
+        } catch (CqlException e) {
+            continueAfter(schema.refresh(), snapshot -> action.accept(resolver.apply(snapshot)));
+            return;
+        }
+        action.accept(result);
+    }
+
+    /** Runs {@code action} once {@code future} succeeds. A failure of either fails this request. */
+    <T> void continueAfter(CompletableFuture<T> future, Consumer<T> action) {
+        var _ = future.thenAccept(action).whenComplete((_, error) -> {
+            if (error != null) {
+                failWith(requireNonNull(error.getCause()));
+            }
+        });
+    }
+
+    void failWith(Throwable exception) {
+        if (exception instanceof CqlException error) {
+            fail(error);
+            return;
+        }
+        LOG.error("Unexpected failure of a request with opcode {}", frame.message.opcode, exception);
+        fail(
+                mayHaveWritten
+                        ? CqlException.ofWriteFailure(Failure.TIMEOUT)
+                        : CqlException.serverError(exception.toString()));
+    }
+
+    void respond(Message response) {
+        respond(response, List.of());
+    }
+
+    void respond(Message response, List<String> warnings) {
+        if (!isAnswered) {
+            isAnswered = true;
+            session.getResponder().respond(frame.streamId, response, warnings);
+        }
+    }
+
+    @Override
+    public void complete(Result result) {
+        if (!(result instanceof Result.Rows rows)) {
+            respond(com.datastax.oss.protocol.internal.response.result.Void.INSTANCE);
+            return;
+        }
+        RowsMetadata metadata = statement == null
+                ? Responses.toMetadata(rows.columns(), rows.pagingState(), null)
+                : statement.getMetadata(rows, options.skipMetadata && frame.message instanceof Execute);
+        respond(new RowsMessage(metadata, rows.rows()));
+    }
+
+    @Override
+    public void fail(CqlException error) {
+        int consistency = frame.message instanceof Batch batch ? batch.consistency : options.consistency;
+        // Drivers cannot decode an error with an unknown consistency level.
+        int knownConsistency = consistency <= ConsistencyLevel.LOCAL_ONE ? consistency : ConsistencyLevel.QUORUM;
+        respond(Responses.toError(error, knownConsistency, environment.cluster().getReplicationFactor()));
+    }
+
+    @Override
+    public byte[] @Nullable [] getValues() {
+        return values;
+    }
+
+    @Override
+    public int getPageSize() {
+        return options.pageSize > 0 ? options.pageSize : Integer.MAX_VALUE;
+    }
+
+    @Override
+    public byte @Nullable [] getPagingState() {
+        return BoundValues.toArray(options.pagingState);
+    }
+
+    @Override
+    public byte @Nullable [] getRequestId() {
+        return BoundValues.toArray(frame.customPayload.get(REQUEST_ID_KEY));
+    }
+
+    @Override
+    public Database getDatabase() {
+        return database;
+    }
+
+    @Override
+    public Ranges getRanges() {
+        return ranges;
+    }
+
+    @Override
+    public Clock getClock() {
+        return environment.clock();
+    }
+}

@@ -1,0 +1,336 @@
+package io.rondo.cql.request;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.protocol.internal.Frame;
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
+import com.datastax.oss.protocol.internal.request.AuthResponse;
+import com.datastax.oss.protocol.internal.request.Batch;
+import com.datastax.oss.protocol.internal.request.Execute;
+import com.datastax.oss.protocol.internal.request.Prepare;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.response.AuthSuccess;
+import com.datastax.oss.protocol.internal.response.Event;
+import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
+import io.rondo.cql.CqlException;
+import io.rondo.cql.StoredValue;
+import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.auth.Grant;
+import io.rondo.cql.auth.Identity;
+import io.rondo.cql.plan.Plan;
+import io.rondo.cql.planner.Planner;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaCodec;
+import io.rondo.cql.syntax.DataStatement;
+import io.rondo.cql.syntax.ParsedStatement;
+import io.rondo.cql.syntax.RoleStatement;
+import io.rondo.cql.syntax.SchemaStatement;
+import io.rondo.cql.syntax.Statement;
+import io.rondo.cql.syntax.StatementParser;
+import io.rondo.cql.system.ClusterView;
+import io.rondo.cql.system.Describer;
+import io.rondo.cql.system.SystemSchema;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.Register;
+import io.rondo.protocol.host.Clock;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers statements and logins for all connections of a node. Thread-safe and non-blocking: reads and
+ * writes of rows start on the calling thread, and slower work moves to the executor.
+ */
+public final class RequestProcessor {
+    /** Longer text is parsed on the executor. */
+    private static final int MAX_INLINE_TEXT_LENGTH = 8192;
+
+    private static final int MAX_QUEUED_REQUESTS = 4096;
+    private static final List<DataStatement.Batch.Kind> BATCH_KINDS = List.of(DataStatement.Batch.Kind.values());
+
+    private final Environment environment;
+    private final SchemaCommands schemaCommands;
+    private final PreparedStatements preparedStatements = new PreparedStatements();
+    private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_REQUESTS);
+
+    /** Creates the processor of a node whose clients need not log in. */
+    public RequestProcessor(
+            Database database, Register schemaRegister, ClusterView cluster, Clock clock, Executor executor) {
+        this(database, schemaRegister, cluster, clock, executor, null);
+    }
+
+    /**
+     * Creates the processor of a node.
+     *
+     * @param database thread-safe
+     * @param executor runs work that is too slow for an event loop. It must not reject tasks; this class bounds them.
+     * @param accessControl null if clients need not log in
+     */
+    public RequestProcessor(
+            Database database,
+            Register schemaRegister,
+            ClusterView cluster,
+            Clock clock,
+            Executor executor,
+            @Nullable AccessControl accessControl) {
+        environment = new Environment(
+                database,
+                new StoredValue<>(schemaRegister, new SchemaCodec(), executor),
+                cluster,
+                clock,
+                executor,
+                accessControl);
+        schemaCommands = new SchemaCommands(environment);
+        // Loading the parser and the system schema would otherwise stall an event loop at the first request.
+        executor.execute(() -> new PlannedStatement(
+                StatementParser.parse("SELECT * FROM system.local"),
+                null,
+                environment.schema().getSnapshot()));
+    }
+
+    public boolean requiresLogin() {
+        return environment.accessControl() != null;
+    }
+
+    /** The newest schema that this node knows. */
+    public Schema getSchema() {
+        return environment.schema().getSnapshot().value();
+    }
+
+    /** Passes every later change of the schema or the cluster to {@code listener}, on any thread. */
+    public void addEventListener(Consumer<Event> listener) {
+        Events.subscribe(environment, listener);
+    }
+
+    /** Starts the request in {@code frame}. The session's responder gets exactly one response. */
+    public void process(Session session, Frame frame) {
+        Request request = new Request(environment, session, frame);
+        try {
+            AccessControl accessControl = environment.accessControl();
+            if (accessControl != null && !session.isLoggedIn()) {
+                logIn(request, frame.message, accessControl);
+                return;
+            }
+            switch (frame.message) {
+                case Execute execute -> executePrepared(request, execute.queryId);
+                case Query query ->
+                    runBySize(
+                            request,
+                            query.query.length(),
+                            () -> planText(request, query.query, statement -> execute(request, statement)));
+                case Prepare prepare -> runOnExecutor(request, () -> prepare(request, prepare.cqlQuery));
+                case Batch batch -> runBySize(request, getTextLength(batch), () -> executeBatch(request, batch));
+                default -> throw CqlException.protocol("Unexpected message with opcode " + frame.message.opcode);
+            }
+        } catch (RuntimeException e) {
+            request.failWith(e);
+        }
+    }
+
+    /** The response to a request that was refused before {@link #process}. */
+    public Message toError(CqlException error) {
+        return Responses.toError(
+                error, ConsistencyLevel.QUORUM, environment.cluster().getReplicationFactor());
+    }
+
+    /** The token is that of SASL PLAIN: an ignored authorization ID, the role and the password, separated by NUL. */
+    private static void logIn(Request request, Message message, AccessControl accessControl) {
+        if (!(message instanceof AuthResponse response)) {
+            throw CqlException.protocol("Expected AUTH_RESPONSE, but got opcode " + message.opcode);
+        }
+        byte[] token = BoundValues.toArray(response.token);
+        String[] fields = token == null ? new String[0] : new String(token, UTF_8).split("\0", -1);
+        if (fields.length != 3) {
+            throw CqlException.badCredentials("The credentials are not in the form of SASL PLAIN");
+        }
+        request.continueAfter(accessControl.logIn(fields[1], fields[2]), identity -> {
+            request.getSession().setIdentity(identity);
+            request.respond(new AuthSuccess(null));
+        });
+    }
+
+    private void executePrepared(Request request, byte[] id) {
+        PlannedStatement statement = preparedStatements.find(id);
+        if (statement == null) {
+            request.respond(Responses.toUnprepared(id));
+        } else if (statement.getSchemaVersion() == environment.schema().getVersion()) {
+            execute(request, statement);
+        } else {
+            request.resolve(schema -> replan(id, statement, schema), current -> execute(request, current));
+        }
+    }
+
+    private PlannedStatement replan(byte[] id, PlannedStatement statement, StoredValue.Snapshot<Schema> schema) {
+        if (statement.getSchemaVersion() == schema.version()) {
+            return statement;
+        }
+        PlannedStatement current = statement.replan(schema);
+        preparedStatements.replace(id, current);
+        return current;
+    }
+
+    private void prepare(Request request, String text) {
+        if (text.length() > PreparedStatements.MAX_TEXT_LENGTH) {
+            throw CqlException.invalid("The statement has " + text.length()
+                    + " characters; the limit for a prepared statement is " + PreparedStatements.MAX_TEXT_LENGTH);
+        }
+        planText(
+                request,
+                text,
+                statement -> request.respond(statement.toPrepared(preparedStatements.add(text, statement))));
+    }
+
+    private static void planText(Request request, String text, Consumer<PlannedStatement> action) {
+        ParsedStatement parsed = StatementParser.parse(text);
+        String keyspace = request.getSession().getKeyspace();
+        request.resolve(schema -> new PlannedStatement(parsed, keyspace, schema), action);
+    }
+
+    private void execute(Request request, PlannedStatement statement) {
+        if (isPermitted(request, statement.getRequiredGrants())) {
+            executePermitted(request, statement);
+        } else {
+            authorize(request, statement.getRequiredGrants(), () -> executePermitted(request, statement));
+        }
+    }
+
+    private boolean isPermitted(Request request, List<Grant> required) {
+        AccessControl accessControl = environment.accessControl();
+        return accessControl == null
+                || request.getSession().getIdentity(accessControl).findDenial(required) == null;
+    }
+
+    /** Asks the cluster before refusing, because this node may lack a recent GRANT. */
+    private void authorize(Request request, List<Grant> required, Runnable action) {
+        AccessControl accessControl = requireNonNull(environment.accessControl());
+        request.continueAfter(
+                accessControl.authorize(request.getSession().getIdentity(accessControl), required), _ -> action.run());
+    }
+
+    private void executePermitted(Request request, PlannedStatement statement) {
+        Plan plan = statement.getPlan();
+        if (plan == null) {
+            runOnExecutor(request, () -> executeCommand(request, statement.getStatement(), statement.getKeyspace()));
+        } else if (statement.getGeneratedTable() != null) {
+            runOnExecutor(request, () -> request.executeStatement(statement, plan));
+        } else {
+            request.executeStatement(statement, plan);
+        }
+    }
+
+    private void executeCommand(Request request, Statement statement, @Nullable String keyspace) {
+        switch (statement) {
+            case Statement.Use use ->
+                request.resolve(
+                        schema -> SystemSchema.createScope(schema.value(), null).getKeyspace(use.keyspace()), found -> {
+                            request.getSession().setKeyspace(found.name());
+                            request.respond(new SetKeyspace(found.name()));
+                        });
+            case Statement.Describe describe ->
+                request.resolve(
+                        schema -> new Describer(schema.value(), keyspace, environment.cluster()).describe(describe),
+                        request::complete);
+            case Statement.Truncate truncate -> schemaCommands.truncate(request, truncate, keyspace);
+            case SchemaStatement change -> schemaCommands.changeSchema(request, change, keyspace);
+            case RoleStatement roleStatement -> executeRoleStatement(request, roleStatement, keyspace);
+            case DataStatement _ -> throw new IllegalArgumentException("A data statement runs through its plan");
+        }
+    }
+
+    private void executeRoleStatement(Request request, RoleStatement statement, @Nullable String keyspace) {
+        AccessControl accessControl = environment.accessControl();
+        if (accessControl == null) {
+            throw CqlException.unauthorized("Roles and permissions need a login, which is turned off on this node");
+        }
+        Identity actor = request.getSession().getIdentity(accessControl);
+        request.continueAfter(
+                environment
+                        .schema()
+                        .refresh()
+                        .thenCompose(schema -> accessControl.execute(
+                                statement, actor, SystemSchema.createScope(schema.value(), keyspace))),
+                request::complete);
+    }
+
+    private void executeBatch(Request request, Batch batch) {
+        if (batch.type < 0 || batch.type >= BATCH_KINDS.size()) {
+            throw CqlException.protocol("Unknown batch type " + batch.type);
+        }
+        String keyspace = request.getSession().getKeyspace();
+        List<Function<StoredValue.Snapshot<Schema>, PlannedStatement>> planners = new ArrayList<>();
+        for (Object entry : batch.queriesOrIds) {
+            if (entry instanceof byte[] id) {
+                PlannedStatement statement = preparedStatements.find(id);
+                if (statement == null) {
+                    request.respond(Responses.toUnprepared(id));
+                    return;
+                }
+                planners.add(schema -> replan(id, statement, schema));
+            } else {
+                ParsedStatement parsed = StatementParser.parse((String) entry);
+                planners.add(schema -> new PlannedStatement(parsed, keyspace, schema));
+            }
+        }
+        request.resolve(
+                schema ->
+                        planners.stream().map(planner -> planner.apply(schema)).toList(),
+                statements -> executeBatch(request, batch, statements));
+    }
+
+    private void executeBatch(Request request, Batch batch, List<PlannedStatement> statements) {
+        List<Plan> plans = new ArrayList<>(statements.size());
+        List<ByteBuffer> values = new ArrayList<>();
+        List<Grant> required = new ArrayList<>();
+        for (PlannedStatement statement : statements) {
+            if (!(statement.getStatement() instanceof DataStatement.Modification)) {
+                throw CqlException.invalid(
+                        "Statement " + plans.size() + " of the batch is not an INSERT, UPDATE or DELETE");
+            }
+            Plan plan = requireNonNull(statement.getPlan());
+            BoundValues.checkCount(plan.getVariables(), batch.values.get(plans.size()));
+            values.addAll(batch.values.get(plans.size()));
+            required.addAll(statement.getRequiredGrants());
+            plans.add(plan);
+        }
+        Plan combined = Planner.combine(BATCH_KINDS.get(batch.type), plans);
+        if (isPermitted(request, required)) {
+            request.executeBatch(combined, values);
+        } else {
+            authorize(request, required, () -> request.executeBatch(combined, values));
+        }
+    }
+
+    private static int getTextLength(Batch batch) {
+        int length = 0;
+        for (Object entry : batch.queriesOrIds) {
+            length += entry instanceof String text ? text.length() : 0;
+        }
+        return length;
+    }
+
+    private void runBySize(Request request, int textLength, Runnable step) {
+        if (textLength > MAX_INLINE_TEXT_LENGTH) {
+            runOnExecutor(request, step);
+        } else {
+            step.run();
+        }
+    }
+
+    private void runOnExecutor(Request request, Runnable step) {
+        if (!queuePermits.tryAcquire()) {
+            throw CqlException.ofWriteFailure(Failure.OVERLOADED);
+        }
+        environment.executor().execute(() -> {
+            queuePermits.release();
+            request.guard(step).run();
+        });
+    }
+}

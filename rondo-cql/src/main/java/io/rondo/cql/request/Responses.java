@@ -1,0 +1,70 @@
+package io.rondo.cql.request;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.response.error.AlreadyExists;
+import com.datastax.oss.protocol.internal.response.error.ReadTimeout;
+import com.datastax.oss.protocol.internal.response.error.Unavailable;
+import com.datastax.oss.protocol.internal.response.error.Unprepared;
+import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
+import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
+import io.rondo.cql.CqlException;
+import io.rondo.cql.ddl.AlreadyExistsException;
+import io.rondo.cql.plan.ColumnSpec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Converts errors and column descriptions to their native-protocol forms. */
+final class Responses {
+    /** Error messages quote the client's input, and have a 16-bit length on the wire. */
+    private static final int MAX_MESSAGE_LENGTH = 4096;
+
+    private Responses() {}
+
+    /** The counts say that no replica answered, so that no driver's default policy resends after a timeout. */
+    static Message toError(CqlException error, int consistency, int replicationFactor) {
+        if (error instanceof AlreadyExistsException exists) {
+            return new AlreadyExists(getMessage(error), exists.getKeyspace(), exists.getTable());
+        }
+        int majority = replicationFactor / 2 + 1;
+        return switch (error.getCode()) {
+            case ErrorCode.UNAVAILABLE -> new Unavailable(getMessage(error), consistency, majority, majority - 1);
+            case ErrorCode.READ_TIMEOUT -> new ReadTimeout(getMessage(error), consistency, 0, majority, false);
+            case ErrorCode.WRITE_TIMEOUT -> new WriteTimeout(getMessage(error), consistency, 0, majority, "CAS");
+            default -> new com.datastax.oss.protocol.internal.response.Error(error.getCode(), getMessage(error));
+        };
+    }
+
+    static Message toUnprepared(byte[] id) {
+        return new Unprepared("This node has no prepared statement with that ID", id);
+    }
+
+    static RowsMetadata toMetadata(
+            List<ColumnSpec> columns, byte @Nullable [] pagingState, int @Nullable [] partitionKeyIndexes) {
+        var specs = new ArrayList<com.datastax.oss.protocol.internal.response.result.ColumnSpec>(columns.size());
+        for (ColumnSpec column : columns) {
+            specs.add(new com.datastax.oss.protocol.internal.response.result.ColumnSpec(
+                    column.keyspace(),
+                    column.table(),
+                    column.name(),
+                    specs.size(),
+                    column.type().toRawType()));
+        }
+        return new RowsMetadata(specs, wrap(pagingState), partitionKeyIndexes, null);
+    }
+
+    static RowsMetadata toSkippedMetadata(int columnCount, byte @Nullable [] pagingState) {
+        return new RowsMetadata(columnCount, wrap(pagingState), null, null);
+    }
+
+    private static @Nullable ByteBuffer wrap(byte @Nullable [] bytes) {
+        return bytes == null ? null : ByteBuffer.wrap(bytes);
+    }
+
+    private static String getMessage(CqlException error) {
+        String message = error.getMessage();
+        return message.length() > MAX_MESSAGE_LENGTH ? message.substring(0, MAX_MESSAGE_LENGTH) + "..." : message;
+    }
+}

@@ -1,0 +1,56 @@
+package io.rondo.cql.request;
+
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.protocol.internal.Message;
+import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.auth.Identity;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one client connection that statements depend on. Thread-safe. */
+public final class Session {
+    /** Receives the one response to each request, on any thread. */
+    public interface Responder {
+        void respond(int streamId, Message response, List<String> warnings);
+    }
+
+    private final Responder responder;
+    private volatile @Nullable String keyspace;
+    private volatile @Nullable Identity identity;
+
+    public Session(Responder responder) {
+        this.responder = responder;
+    }
+
+    public boolean isLoggedIn() {
+        return identity != null;
+    }
+
+    /** The logged-in role, under the newest roles that the node knows. */
+    Identity getIdentity(AccessControl accessControl) {
+        Identity known = requireNonNull(identity);
+        Identity current = accessControl.getCurrent(known);
+        if (current != known) {
+            identity = current;
+        }
+        return current;
+    }
+
+    void setIdentity(Identity identity) {
+        this.identity = identity;
+    }
+
+    Responder getResponder() {
+        return responder;
+    }
+
+    @Nullable
+    String getKeyspace() {
+        return keyspace;
+    }
+
+    void setKeyspace(String keyspace) {
+        this.keyspace = keyspace;
+    }
+}

@@ -1,0 +1,124 @@
+package io.rondo.cql.system;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.StoredValue;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.Result;
+import io.rondo.cql.planner.Planner;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaScope;
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.syntax.DataStatement;
+import io.rondo.cql.syntax.Expression;
+import io.rondo.cql.syntax.Expression.Literal;
+import io.rondo.cql.syntax.QualifiedName;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.Ranges;
+import java.net.InetAddress;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Generates a system table by inserting its rows into a {@link MemoryDatabase}, so that an ordinary SELECT plan serves
+ * it with projections, restrictions and paging.
+ */
+public final class SystemTables {
+    /** The ranges of a generated table. A scan reads each one, so there are as few as possible. */
+    public static final Ranges RANGES = new Ranges(2);
+
+    private SystemTables() {}
+
+    /** A database that holds the current rows of {@code table}. */
+    public static Database generate(
+            Table table, ClusterView cluster, StoredValue.Snapshot<Schema> schema, Clock clock) {
+        Loader loader = new Loader(new MemoryDatabase(clock), clock);
+        SchemaScope scope = new SchemaScope(SystemSchema.SCHEMA, table.keyspace());
+        new SystemRows(cluster, schema)
+                .getRows(table)
+                .forEach(row -> Planner.plan(createInsert(table, row), 0, scope).execute(loader));
+        return loader.getDatabase();
+    }
+
+    private static DataStatement createInsert(Table table, Map<String, Object> row) {
+        List<String> columns = table.columns().stream()
+                .map(Column::name)
+                .filter(row::containsKey)
+                .toList();
+        List<Expression> values = columns.stream()
+                .map(column -> toExpression(requireNonNull(row.get(column))))
+                .toList();
+        return new DataStatement.Insert(
+                new QualifiedName(null, table.name()),
+                columns,
+                values,
+                DataStatement.Using.NONE,
+                DataStatement.Condition.NONE);
+    }
+
+    private static Expression toExpression(Object value) {
+        return switch (value) {
+            case String text -> new Literal(Literal.Kind.STRING, text);
+            case Integer number -> new Literal(Literal.Kind.INTEGER, number.toString());
+            case Boolean flag -> new Literal(Literal.Kind.BOOLEAN, flag.toString());
+            case UUID uuid -> new Literal(Literal.Kind.UUID, uuid.toString());
+            case byte[] bytes -> new Literal(Literal.Kind.BLOB, HexFormat.of().formatHex(bytes));
+            case InetAddress address -> new Literal(Literal.Kind.STRING, address.getHostAddress());
+            case List<?> list ->
+                new Expression.ListLiteral(
+                        list.stream().map(SystemTables::toExpression).toList());
+            case Set<?> set ->
+                new Expression.SetLiteral(
+                        set.stream().map(SystemTables::toExpression).toList());
+            case Map<?, ?> map when map.isEmpty() -> new Expression.SetLiteral(List.of());
+            case Map<?, ?> map ->
+                new Expression.MapLiteral(map.entrySet().stream()
+                        .map(entry -> new Expression.MapLiteral.Entry(
+                                toExpression(entry.getKey()), toExpression(entry.getValue())))
+                        .toList());
+            default -> throw new IllegalArgumentException("No literal for " + value.getClass());
+        };
+    }
+
+    private record Loader(Database getDatabase, Clock getClock) implements Execution {
+        @Override
+        public byte[] @Nullable [] getValues() {
+            return new byte[0][];
+        }
+
+        @Override
+        public int getPageSize() {
+            return Integer.MAX_VALUE;
+        }
+
+        @Override
+        public byte @Nullable [] getPagingState() {
+            return null;
+        }
+
+        @Override
+        public byte @Nullable [] getRequestId() {
+            return null;
+        }
+
+        @Override
+        public Ranges getRanges() {
+            return RANGES;
+        }
+
+        @Override
+        public void complete(Result result) {}
+
+        @Override
+        public void fail(CqlException error) {
+            throw new IllegalStateException("Cannot insert a system row", error);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+package io.rondo.server.client;
+
+import com.datastax.oss.protocol.internal.Frame;
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.response.Event;
+import com.datastax.oss.protocol.internal.response.event.TopologyChangeEvent;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.rondo.cql.CqlException;
+import io.rondo.cql.request.Events;
+import io.rondo.cql.request.RequestProcessor;
+import io.rondo.cql.request.Session;
+import io.rondo.protocol.api.Failure;
+import io.rondo.server.loop.EventLoop;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client connection. The responses of a loop iteration share one buffer and one write. Reading stops while too many
+ * requests are unanswered or the client does not read its responses.
+ *
+ * <p>{@link #respond}, {@link #sendEvent} and {@link #drain} may be called from any thread; the rest runs on the loop.
+ */
+final class ClientConnection extends ChannelInboundHandlerAdapter implements FrameReader.Listener, Session.Responder {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+    private static final int EVENT_STREAM_ID = -1;
+    private static final int MIN_OUTPUT_CAPACITY = 1024;
+
+    /** Output beyond this length goes to the channel at once, where it counts against writability. */
+    private static final int MAX_BATCHED_OUTPUT_BYTES = 64 << 10;
+
+    /** Events are not requested, so back-pressure cannot stop them. A client this far behind is disconnected. */
+    private static final int MAX_EVENT_BACKLOG_BYTES = 128 << 20;
+
+    private final Channel channel;
+    private final EventLoop loop = EventLoop.getCurrent();
+    private final RequestProcessor processor;
+    private final ClientLimits limits;
+    private final Session session = new Session(this);
+    private final Handshake handshake;
+    private final FrameReader reader;
+    private final Runnable flushTask = this::flush;
+    private final ScheduledFuture<?> handshakeTimer;
+    private @Nullable ByteBuf output;
+    private int outputCapacity = MIN_OUTPUT_CAPACITY;
+    private int pendingRequestCount;
+    private boolean isFlushScheduled;
+    private boolean isPaused;
+    private boolean isDraining;
+
+    ClientConnection(Channel channel, RequestProcessor processor, ClientLimits limits, Semaphore largeFrameBytes) {
+        this.channel = channel;
+        this.processor = processor;
+        this.limits = limits;
+        handshake = new Handshake(processor.requiresLogin(), session);
+        reader = new FrameReader(this, largeFrameBytes);
+        handshakeTimer = channel.eventLoop()
+                .schedule(this::closeUnlessReady, limits.handshakeTimeout().toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        reader.append(context.alloc(), (ByteBuf) bytes);
+        readFrames();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        scheduleFlush();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        handshakeTimer.cancel(false);
+        reader.close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException || cause.getCause() instanceof IOException) {
+            LOG.debug("Closing the connection from {}: {}", channel.remoteAddress(), cause.toString());
+        } else {
+            LOG.error("Closing the connection from {}", channel.remoteAddress(), cause);
+        }
+        var _ = channel.close();
+    }
+
+    @Override
+    public void onFrame(int streamId, ByteBuf bytes) {
+        try {
+            Frame frame = Frames.decode(bytes, handshake.usesCompression(), getMaxBodyLength());
+            if (isDraining) {
+                throw CqlException.ofWriteFailure(Failure.UNAVAILABLE);
+            }
+            Message response = handshake.answer(frame.message);
+            if (response == null) {
+                pendingRequestCount++;
+                processor.process(session, frame);
+            } else {
+                write(streamId, response, List.of());
+            }
+        } catch (CqlException e) {
+            onRefusedFrame(streamId, e);
+        }
+    }
+
+    @Override
+    public void onRefusedFrame(int streamId, CqlException error) {
+        write(streamId, processor.toError(error), List.of());
+    }
+
+    /** Drivers match the start of this message, and then try the next lower version. */
+    @Override
+    public void onUnsupportedVersion(int streamId, int version) {
+        onRefusedFrame(
+                streamId,
+                CqlException.protocol(
+                        "Invalid or unsupported protocol version (" + version + "); supported versions are (4/v4)"));
+    }
+
+    @Override
+    public void respond(int streamId, Message response, List<String> warnings) {
+        if (EventLoop.findCurrent() != loop) {
+            loop.execute(() -> respond(streamId, response, warnings));
+            return;
+        }
+        pendingRequestCount--;
+        write(streamId, response, warnings);
+    }
+
+    void sendEvent(Event event) {
+        loop.execute(() -> {
+            if (channel.bytesBeforeWritable() > MAX_EVENT_BACKLOG_BYTES) {
+                var _ = channel.close();
+            } else if (handshake.isRegisteredFor(event.type)) {
+                writeEvent(event);
+            }
+        });
+    }
+
+    /** Refuses new requests with Unavailable, which drivers resend elsewhere, and closes once the others are answered. */
+    void drain() {
+        loop.execute(() -> {
+            isDraining = true;
+            scheduleFlush();
+        });
+    }
+
+    /**
+     * The Java driver ignores MOVED_NODE, but reloads all tokens when it reconnects its control connection, which carries
+     * no application requests. The Node.js driver's does, and must stay open.
+     */
+    private void writeEvent(Event event) {
+        if (handshake.isJavaDriver()
+                && event instanceof TopologyChangeEvent change
+                && change.changeType.equals(Events.MOVED_NODE)) {
+            drain();
+        } else {
+            write(EVENT_STREAM_ID, event, List.of());
+        }
+    }
+
+    private void closeUnlessReady() {
+        if (!handshake.isComplete()) {
+            var _ = channel.close();
+        }
+    }
+
+    private int getMaxBodyLength() {
+        return handshake.isComplete() ? limits.maxRequestBytes() : FrameReader.SMALL_BODY_LENGTH;
+    }
+
+    private boolean canTakeRequest() {
+        // One login attempt at a time, so that a connection cannot fill the hash queue.
+        return pendingRequestCount < (handshake.isComplete() ? limits.maxRequestsPerConnection() : 1)
+                && channel.isWritable();
+    }
+
+    private void readFrames() {
+        boolean mayHaveFrame = true;
+        while (mayHaveFrame && canTakeRequest()) {
+            mayHaveFrame = reader.readFrame(getMaxBodyLength());
+        }
+        reader.compact();
+        if (isPaused != mayHaveFrame) {
+            isPaused = mayHaveFrame;
+            channel.config().setAutoRead(!isPaused);
+        }
+    }
+
+    private void write(int streamId, Message response, List<String> warnings) {
+        ByteBuf buffer = output == null ? channel.alloc().ioBuffer(outputCapacity) : output;
+        output = buffer;
+        int start = buffer.writerIndex();
+        try {
+            Frames.encode(streamId, response, warnings, handshake.usesCompression(), buffer);
+        } catch (RuntimeException e) {
+            // The request may have been applied, so no error would be truthful.
+            buffer.writerIndex(start);
+            channel.pipeline().fireExceptionCaught(e);
+        }
+        if (buffer.writerIndex() >= MAX_BATCHED_OUTPUT_BYTES) {
+            writeOutput();
+        }
+        scheduleFlush();
+    }
+
+    private void scheduleFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            loop.runAtFlush(flushTask);
+        }
+    }
+
+    private void writeOutput() {
+        ByteBuf buffer = output;
+        if (buffer == null) {
+            return;
+        }
+        output = null;
+        // Sized by the last batch, so that a buffer seldom has to grow.
+        outputCapacity = Math.clamp(2L * buffer.writerIndex(), MIN_OUTPUT_CAPACITY, MAX_BATCHED_OUTPUT_BYTES);
+        if (channel.isActive()) {
+            var _ = channel.write(buffer, channel.voidPromise());
+        } else {
+            buffer.release();
+        }
+    }
+
+    private void flush() {
+        isFlushScheduled = false;
+        writeOutput();
+        if (isDraining && pendingRequestCount == 0 && !isPaused) {
+            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        } else {
+            channel.flush();
+        }
+        if (isPaused && canTakeRequest()) {
+            channel.eventLoop().execute(this::resumeReading);
+        }
+    }
+
+    private void resumeReading() {
+        readFrames();
+        scheduleFlush();
+    }
+}

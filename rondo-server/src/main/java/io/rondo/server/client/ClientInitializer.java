@@ -1,0 +1,69 @@
+package io.rondo.server.client;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.WriteBufferWaterMark;
+import io.rondo.cql.request.RequestProcessor;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+
+/** Serves the native protocol on channels that run on an {@link io.rondo.server.loop.EventLoop}. One serves a node. */
+public final class ClientInitializer extends ChannelInitializer<Channel> {
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 1 << 20);
+
+    private final RequestProcessor processor;
+    private final ClientLimits limits;
+    private final Semaphore largeFrameBytes;
+    private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
+    private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    private boolean isDraining;
+
+    public ClientInitializer(RequestProcessor processor) {
+        this(processor, ClientLimits.DEFAULT);
+    }
+
+    public ClientInitializer(RequestProcessor processor, ClientLimits limits) {
+        this.processor = processor;
+        this.limits = limits;
+        largeFrameBytes = new Semaphore(limits.maxLargeRequestBytes());
+        processor.addEventListener(event -> connections.forEach(connection -> connection.sendEvent(event)));
+    }
+
+    @Override
+    public synchronized void initChannel(Channel channel) {
+        if (isDraining || connections.size() >= limits.maxConnections()) {
+            var _ = channel.close();
+            return;
+        }
+        ClientConnection connection = new ClientConnection(channel, processor, limits, largeFrameBytes);
+        connections.add(connection);
+        channel.config().setWriteBufferWaterMark(WATER_MARK);
+        channel.pipeline().addLast(connection);
+        var _ = channel.closeFuture().addListener(_ -> removeConnection(connection));
+    }
+
+    public int getConnectionCount() {
+        return connections.size();
+    }
+
+    /** Refuses new connections and requests. The future completes when every connection has answered and closed. */
+    public synchronized CompletableFuture<?> drain() {
+        isDraining = true;
+        connections.forEach(ClientConnection::drain);
+        completeIfDrained();
+        return drained;
+    }
+
+    private synchronized void removeConnection(ClientConnection connection) {
+        connections.remove(connection);
+        completeIfDrained();
+    }
+
+    private void completeIfDrained() {
+        if (isDraining && connections.isEmpty()) {
+            drained.complete(true);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.rondo.server.client;
+
+import com.datastax.oss.protocol.internal.ProtocolConstants;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.rondo.cql.CqlException;
+import io.rondo.protocol.api.Failure;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Cuts the bytes of one connection into frames. Unlike Netty's frame decoders, it leaves them buffered until the
+ * connection can take more requests, and skips a refused frame without buffering it.
+ */
+final class FrameReader {
+    /** A connection may always buffer a body of this length. Longer ones draw on a budget of the whole node. */
+    static final int SMALL_BODY_LENGTH = 64 << 10;
+
+    interface Listener {
+        /** {@code frame} is valid during the call. */
+        void onFrame(int streamId, ByteBuf frame);
+
+        void onRefusedFrame(int streamId, CqlException error);
+
+        /** The bytes are not protocol v4, so no later frame can be found. */
+        void onUnsupportedVersion(int streamId, int version);
+    }
+
+    private final Listener listener;
+    private final Semaphore largeFrameBytes;
+    private ByteBuf input = Unpooled.EMPTY_BUFFER;
+    private long bytesToSkip;
+    private int reservedBytes;
+
+    FrameReader(Listener listener, Semaphore largeFrameBytes) {
+        this.listener = listener;
+        this.largeFrameBytes = largeFrameBytes;
+    }
+
+    /** Takes ownership of {@code bytes}. */
+    void append(ByteBufAllocator allocator, ByteBuf bytes) {
+        input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(allocator, input, bytes);
+    }
+
+    /** Passes the next frame to the listener, and returns whether there may be another. */
+    boolean readFrame(int maxBodyLength) {
+        if (bytesToSkip > 0) {
+            int skipped = (int) Math.min(bytesToSkip, input.readableBytes());
+            input.skipBytes(skipped);
+            bytesToSkip -= skipped;
+        }
+        if (input.readableBytes() < Frames.HEADER_LENGTH) {
+            return false;
+        }
+        int start = input.readerIndex();
+        int version = input.getUnsignedByte(start);
+        int streamId = input.getShort(start + Frames.STREAM_OFFSET);
+        if (version != ProtocolConstants.Version.V4) {
+            bytesToSkip = Long.MAX_VALUE;
+            listener.onUnsupportedVersion(streamId, version);
+            return false;
+        }
+        long bodyLength = input.getUnsignedInt(start + Frames.BODY_LENGTH_OFFSET);
+        if (bodyLength > maxBodyLength || !reserve((int) bodyLength)) {
+            bytesToSkip = Frames.HEADER_LENGTH + bodyLength;
+            listener.onRefusedFrame(
+                    streamId,
+                    bodyLength > maxBodyLength
+                            ? Frames.createTooLargeError(bodyLength, maxBodyLength)
+                            : CqlException.ofWriteFailure(Failure.OVERLOADED));
+            return true;
+        }
+        int frameLength = Frames.HEADER_LENGTH + (int) bodyLength;
+        if (input.readableBytes() < frameLength) {
+            return false;
+        }
+        releaseReservation();
+        listener.onFrame(streamId, input.readSlice(frameLength));
+        return true;
+    }
+
+    /** Frees the bytes of the frames read so far. */
+    void compact() {
+        if (input.isReadable()) {
+            input.discardSomeReadBytes();
+        } else {
+            input.release();
+            input = Unpooled.EMPTY_BUFFER;
+        }
+    }
+
+    void close() {
+        input.clear();
+        compact();
+        releaseReservation();
+    }
+
+    private boolean reserve(int bodyLength) {
+        if (bodyLength <= SMALL_BODY_LENGTH || reservedBytes > 0) {
+            return true;
+        }
+        reservedBytes = largeFrameBytes.tryAcquire(bodyLength) ? bodyLength : 0;
+        return reservedBytes > 0;
+    }
+
+    private void releaseReservation() {
+        if (reservedBytes > 0) {
+            largeFrameBytes.release(reservedBytes);
+            reservedBytes = 0;
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package io.rondo.server.client;
+
+import static io.rondo.server.client.NativeProtocolTest.assertError;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.BatchStatement;
+import com.datastax.oss.driver.api.core.cql.BatchType;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
+import com.datastax.oss.protocol.internal.request.AuthResponse;
+import com.datastax.oss.protocol.internal.request.Batch;
+import com.datastax.oss.protocol.internal.request.Execute;
+import com.datastax.oss.protocol.internal.request.Prepare;
+import com.datastax.oss.protocol.internal.request.Register;
+import com.datastax.oss.protocol.internal.request.query.QueryOptions;
+import com.datastax.oss.protocol.internal.response.result.Prepared;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AccessControlTest {
+    private static final String SELECT = "SELECT * FROM ks.t WHERE k = 1";
+    private static final String INSERT = "INSERT INTO ks.t (k) VALUES (1)";
+
+    private static TestCluster cluster;
+    private static RawClient admin;
+    private RawClient user;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = new TestCluster(2, ClientLimits.DEFAULT, true);
+        admin = RawClient.start(cluster.nodes.getFirst().address);
+        assertError(logIn(admin, "cassandra", "cassandra"), ErrorCode.AUTH_ERROR, "incorrect");
+        cluster.nodes.getLast().accessControl.setSuperuser("admin", "pässword").get();
+        assertThat(logIn(admin, "admin", "pässword").opcode).isEqualTo(Opcode.AUTH_SUCCESS);
+        run(
+                admin,
+                "CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy'}",
+                "CREATE TABLE ks.t (k int PRIMARY KEY, v int)");
+        run(admin, "CREATE ROLE app WITH PASSWORD = 'secret' AND LOGIN = true");
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        admin.close();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void connectUser() throws IOException {
+        run(admin, "REVOKE ALL ON ks.t FROM app", "REVOKE ALL ON KEYSPACE ks FROM app", "DROP ROLE IF EXISTS team");
+        user = RawClient.start(cluster.nodes.getFirst().address);
+        logIn(user, "app", "secret");
+    }
+
+    @AfterEach
+    void closeUser() throws IOException {
+        user.close();
+    }
+
+    @Test
+    void servesNothingBeforeLogin() throws IOException {
+        byte[] id = ((Prepared) admin.call(new Prepare(SELECT))).preparedQueryId;
+        try (RawClient anonymous = RawClient.start(cluster.nodes.getFirst().address)) {
+            assertError(logIn(anonymous, "app", "wrong"), ErrorCode.AUTH_ERROR, "incorrect");
+            assertError(logIn(anonymous, "app", ""), ErrorCode.AUTH_ERROR, "incorrect");
+            assertError(anonymous.call(new AuthResponse(null)), ErrorCode.AUTH_ERROR, "SASL PLAIN");
+            assertError(
+                    anonymous.query("SELECT * FROM system.local"), ErrorCode.PROTOCOL_ERROR, "Expected AUTH_RESPONSE");
+            for (Message request : List.of(
+                    new Prepare(SELECT),
+                    new Execute(id, QueryOptions.DEFAULT),
+                    new Register(List.of("SCHEMA_CHANGE")))) {
+                assertError(anonymous.call(request), ErrorCode.PROTOCOL_ERROR, "Expected AUTH_RESPONSE");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                SELECT,
+                INSERT,
+                "BEGIN BATCH " + INSERT + " APPLY BATCH",
+                "BEGIN TRANSACTION " + SELECT + "; COMMIT TRANSACTION",
+                "TRUNCATE ks.t",
+                "DROP TABLE ks.t",
+                "ALTER TABLE ks.t ADD w int",
+                "CREATE TYPE ks.u (a int)",
+                "DROP KEYSPACE ks",
+                "CREATE KEYSPACE k2 WITH replication = {'class': 'SimpleStrategy'}",
+                "CREATE ROLE other",
+                "DROP ROLE admin",
+                "GRANT admin TO app",
+                "ALTER ROLE app WITH SUPERUSER = true",
+                "ALTER ROLE admin WITH PASSWORD = 'x'",
+                "GRANT SELECT ON ks.t TO app",
+                "LIST ALL OF admin"
+            })
+    void newRoleMayDoNothing(String statement) throws IOException {
+        assertError(user.query(statement), ErrorCode.UNAUTHORIZED, "Role 'app'");
+    }
+
+    @Test
+    void checksPreparedStatementsAndBatchesAtEachExecution() throws IOException {
+        byte[] id = ((Prepared) admin.call(new Prepare(INSERT))).preparedQueryId;
+        List<Message> requests = List.of(
+                new Execute(id, QueryOptions.DEFAULT),
+                new Batch((byte) 0, List.of(id), List.of(List.of()), 1, 8, 1, null, Integer.MIN_VALUE));
+        for (Message request : requests) {
+            run(admin, "GRANT MODIFY ON ks.t TO app");
+            assertThat(user.call(request).opcode).isEqualTo(Opcode.RESULT);
+            run(admin, "REVOKE MODIFY ON ks.t FROM app");
+            assertError(user.call(request), ErrorCode.UNAUTHORIZED, "no MODIFY permission on <table ks.t>");
+        }
+    }
+
+    @Test
+    void conditionsNeedSelect() throws IOException {
+        run(admin, "GRANT MODIFY ON KEYSPACE ks TO app");
+        run(user, INSERT);
+        assertError(user.query(INSERT + " IF NOT EXISTS"), ErrorCode.UNAUTHORIZED, "no SELECT permission");
+    }
+
+    @Test
+    void inheritedGrantAppliesAtOnceOnAnotherNode() throws IOException {
+        try (RawClient remote = RawClient.start(cluster.nodes.getLast().address)) {
+            logIn(remote, "app", "secret");
+            run(admin, "CREATE ROLE team", "GRANT SELECT ON ALL KEYSPACES TO team", "GRANT team TO app");
+            run(remote, SELECT);
+        }
+        assertError(admin.query("GRANT app TO team"), ErrorCode.INVALID, "already a member");
+    }
+
+    @Test
+    void grantsEndWithTheirTable() throws IOException {
+        run(admin, "GRANT CREATE ON KEYSPACE ks TO app");
+        run(user, "CREATE TABLE ks.own (k int PRIMARY KEY)", "SELECT * FROM ks.own", "DROP TABLE ks.own");
+        run(admin, "CREATE TABLE ks.own (k int PRIMARY KEY)");
+        assertError(user.query("SELECT * FROM ks.own"), ErrorCode.UNAUTHORIZED, "no SELECT permission");
+    }
+
+    @Test
+    void connectionsOfADroppedRoleLoseAccess() throws IOException {
+        run(admin, "CREATE USER temporary WITH PASSWORD 'one' SUPERUSER");
+        try (RawClient old = RawClient.start(cluster.nodes.getFirst().address);
+                RawClient fresh = RawClient.start(cluster.nodes.getFirst().address)) {
+            logIn(old, "temporary", "one");
+            run(old, SELECT);
+            run(admin, "DROP ROLE temporary", "CREATE USER temporary WITH PASSWORD 'two' SUPERUSER");
+            assertError(old.query(SELECT), ErrorCode.UNAUTHORIZED, "has been dropped");
+            assertError(logIn(fresh, "temporary", "one"), ErrorCode.AUTH_ERROR, "incorrect");
+        }
+    }
+
+    @Test
+    void superuserCannotLockItselfOut() throws IOException {
+        for (String statement :
+                List.of("DROP ROLE admin", "ALTER ROLE admin WITH LOGIN = false", "ALTER USER admin NOSUPERUSER")) {
+            assertError(admin.query(statement), ErrorCode.UNAUTHORIZED, "its own login or superuser status");
+        }
+    }
+
+    @Test
+    void javaDriverLogsIn() throws IOException {
+        run(admin, "GRANT SELECT, MODIFY ON ks.t TO app");
+        try (CqlSession session = cluster.createSessionBuilder()
+                .withAuthCredentials("app", "secret")
+                .build()) {
+            session.execute(BatchStatement.newInstance(BatchType.LOGGED, SimpleStatement.newInstance(INSERT)));
+            assertThat(session.execute("LIST SELECT ON ks.t").all())
+                    .extracting(Row::getFormattedContents)
+                    .containsExactly("[role:'app', username:'app', resource:'<table ks.t>', permission:'SELECT']");
+        }
+    }
+
+    private static Message logIn(RawClient client, String role, String password) throws IOException {
+        return client.call(new AuthResponse(UTF_8.encode("\0" + role + "\0" + password)));
+    }
+
+    private static void run(RawClient client, String... statements) throws IOException {
+        for (String statement : statements) {
+            Message response = client.query(statement);
+            assertThat(response.opcode).as("%s: %s", statement, response).isEqualTo(Opcode.RESULT);
+        }
+    }
+}

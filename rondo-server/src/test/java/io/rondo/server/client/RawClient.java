@@ -1,0 +1,71 @@
+package io.rondo.server.client;
+
+import com.datastax.oss.protocol.internal.Compressor;
+import com.datastax.oss.protocol.internal.Frame;
+import com.datastax.oss.protocol.internal.FrameCodec;
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.Startup;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+
+/** A blocking connection that sends exactly the frames or bytes that a test gives it. */
+final class RawClient implements AutoCloseable {
+    private static final FrameCodec<ByteBuf> CODEC =
+            FrameCodec.defaultClient(new ByteBufPrimitives(), Compressor.none());
+
+    private final Socket socket;
+    private final DataInputStream input;
+
+    RawClient(InetSocketAddress address) throws IOException {
+        socket = new Socket(address.getAddress(), address.getPort());
+        socket.setSoTimeout(30_000);
+        socket.setTcpNoDelay(true);
+        input = new DataInputStream(socket.getInputStream());
+    }
+
+    static RawClient start(InetSocketAddress address) throws IOException {
+        RawClient client = new RawClient(address);
+        client.call(new Startup());
+        return client;
+    }
+
+    static byte[] encode(int streamId, Message request) {
+        return ByteBufUtil.getBytes(CODEC.encode(Frame.forRequest(4, streamId, false, Frame.NO_PAYLOAD, request)));
+    }
+
+    void send(byte[] bytes) throws IOException {
+        socket.getOutputStream().write(bytes);
+    }
+
+    Frame receive() throws IOException {
+        byte[] header = new byte[Frames.HEADER_LENGTH];
+        input.readFully(header);
+        byte[] body = input.readNBytes(ByteBuffer.wrap(header).getInt(Frames.BODY_LENGTH_OFFSET));
+        return CODEC.decode(Unpooled.wrappedBuffer(header, body));
+    }
+
+    Message call(Message request) throws IOException {
+        send(encode(1, request));
+        return receive().message;
+    }
+
+    Message query(String text) throws IOException {
+        return call(new Query(text));
+    }
+
+    boolean isClosedByServer() throws IOException {
+        return input.read() < 0;
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

@@ -1,0 +1,177 @@
+package io.rondo.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.CqlSessionBuilder;
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.config.ProgrammaticDriverConfigLoaderBuilder;
+import io.netty.channel.Channel;
+import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.request.RequestProcessor;
+import io.rondo.cql.system.ClusterView;
+import io.rondo.cql.system.MemoryDatabase;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.Register;
+import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Span;
+import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.Sockets;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+
+/** Nodes in this process that serve real sockets and share one {@link MemoryDatabase}. */
+final class TestCluster implements AutoCloseable {
+    private static final Clock CLOCK = new Clock() {
+        @Override
+        public long getClusterMicros() {
+            return System.currentTimeMillis() * 1000;
+        }
+
+        @Override
+        public long getMonotonicMicros() {
+            return EventLoop.getMonotonicMicros();
+        }
+    };
+
+    final List<TestNode> nodes = new CopyOnWriteArrayList<>();
+
+    /** Runs each database operation; a test may delay or fail it instead. */
+    volatile BiConsumer<Runnable, Callback<?>> interceptor = (operation, _) -> operation.run();
+
+    /** Whether a schema change reaches the other nodes without their asking. */
+    volatile boolean spreadsSchema = true;
+
+    private final MemoryDatabase rows = new MemoryDatabase(CLOCK);
+    private final AtomicReference<Register.Value> schema = new AtomicReference<>(MemoryRegister.INITIAL);
+    private final AtomicReference<Register.Value> roles = new AtomicReference<>(MemoryRegister.INITIAL);
+    private final ExecutorService executor = Executors.newFixedThreadPool(3);
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+
+    TestCluster(int nodeCount, ClientLimits limits) throws IOException {
+        this(nodeCount, limits, false);
+    }
+
+    TestCluster(int nodeCount, ClientLimits limits, boolean requiresLogin) throws IOException {
+        for (int index = 0; index < nodeCount; index++) {
+            // Like system.peers, drivers assume that all nodes use one port.
+            nodes.add(new TestNode(
+                    index, index == 0 ? 0 : nodes.getFirst().address.getPort(), limits, requiresLogin));
+        }
+    }
+
+    /** The driver's defaults, apart from waits that only slow a test down or make it depend on the machine's speed. */
+    static ProgrammaticDriverConfigLoaderBuilder createConfig() {
+        return DriverConfigLoader.programmaticBuilder()
+                .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, Duration.ofSeconds(30))
+                .withDuration(DefaultDriverOption.METADATA_SCHEMA_WINDOW, Duration.ofMillis(1))
+                .withInt(DefaultDriverOption.NETTY_IO_SIZE, 2)
+                .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
+                .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0);
+    }
+
+    CqlSessionBuilder createSessionBuilder() {
+        return CqlSession.builder()
+                .addContactPoint(nodes.getFirst().address)
+                .withLocalDatacenter("dc1")
+                .withConfigLoader(createConfig().build());
+    }
+
+    @Override
+    public void close() throws InterruptedException {
+        for (TestNode node : nodes) {
+            node.loop.stop();
+        }
+        executor.shutdown();
+        assertThat(failures).isEmpty();
+    }
+
+    final class TestNode implements ClusterView, Database {
+        final MemoryRegister schemaRegister = new MemoryRegister(schema);
+        final AccessControl accessControl = new AccessControl(new MemoryRegister(roles), executor, executor);
+        final List<BiConsumer<Change, InetSocketAddress>> listeners = new CopyOnWriteArrayList<>();
+        final EventLoop loop = new EventLoop("test-loop", failures::add);
+        final ClientInitializer initializer;
+        final InetSocketAddress address;
+        volatile long tokenOffset = 1;
+        private final int index;
+
+        TestNode(int index, int port, ClientLimits limits, boolean requiresLogin) throws IOException {
+            this.index = index;
+            schemaRegister.addListener(_ -> executor.execute(
+                    () -> nodes.stream().filter(_ -> spreadsSchema).forEach(node -> node.schemaRegister.catchUp())));
+            initializer = new ClientInitializer(
+                    new RequestProcessor(
+                            this, schemaRegister, this, CLOCK, executor, requiresLogin ? accessControl : null),
+                    limits);
+            loop.start();
+            Channel listener = Sockets.listen(
+                    loop, List.of(loop), new InetSocketAddress("127.0.12." + (index + 1), port), initializer);
+            address = (InetSocketAddress) listener.localAddress();
+        }
+
+        @Override
+        public void submit(Command command, Callback<byte[]> callback) {
+            interceptor.accept(() -> rows.submit(command, callback), callback);
+        }
+
+        @Override
+        public void read(List<Span> spans, Callback<ReadResult> callback) {
+            interceptor.accept(() -> rows.read(spans, callback), callback);
+        }
+
+        @Override
+        public String getClusterName() {
+            return "test";
+        }
+
+        @Override
+        public int getReplicationFactor() {
+            return 3;
+        }
+
+        @Override
+        public Ranges getRanges() {
+            return new Ranges(8);
+        }
+
+        @Override
+        public Node getLocalNode() {
+            List<Long> tokens = List.of((index - 3L) << 61, (long) index << 60 | tokenOffset);
+            return new Node(
+                    new UUID(1, index),
+                    address,
+                    new InetSocketAddress(address.getAddress(), 7000),
+                    "dc1",
+                    "z" + (index % 3 + 1),
+                    tokens,
+                    schemaRegister.getCached().version());
+        }
+
+        @Override
+        public List<Node> getPeers() {
+            return nodes.stream()
+                    .filter(node -> node != this)
+                    .map(TestNode::getLocalNode)
+                    .toList();
+        }
+
+        @Override
+        public void addListener(BiConsumer<Change, InetSocketAddress> listener) {
+            listeners.add(listener);
+        }
+    }
+}
