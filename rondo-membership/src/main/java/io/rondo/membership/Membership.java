@@ -234,11 +234,15 @@ public final class Membership {
             reporter.answerDrivers();
         }
         if (state.findNode(context.getNodeId()) == null) {
-            isRemoved = true;
-            context.host.listener().onRemoved();
+            stop();
         } else if (isFirst) {
             gossiper.start();
         }
+    }
+
+    private void stop() {
+        isRemoved = true;
+        context.host.listener().onRemoved();
     }
 
     private void startEngines() {
@@ -281,6 +285,8 @@ public final class Membership {
             case RevisionRequest request -> context.send(envelope.address(), registers.createReply(request.versions()));
             case RevisionReply reply -> registers.apply(reply);
             case JoinRequest request -> directory.onJoinRequest(envelope, request);
+            case JoinRefusal refusal
+            when refusal.isRemoved() && refusal.hostId().equals(getHostId()) -> stop();
             case JoinRefusal refusal -> joiner.onRefusal(refusal);
             case ProgressRequest request -> reporter.onRequest(envelope, request);
             case ProgressReply reply -> driver.onReply(envelope, reply);

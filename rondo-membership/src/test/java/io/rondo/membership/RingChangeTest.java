@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.fake.TransitionChecker;
+import io.rondo.membership.message.ControlCodec;
+import io.rondo.membership.message.ControlMessage.JoinRequest;
+import io.rondo.membership.message.Envelope;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
@@ -177,6 +180,47 @@ class RingChangeTest {
 
         assertThat(joiner.isRemoved).isTrue();
         assertThat(getReport(cluster).nodes()).hasSize(3).allMatch(node -> node.rangeCount() == RANGE_COUNT);
+    }
+
+    @Test
+    void refusesToCancelJoinerThatRangesDependOn() {
+        FakeCluster cluster = FakeCluster.start(3);
+        FakeNode joiner = cluster.addNodes(1, 3).getFirst();
+        cluster.waitUntil(SECOND, joiner::isReady);
+        decommission(cluster, cluster.getNode(2), cluster.getNode(1));
+
+        assertThat(cancel(cluster, joiner).message()).contains("replication factor is 3");
+    }
+
+    @Test
+    void delayedJoinRequestDoesNotRegisterDepartedHost() {
+        FakeCluster cluster = FakeCluster.start(3);
+        FakeNode joiner = cluster.addNodes(1, 3).getFirst();
+        byte[] request = ControlCodec.encode(new Envelope(
+                null, 0, joiner.getAddress(), new JoinRequest(joiner.membership.getHostId(), joiner.descriptor, 0)));
+        cluster.waitUntil(SECOND, joiner::isReady);
+        cancel(cluster, joiner);
+        cluster.waitUntil(10 * SECOND, () -> joiner.isRemoved);
+
+        FakeNode seed = cluster.getNode(1);
+        seed.run(() -> seed.membership.receive(request));
+        cluster.events.runFor(SECOND);
+
+        assertThat(cluster.getNewestState().nodes()).hasSize(3);
+    }
+
+    @Test
+    void joinerThatIsRemovedBeforeItHearsOfItsAdmissionStops() {
+        FakeCluster cluster = FakeCluster.start(3);
+        FakeNode joiner = cluster.addNodes(1, 3).getFirst();
+        cluster.isLinkCut = (sender, receiver) -> receiver == joiner;
+        cluster.events.runFor(SECOND);
+        cluster.request(cluster.getNode(1), (membership, callback) -> membership.remove(4, callback));
+        cluster.waitUntil(10 * SECOND, () -> cluster.getNewestState().findNode(4) == null);
+
+        cluster.isLinkCut = (sender, receiver) -> false;
+
+        cluster.waitUntil(SECOND, () -> joiner.isRemoved);
     }
 
     @Test

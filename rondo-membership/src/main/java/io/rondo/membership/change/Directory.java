@@ -57,9 +57,12 @@ public final class Directory {
         if (context.isReady() && joiningHostIds.add(request.hostId())) {
             updater.submit(editor -> rules.admit(editor, request, envelope.clusterId() != null), result -> {
                 joiningHostIds.remove(request.hostId());
+                boolean isRemoved = context.getState().departedHostIds().contains(request.hostId());
                 context.send(
                         envelope.address(),
-                        result.isAccepted() ? registers.createReply(List.of()) : new JoinRefusal(result.message()));
+                        result.isAccepted()
+                                ? registers.createReply(List.of())
+                                : new JoinRefusal(request.hostId(), isRemoved, result.message()));
             });
         }
     }

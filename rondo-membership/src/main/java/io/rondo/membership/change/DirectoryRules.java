@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The changes to the node directory, and the reasons for refusing them. Each is a {@link StateUpdater.Change}. */
 record DirectoryRules(Liveness liveness) {
@@ -30,7 +31,7 @@ record DirectoryRules(Liveness liveness) {
         if (self != null) {
             return updateDescriptor(editor, self, request.descriptor(), replacedNodes);
         }
-        if (isMember) {
+        if (isMember || editor.getBase().departedHostIds().contains(request.hostId())) {
             return AdminResult.refuse("this node has been removed from the cluster");
         }
         if (request.replacedNodeId() >= editor.getBase().nextNodeId()) {
@@ -119,14 +120,14 @@ record DirectoryRules(Liveness liveness) {
         long remainingCount = nodes.stream()
                 .filter(other -> other.state().isOwner() && other.id() != node.id())
                 .count();
-        // A cluster that is still smaller than its replication factor may give up a node that has not finished joining.
-        long establishedCount = nodes.stream()
-                .filter(other -> other.state() == NodeState.ACTIVE
-                        || other.state() == NodeState.LEAVING
-                        || other.state() == NodeState.REMOVING)
-                .count();
+        // A cluster that is still smaller than its replication factor may give up a joiner that serves no range yet.
+        int replicaCount = IntStream.range(
+                        0, editor.getBase().topology().ranges().dataRangeCount())
+                .map(range -> editor.getBase().getReplicas(range).size())
+                .max()
+                .orElseThrow();
         int replicationFactor = editor.getBase().replicationFactor();
-        if (remainingCount < Math.clamp(establishedCount, 1, replicationFactor)) {
+        if (remainingCount < Math.min(replicaCount, replicationFactor)) {
             return AdminResult.refuse("without " + node + " only " + remainingCount
                     + " nodes would remain, and the replication factor is " + replicationFactor + "; add a node first");
         }

@@ -177,6 +177,7 @@ public final class Founder {
                 parameters.replicationFactor(),
                 nodes.size() + 1,
                 nodes,
+                List.of(),
                 topology,
                 new Plan(goals, 0, 0));
     }

@@ -173,7 +173,7 @@ final class MoveRules {
             if (node.state() == NodeState.JOINING && !incompleteNodes.get(node.id())) {
                 editor.putNode(node.withState(NodeState.ACTIVE));
             } else if (!node.state().isOwner() && !holders.get(node.id())) {
-                editor.deleteNode(node.id());
+                editor.deleteNode(node);
             }
         }
     }

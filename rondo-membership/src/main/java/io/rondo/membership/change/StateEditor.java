@@ -11,6 +11,7 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.txn.TxnId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A draft of the cluster state of the next epoch. */
 final class StateEditor {
+    private static final int MAX_DEPARTED_HOSTS = 64;
+
     private final ClusterState base;
     private final long clusterMicros;
     private final Map<Integer, Node> nodes = new TreeMap<>();
     private final List<Placement> placements;
+    private final ArrayDeque<UUID> departedHostIds;
     private int nextNodeId;
     private boolean isPlanStale;
     private boolean isChanged;
@@ -33,6 +37,7 @@ final class StateEditor {
         this.clusterMicros = clusterMicros;
         base.nodes().forEach(node -> nodes.put(node.id(), node));
         this.placements = new ArrayList<>(base.topology().placements());
+        this.departedHostIds = new ArrayDeque<>(base.departedHostIds());
         this.nextNodeId = base.nextNodeId();
     }
 
@@ -69,8 +74,13 @@ final class StateEditor {
                 previous != null && previous.state().isOwner() != node.state().isOwner();
     }
 
-    void deleteNode(int nodeId) {
-        isChanged |= nodes.remove(nodeId) != null;
+    void deleteNode(Node node) {
+        nodes.remove(node.id());
+        departedHostIds.add(node.hostId());
+        if (departedHostIds.size() > MAX_DEPARTED_HOSTS) {
+            departedHostIds.remove();
+        }
+        isChanged = true;
     }
 
     void setPlacement(int range, Placement placement) {
@@ -90,7 +100,14 @@ final class StateEditor {
     ClusterState build() {
         Plan plan = isPlanStale ? createPlan() : base.plan();
         Topology topology = new Topology(getEpoch(), base.topology().ranges(), List.copyOf(placements));
-        return new ClusterState(base.clusterId(), base.replicationFactor(), nextNodeId, getNodes(), topology, plan);
+        return new ClusterState(
+                base.clusterId(),
+                base.replicationFactor(),
+                nextNodeId,
+                getNodes(),
+                List.copyOf(departedHostIds),
+                topology,
+                plan);
     }
 
     private Plan createPlan() {

@@ -78,8 +78,12 @@ public final class ControlCodec {
                             Encoding.readUuid(buffer), Encoding.readDescriptor(buffer), buffer.readInt())),
             new Format<>(
                     JoinRefusal.class,
-                    (buffer, refusal) -> Encoding.writeString(buffer, refusal.reason()),
-                    buffer -> new JoinRefusal(Encoding.readString(buffer))),
+                    (buffer, refusal) -> {
+                        Encoding.writeUuid(buffer, refusal.hostId());
+                        Encoding.writeString(buffer.writeBoolean(refusal.isRemoved()), refusal.reason());
+                    },
+                    buffer -> new JoinRefusal(
+                            Encoding.readUuid(buffer), buffer.readBoolean(), Encoding.readString(buffer))),
             new Format<>(
                     ProgressRequest.class,
                     (buffer, request) -> buffer.writeInt(request.epoch()),

@@ -29,7 +29,8 @@ public sealed interface ControlMessage {
     /** Asks for an entry in the directory, or for an update of it. */
     record JoinRequest(UUID hostId, NodeDescriptor descriptor, int replacedNodeId) implements ControlMessage {}
 
-    record JoinRefusal(String reason) implements ControlMessage {}
+    /** Answers {@link JoinRequest}. A host that was removed before it learned of its admission stops asking. */
+    record JoinRefusal(UUID hostId, boolean isRemoved, String reason) implements ControlMessage {}
 
     /** Asks for the statuses of moving ranges, taken in {@code epoch} or later. */
     record ProgressRequest(int epoch) implements ControlMessage {}

@@ -14,9 +14,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nextNodeId above every node ID that was ever assigned
  * @param nodes ordered by ID. A {@link NodeState#REMOVING} node may share its address with its replacement.
+ * @param departedHostIds the hosts that left most recently, oldest first, whose delayed join requests are refused
  */
 public record ClusterState(
-        UUID clusterId, int replicationFactor, int nextNodeId, List<Node> nodes, Topology topology, Plan plan) {
+        UUID clusterId,
+        int replicationFactor,
+        int nextNodeId,
+        List<Node> nodes,
+        List<UUID> departedHostIds,
+        Topology topology,
+        Plan plan) {
 
     public int getEpoch() {
         return topology.epoch();

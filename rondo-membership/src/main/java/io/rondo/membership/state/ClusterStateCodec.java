@@ -29,6 +29,7 @@ public final class ClusterStateCodec {
             Wire.writeVarint(buffer, state.topology().ranges().dataRangeCount());
             Wire.writeVarint(buffer, state.nextNodeId());
             Wire.writeList(buffer, state.nodes(), ClusterStateCodec::writeNode);
+            Wire.writeList(buffer, state.departedHostIds(), Encoding::writeUuid);
             writeRuns(buffer, state.topology().placements(), ClusterStateCodec::writePlacement);
             writeRuns(buffer, state.plan().goals(), ClusterStateCodec::writeNodeSet);
             Wire.writeVarint(buffer, state.plan().moveCount());
@@ -44,6 +45,7 @@ public final class ClusterStateCodec {
             Ranges ranges = new Ranges(parameters.dataRangeCount());
             int nextNodeId = Wire.readIntVarint(buffer);
             List<Node> nodes = List.copyOf(Wire.readList(buffer, ClusterStateCodec::readNode));
+            List<UUID> departedHostIds = List.copyOf(Wire.readList(buffer, Encoding::readUuid));
             List<Placement> placements = readRuns(buffer, ranges.getCount(), ClusterStateCodec::readPlacement);
             List<NodeSet> goals = readRuns(buffer, ranges.getCount(), ClusterStateCodec::readNodeSet);
             return new ClusterState(
@@ -51,6 +53,7 @@ public final class ClusterStateCodec {
                     parameters.replicationFactor(),
                     nextNodeId,
                     nodes,
+                    departedHostIds,
                     new Topology(Math.toIntExact(value.version()), ranges, placements),
                     new Plan(goals, Wire.readIntVarint(buffer), Wire.readVarint(buffer)));
         });

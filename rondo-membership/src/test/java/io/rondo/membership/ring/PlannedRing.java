@@ -66,6 +66,12 @@ record PlannedRing(List<Node> nodes, int replicationFactor, List<NodeSet> goals)
                         .map(replicas -> Placement.createStable(1, replicas))
                         .toList());
         return new ClusterState(
-                new UUID(0, 0), replicationFactor, nodes.getLast().id() + 1, nodes, topology, new Plan(goals, 0, 0));
+                new UUID(0, 0),
+                replicationFactor,
+                nodes.getLast().id() + 1,
+                nodes,
+                List.of(),
+                topology,
+                new Plan(goals, 0, 0));
     }
 }
