@@ -3,7 +3,6 @@ package io.rondo.server.client;
 import com.datastax.oss.protocol.internal.Frame;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.response.Event;
-import com.datastax.oss.protocol.internal.response.event.TopologyChangeEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,7 +11,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.rondo.cql.CqlException;
-import io.rondo.cql.request.Events;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.request.Session;
 import io.rondo.protocol.api.Failure;
@@ -48,6 +46,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final ClientLimits limits;
     private final Session session = new Session(this);
     private final Handshake handshake;
+    private final JavaDriverEventFilter javaDriverEventFilter = new JavaDriverEventFilter();
     private final FrameReader reader;
     private final Runnable flushTask = this::flush;
     private final ScheduledFuture<?> handshakeTimer;
@@ -156,17 +155,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         });
     }
 
-    /**
-     * The Java driver ignores MOVED_NODE, but reloads all tokens when it reconnects its control connection, which carries
-     * no application requests. The Node.js driver's does, and must stay open.
-     */
     private void writeEvent(Event event) {
-        if (handshake.isJavaDriver()
-                && event instanceof TopologyChangeEvent change
-                && change.changeType.equals(Events.MOVED_NODE)) {
-            drain();
-        } else {
-            write(EVENT_STREAM_ID, event, List.of());
+        switch (handshake.isJavaDriver() ? javaDriverEventFilter.filter(event) : JavaDriverEventFilter.Action.SEND) {
+            case SEND -> write(EVENT_STREAM_ID, event, List.of());
+            case CLOSE -> drain();
+            case DISCARD -> {}
         }
     }
 

@@ -23,7 +23,6 @@ import io.netty.buffer.Unpooled;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.system.ClusterView;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -151,9 +150,8 @@ class NativeProtocolTest {
     @Test
     void pushesOnlyRegisteredEvents() throws IOException {
         client.call(new Register(List.of("STATUS_CHANGE")));
-        InetSocketAddress peer = cluster.nodes.getLast().address;
-        node.listeners.forEach(listener -> listener.accept(ClusterView.Change.ADDED, peer));
-        node.listeners.forEach(listener -> listener.accept(ClusterView.Change.DOWN, peer));
+        cluster.announce(ClusterView.Change.ADDED, cluster.nodes.getLast());
+        cluster.announce(ClusterView.Change.DOWN, cluster.nodes.getLast());
         Frame event = client.receive();
         assertThat(event.streamId).isEqualTo(-1);
         assertThat(event.message.toString()).contains("DOWN", "127.0.12.2");

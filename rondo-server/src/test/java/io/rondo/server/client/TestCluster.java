@@ -73,6 +73,15 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    TestNode addNode() throws IOException {
+        nodes.add(new TestNode(nodes.size(), nodes.getFirst().address.getPort(), ClientLimits.DEFAULT, false));
+        return nodes.getLast();
+    }
+
+    void announce(ClusterView.Change change, TestNode subject) {
+        nodes.forEach(node -> node.listeners.forEach(listener -> listener.accept(change, subject.address)));
+    }
+
     /** The driver's defaults, apart from waits that only slow a test down or make it depend on the machine's speed. */
     static ProgrammaticDriverConfigLoaderBuilder createConfig() {
         return DriverConfigLoader.programmaticBuilder()
