@@ -7,7 +7,7 @@ public enum StorageMetric {
     JOURNAL_WRITTEN_BYTES(true, "Bytes written to the journal."),
     JOURNAL_DISK_BYTES(false, "Size of the journal's segments, spare ones included."),
     ROW_CACHE_READS(true, "Spans read from the row cache."),
-    ROW_MEMORY_READS(true, "Spans read on an event loop from write buffers or the block cache."),
+    ROW_MEMORY_READS(true, "Spans read on an event loop from write buffers or Bloom filters."),
     ROW_FILE_READS(true, "Spans passed to a reader thread."),
     ROW_BACKLOG_BYTES(false, "Size of the writes that event loops hold in memory."),
     ROW_DISK_BYTES(false, "Size of the row store's table files."),

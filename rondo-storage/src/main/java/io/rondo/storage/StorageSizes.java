@@ -24,14 +24,12 @@ final class StorageSizes {
 
     static RowStoreOptions createRowStoreOptions(StorageOptions options, Path directory) {
         long memtableBytes = getMemtableBytes(options);
-        long blockCacheBytes = options.memoryBytes() / 4;
-        long rowCacheBytes = options.memoryBytes() - blockCacheBytes - 2 * memtableBytes;
+        long rowCacheBytes = options.memoryBytes() - 2 * memtableBytes;
         return new RowStoreOptions(
                 directory,
                 options.loopCount(),
                 rowCacheBytes / options.loopCount(),
                 Math.clamp(options.memoryBytes() / 16, 4 * MIB, 128 * MIB) / options.loopCount(),
-                blockCacheBytes,
                 memtableBytes);
     }
 

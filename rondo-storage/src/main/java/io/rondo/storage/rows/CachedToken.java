@@ -16,11 +16,11 @@ import java.util.List;
  * hold single rows, slices, and the head of a large partition, and answer that a row does not exist.
  *
  * <pre>
- * block = directoryLength:4 item* value*
+ * block = header:4 item* value*
  * item  = flags:1 suffixLength:2 valueLength:2 keySuffix
  * </pre>
  *
- * Values are apart from the items so that a search reads few cache lines.
+ * The header holds the length of the items, and whether the token is too large to cache whole. Values are apart from the items so that a search reads few cache lines.
  */
 final class CachedToken {
     private static final int MAX_DIRECTORY_BYTES = 4 << 10;
@@ -28,6 +28,8 @@ final class CachedToken {
     private static final int DIRECTORY_OFFSET = Integer.BYTES;
     private static final int ITEM_HEADER_BYTES = 5;
     private static final int MAX_ITEMS = MAX_DIRECTORY_BYTES / ITEM_HEADER_BYTES;
+
+    private static final int LARGE_TOKEN_FLAG = 1 << 16;
 
     private static final int KEY_KNOWN = 1;
     private static final int HAS_ROW = 2;
@@ -47,6 +49,7 @@ final class CachedToken {
 
     private long token;
     private boolean hasBlock;
+    private boolean isLarge;
     private int itemCount;
 
     CachedToken(CacheArena arena) {
@@ -57,9 +60,10 @@ final class CachedToken {
     boolean load(long newToken) {
         token = newToken;
         hasBlock = arena.selectBlock(newToken);
-        int directoryLength = 0;
+        int header = hasBlock ? arena.readInt(0) : 0;
+        int directoryLength = header & ~LARGE_TOKEN_FLAG;
+        isLarge = header != directoryLength;
         if (hasBlock) {
-            directoryLength = arena.readInt(0);
             arena.readBytes(DIRECTORY_OFFSET, directory, 0, directoryLength);
         }
         int item = 0;
@@ -75,6 +79,18 @@ final class CachedToken {
         valueOffsets[item] = valueOffset;
         itemCount = item;
         return hasBlock;
+    }
+
+    boolean isLarge() {
+        return isLarge;
+    }
+
+    /** Records that the token is too large to cache whole. The view must be loaded again before its next use. */
+    void markLarge() {
+        isLarge = true;
+        clearNewBlock();
+        copyItems(0, itemCount);
+        storeNewBlock();
     }
 
     /** The index of the first item at or above {@code key}, or the number of items. */
@@ -159,12 +175,14 @@ final class CachedToken {
      */
     void replaceInterval(byte[] start, byte[] end, List<Row> rows) {
         if (!fitsInBlock(start, end, rows)) {
-            removeBlock();
+            itemCount = 0;
+            markLarge();
             return;
         }
         buildNewBlock(start, end, rows);
         if (newDirectory.writerIndex() > MAX_DIRECTORY_BYTES || newValues.writerIndex() > MAX_VALUES_BYTES) {
             itemCount = 0;
+            isLarge = true;
             buildNewBlock(start, end, rows);
         }
         storeNewBlock();
@@ -254,7 +272,7 @@ final class CachedToken {
             // A block that has grown once is likely to grow again.
             arena.allocateBlock(token, blockLength + blockLength / 16);
         }
-        arena.writeInt(0, directoryLength);
+        arena.writeInt(0, isLarge ? directoryLength | LARGE_TOKEN_FLAG : directoryLength);
         arena.writeBytes(DIRECTORY_OFFSET, newDirectory.array(), directoryLength);
         arena.writeBytes(DIRECTORY_OFFSET + directoryLength, newValues.array(), newValues.writerIndex());
     }

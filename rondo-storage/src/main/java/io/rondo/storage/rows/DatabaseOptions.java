@@ -4,10 +4,8 @@ import io.rondo.protocol.row.Keys;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
-import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
@@ -19,12 +17,10 @@ final class DatabaseOptions implements AutoCloseable {
     private static final int DELETION_WINDOW_KEYS = 8192;
     private static final int MAX_DELETIONS_IN_WINDOW = 4096;
 
-    private final Cache blockCache;
     private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final Options options = new Options();
 
     DatabaseOptions(RowStoreOptions storeOptions, boolean isNew) {
-        blockCache = new LRUCache(storeOptions.blockCacheBytes());
         options.setCreateIfMissing(isNew)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAvoidFlushDuringShutdown(true)
@@ -45,11 +41,9 @@ final class DatabaseOptions implements AutoCloseable {
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_DELETIONS)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setTableFormatConfig(new BlockBasedTableConfig()
-                        .setBlockCache(blockCache)
-                        .setFilterPolicy(filter)
-                        .setCacheIndexAndFilterBlocks(true)
-                        .setPinL0FilterAndIndexBlocksInCache(true));
+                // The row cache and the page cache hold the data; indexes and filters stay in memory.
+                .setTableFormatConfig(
+                        new BlockBasedTableConfig().setNoBlockCache(true).setFilterPolicy(filter));
         options.setTablePropertiesCollectorFactory(
                 List.of(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
                         DELETION_WINDOW_KEYS, MAX_DELETIONS_IN_WINDOW, 0)));
@@ -63,6 +57,5 @@ final class DatabaseOptions implements AutoCloseable {
     public void close() {
         options.close();
         filter.close();
-        blockCache.close();
     }
 }

@@ -38,7 +38,7 @@ public final class LoopRowStore implements RowStore {
         recoveredPosition = watermark.journalPosition();
         lastSequence = watermark.sequence();
         queue = new ChangeQueue(lastSequence);
-        cache = new RowCache(options.rowCacheBytes());
+        cache = new RowCache(options.rowCacheBytes(), host::executeScan);
         reader = new RowReader(database, host, loopIndex, overlay, cache, queue, this::trimOverlay);
     }
 

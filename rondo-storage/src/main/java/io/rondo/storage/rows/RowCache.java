@@ -6,6 +6,7 @@ import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,8 @@ final class RowCache implements AutoCloseable {
     private final CacheArena arena;
     private final CachedToken cached;
 
-    RowCache(long maxBytes) {
-        arena = new CacheArena(maxBytes);
+    RowCache(long maxBytes, Executor backgroundExecutor) {
+        arena = new CacheArena(maxBytes, backgroundExecutor);
         cached = new CachedToken(arena);
     }
 
@@ -126,6 +127,20 @@ final class RowCache implements AutoCloseable {
         }
         cached.load(span.getFirstToken());
         cached.replaceInterval(start, end, span.isReversed() ? page.rows().reversed() : page.rows());
+    }
+
+    /**
+     * Whether a miss should load all rows of {@code token}. That warms the cache with fewer reads, but once the cache is
+     * full, it displaces rows that are more likely to be read.
+     */
+    boolean shouldPrefetch(long token) {
+        return !arena.isFull() && !(cached.load(token) && cached.isLarge());
+    }
+
+    /** Stops the prefetching of {@code token}. */
+    void markLarge(long token) {
+        cached.load(token);
+        cached.markLarge();
     }
 
     void apply(Write write) {

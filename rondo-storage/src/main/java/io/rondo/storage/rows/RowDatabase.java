@@ -125,7 +125,7 @@ final class RowDatabase implements AutoCloseable {
             return Page.EMPTY;
         }
         byte[] value = holder.getValue();
-        // RocksDB also reports an empty value when the index block of a file is not in its cache.
+        // RocksDB can also report an empty value when it has stopped short of reading a file.
         return value == null || value.length == 0 ? null : PageBuilder.createKeyPage(span, value);
     }
 
@@ -223,9 +223,9 @@ final class RowDatabase implements AutoCloseable {
             this.end = end;
             lowerBound = new Slice(start);
             upperBound = new Slice(end);
-            // The prefix filters apply within a token. A scan of many tokens must not displace the block cache.
+            // The prefix filters apply within a token.
             boolean isSingleToken = Keys.getToken(start) == Keys.getToken(end);
-            cursorOptions = new ReadOptions(true, isSingleToken)
+            cursorOptions = new ReadOptions()
                     .setIterateLowerBound(lowerBound)
                     .setIterateUpperBound(upperBound)
                     .setTotalOrderSeek(!isSingleToken)

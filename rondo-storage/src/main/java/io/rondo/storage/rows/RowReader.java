@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import java.io.IOException;
@@ -18,6 +19,9 @@ final class RowReader {
     /** The reads of a task share two thread wake-ups, but each waits for the disk reads of the others. */
     private static final int MAX_READS_PER_TASK = 8;
 
+    private static final int MAX_PREFETCH_ROWS = 64;
+    private static final int MAX_PREFETCH_BYTES = 16 << 10;
+
     private final RowDatabase database;
     private final RowStoreHost host;
     private final int loopIndex;
@@ -25,6 +29,7 @@ final class RowReader {
     private final RowCache cache;
     private final ChangeQueue queue;
     private final Runnable completionListener;
+    private final LookupPredictor predictor = new LookupPredictor();
     private final AtomicLongArray readCounts = new AtomicLongArray(ReadSource.values().length);
 
     /** Oldest first. Finished reads stay until they are first. */
@@ -68,13 +73,17 @@ final class RowReader {
     }
 
     void read(List<Span> spans, Consumer<List<Page>> callback) {
+        read(spans, callback, true);
+    }
+
+    private void read(List<Span> spans, Consumer<List<Page>> callback, boolean isFirstAttempt) {
         // Read before the database is, so that it does not cover a batch that the reads below have missed.
         long writtenSequence = queue.getWrittenSequence();
         List<Page> pages = new ArrayList<>(spans.size());
         List<SpanRead> spanReads = null;
         for (Span span : spans) {
             SpanRead spanRead = span.end() == null ? null : new SpanRead(span);
-            Page page = spanRead == null ? readKey(span) : readInterval(spanRead);
+            Page page = spanRead == null ? readKey(span, isFirstAttempt) : readInterval(spanRead, isFirstAttempt);
             if (page != null && spanReads == null) {
                 pages.add(page);
                 continue;
@@ -89,11 +98,40 @@ final class RowReader {
         }
         if (spanReads == null) {
             callback.accept(pages);
+        } else if (isFirstAttempt && shouldPrefetch(spans)) {
+            prefetchToken(spans, callback, writtenSequence);
         } else {
-            PendingRead read = new PendingRead(spanReads, callback, writtenSequence);
-            pendingReads.add(read);
-            continueRead(read);
+            startRead(new PendingRead(spanReads, callback, writtenSequence));
         }
+    }
+
+    private boolean shouldPrefetch(List<Span> spans) {
+        long token = spans.getFirst().getFirstToken();
+        for (Span span : spans) {
+            if (span.getFirstToken() != token || span.getLastToken() != token) {
+                return false;
+            }
+        }
+        return cache.shouldPrefetch(token);
+    }
+
+    /** Caches all rows of the token of {@code spans}, which costs about two lookups, and then reads them again. */
+    private void prefetchToken(List<Span> spans, Consumer<List<Page>> callback, long writtenSequence) {
+        long token = spans.getFirst().getFirstToken();
+        Span tokenSpan = new Span(
+                Keys.getTokenStart(token), Keys.getTokenEnd(token), false, MAX_PREFETCH_ROWS, MAX_PREFETCH_BYTES);
+        Consumer<List<Page>> continuation = pages -> {
+            if (pages.getFirst().isTruncated()) {
+                cache.markLarge(token);
+            }
+            read(spans, callback, false);
+        };
+        startRead(new PendingRead(List.of(new SpanRead(tokenSpan)), continuation, writtenSequence));
+    }
+
+    private void startRead(PendingRead read) {
+        pendingReads.add(read);
+        continueRead(read);
     }
 
     private static SpanRead createSpanRead(Span span, @Nullable Page page) {
@@ -104,14 +142,16 @@ final class RowReader {
         return read;
     }
 
-    private @Nullable Page readKey(Span span) {
+    private @Nullable Page readKey(Span span, boolean isFirstAttempt) {
         Page page = cache.readKey(span);
         if (page != null) {
-            countRead(ReadSource.ROW_CACHE);
+            if (isFirstAttempt) {
+                countRead(ReadSource.ROW_CACHE);
+            }
             return page;
         }
         Overlay.Entry entry = overlay.find(span.start());
-        page = entry == null ? database.readKeyFromMemory(span) : PageBuilder.createKeyPage(span, entry.value());
+        page = entry == null ? readKeyFromMemory(span) : PageBuilder.createKeyPage(span, entry.value());
         if (page != null) {
             countRead(ReadSource.MEMORY);
             cache.fill(span, page);
@@ -119,12 +159,21 @@ final class RowReader {
         return page;
     }
 
-    private @Nullable Page readInterval(SpanRead read) {
+    private @Nullable Page readKeyFromMemory(Span span) {
+        if (!predictor.shouldAttempt(span.start())) {
+            return null;
+        }
+        Page page = database.readKeyFromMemory(span);
+        predictor.recordAttempt(span.start(), page != null);
+        return page;
+    }
+
+    private @Nullable Page readInterval(SpanRead read, boolean isFirstAttempt) {
         if (SpanRead.isEmpty(read.getSpan())) {
             return Page.EMPTY;
         }
         Page page = cache.readInterval(read);
-        if (page != null) {
+        if (page != null && isFirstAttempt) {
             countRead(ReadSource.ROW_CACHE);
         }
         return page;

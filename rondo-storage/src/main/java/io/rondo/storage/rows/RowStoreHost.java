@@ -10,7 +10,7 @@ public interface RowStoreHost {
     /** Runs a task that blocks on disk reads within single tokens. It must not wait behind scans. */
     void executeLookup(Runnable task);
 
-    /** Runs a task that blocks on disk reads of many tokens. */
+    /** Runs a slow task, such as a disk read of many tokens. */
     void executeScan(Runnable task);
 
     /** Queues {@code task} for an event loop. */

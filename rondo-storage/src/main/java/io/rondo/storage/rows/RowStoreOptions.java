@@ -8,13 +8,7 @@ import java.nio.file.Path;
  * @param directory holds the database, and must exist
  * @param rowCacheBytes the row cache of each loop
  * @param maxBacklogBytes the overlay size above which a loop reports a backlog
- * @param blockCacheBytes RocksDB's cache of data, index and filter blocks
  * @param memtableBytes the size of each of RocksDB's write buffers
  */
 public record RowStoreOptions(
-        Path directory,
-        int loopCount,
-        long rowCacheBytes,
-        long maxBacklogBytes,
-        long blockCacheBytes,
-        long memtableBytes) {}
+        Path directory, int loopCount, long rowCacheBytes, long maxBacklogBytes, long memtableBytes) {}

@@ -11,7 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.rocksdb.RocksDB;
 
-/** A row store of one loop over a real database, with the smallest cache. The test's thread runs all its tasks. */
+/** A row store of one loop over a real database, with a small cache. The test's thread runs all its tasks. */
 final class RowStoreFixture implements RowStoreHost, AutoCloseable {
     final List<Runnable> tasks = new ArrayList<>();
     long syncedPosition;
@@ -22,7 +22,7 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
 
     RowStoreFixture(Path directory) throws IOException {
         RocksDB.loadLibrary();
-        options = new RowStoreOptions(directory, 1, CacheArena.SLAB_BYTES, 64 << 20, 1 << 20, 8 << 20);
+        options = new RowStoreOptions(directory, 1, CacheArena.MIN_BYTES, 64 << 20, 8 << 20);
         store = SharedRowStore.open(options, this, true);
     }
 

@@ -123,6 +123,27 @@ class RowStoreTest {
     }
 
     @Test
+    void missLoadsASmallTokenWholeWhileTheCacheHasRoom() throws IOException {
+        insertRows(7, 20);
+        insertRows(8, 1000);
+        fixture.drainWrites();
+        fixture.store.flush();
+        IntStream.range(0, 20).forEach(i -> fixture.readPage(Span.ofKey(createKey(7, i))));
+        assertThat(getFileReadCount()).isEqualTo(1);
+        IntStream.range(500, 520).forEach(i -> fixture.readPage(Span.ofKey(createKey(8, i))));
+        assertThat(getFileReadCount()).isEqualTo(1 + 1 + 20);
+    }
+
+    @Test
+    void absentKeysAreMostlyAnsweredOnTheEventLoop() throws IOException {
+        insertRows(7, 1000);
+        fixture.drainWrites();
+        fixture.store.flush();
+        IntStream.range(1000, 2000).forEach(i -> fixture.readPage(Span.ofKey(createKey(7, i))));
+        assertThat(fixture.getLoop().getReadCount(ReadSource.MEMORY)).isGreaterThan(900);
+    }
+
+    @Test
     void frequentlyReadTokenOutlivesTheRestOfTheCache() {
         IntStream.range(0, 500).forEach(token -> insertRows(token, 20));
         fixture.drainWrites();
