@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -94,9 +95,10 @@ public final class RondoClient implements AutoCloseable {
         HedgedRequest request = new HedgedRequest(
                 context, RequestIds.attachId(write.statement(), write.id().requestId()));
         return request.start()
-                .thenApply(result -> new WriteResult(result.wasApplied(), addRows(new ArrayList<>(), result)))
-                .exceptionallyCompose(error ->
-                        request.mayHaveApplied() ? resolveOutcome(write, Errors.unwrap(error)) : failedFuture(error));
+                .handle((result, error) -> error == null
+                        ? createResult(write, result)
+                        : resolveError(write, request.mayHaveApplied(), error))
+                .thenCompose(Function.identity());
     }
 
     /** Returns all rows of a {@code SELECT}, hedging each page. A write passed here could be applied twice. */
@@ -138,19 +140,33 @@ public final class RondoClient implements AutoCloseable {
         }
     }
 
-    private CompletionStage<WriteResult> resolveOutcome(Write write, Throwable writeError) {
+    private CompletionStage<WriteResult> createResult(Write write, AsyncResultSet result) {
+        boolean applied = result.wasApplied();
+        List<Row> rows = addRows(new ArrayList<>(), result);
+        return Statements.isTransaction(write.statement())
+                ? getOutcome(write).thenApply(status -> new WriteResult(status == TransactionStatus.APPLIED, rows))
+                : completedFuture(new WriteResult(applied, rows));
+    }
+
+    private CompletionStage<TransactionStatus> getOutcome(Write write) {
         return getStatusAsync(write.id())
                 .exceptionallyCompose(
-                        error -> failedFuture(new UnknownOutcomeException(write.id(), Errors.unwrap(error))))
-                .thenCompose(status -> switch (status) {
-                    case APPLIED -> completedFuture(new WriteResult(true, List.of()));
-                    // A rejection such as an arithmetic overflow also has this status, and is the better answer.
-                    case NOT_APPLIED ->
-                        Errors.isRetryable(writeError) || Errors.mayHaveApplied(writeError)
-                                ? completedFuture(new WriteResult(false, List.of()))
-                                : failedFuture(writeError);
-                    case ABORTED -> failedFuture(new TransactionAbortedException(write.id(), writeError));
-                });
+                        error -> failedFuture(new UnknownOutcomeException(write.id(), Errors.unwrap(error))));
+    }
+
+    private CompletionStage<WriteResult> resolveError(Write write, boolean mayHaveApplied, Throwable writeError) {
+        if (!mayHaveApplied) {
+            return failedFuture(writeError);
+        }
+        return getOutcome(write).thenCompose(status -> switch (status) {
+            case APPLIED -> completedFuture(new WriteResult(true, List.of()));
+            // A rejection such as an arithmetic overflow also has this status, and is the better answer.
+            case NOT_APPLIED ->
+                Errors.isRetryable(writeError) || Errors.mayHaveApplied(writeError)
+                        ? completedFuture(new WriteResult(false, List.of()))
+                        : failedFuture(writeError);
+            case ABORTED -> failedFuture(new TransactionAbortedException(write.id(), writeError));
+        });
     }
 
     private CompletionStage<List<Row>> readRemainingPages(Statement<?> statement, List<Row> rows) {

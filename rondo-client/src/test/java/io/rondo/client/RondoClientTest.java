@@ -145,6 +145,18 @@ class RondoClientTest {
     }
 
     @Test
+    void readsTheStatusOfATransactionBecauseItsResultOmitsIt() {
+        client = RondoClient.create(session, WITHOUT_HEDGING);
+        cluster.handler =
+                replyWithStatus("NOT_APPLIED", request -> request.reply(createRow(Cell.ofText("owner", "ann"))));
+
+        WriteResult result = client.write(client.newWrite(UPDATE.setQuery("-- A trade.\n/* v2 */ begin\ttransaction")));
+
+        assertThat(result.applied()).isFalse();
+        assertThat(result.rows()).hasSize(1);
+    }
+
+    @Test
     void hedgesEachPageOfARead() {
         client = RondoClient.create(session, WITH_HEDGING);
         ByteBuffer secondPage = ByteBuffer.allocate(1);
