@@ -1,0 +1,132 @@
+package io.rondo.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.rondo.cli.bench.ClusterFixture.Output;
+import io.rondo.workload.report.BenchReport;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BenchIT {
+    private static ClusterFixture cluster;
+    private static CqlSession session;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) {
+        cluster = ClusterFixture.start(directory, "127.0.17.21");
+        session = cluster.openSession();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        try (var _ = cluster) {
+            session.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "diorama --players 200 --request-ids",
+                "diorama --players 200 --rate 200 --distribution fleet --coordinators 127.0.17.22",
+                "trade --players 200 --distribution zipf",
+                "drop --shape claim",
+                "drop --shape decrement --stock 100",
+                "drop --shape read-cas",
+                "drop --shape purchase --players 200 --stock 100 --rondo-client",
+                "unprepared --size 100",
+                "batch",
+                "large-value --size 20000",
+                "large-partition --size 2000",
+                "paged --size 1100",
+                "queue --size 200"
+            })
+    void workloadRunsWithoutErrorsOrWrongAnswers(String workload) {
+        BenchReport report = parseReport(runBench("--workload " + workload));
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.errorsByKind()).isEmpty();
+        assertThat(report.total().successCount()).isPositive();
+        assertThat(report.timeline()).hasSize(1);
+        assertThat(report.server().cpuMicrosPerOperation()).isPositive();
+    }
+
+    @Test
+    void concurrentGeneratorsOnTheSameRowsReportNoViolation() {
+        String options = "--keyspace shared --players 5 --duration ";
+        parseReport(runBench(options + "0"));
+
+        CompletableFuture<Output> other = CompletableFuture.supplyAsync(() -> runBench(options + "3 --skip-preload"));
+        BenchReport report = parseReport(runBench(options + "3 --skip-preload"));
+
+        assertThat(report.server().fastPathShare()).isBetween(0.0, 1.0);
+        assertThat(parseReport(other.join()).total().successCount()).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "diorama | DELETE FROM damaged.inventory WHERE player = 0 AND item = 3 | expected 20",
+                "diorama | UPDATE damaged.inventory SET payload = 0x00 WHERE player = 1 AND item = 3 | not written for",
+                "trade | UPDATE damaged.trade_wallets SET coins = 1 WHERE player = 0 | Player 0 has 1 items and 1 coins",
+                "trade | INSERT INTO damaged.trade_inventory (player, item, version) VALUES (0, 1, 0) | in 2 inventories"
+            })
+    void damagedDataFailsTheRun(String workload, String damage, String expectedViolation) {
+        String options = "--keyspace damaged --players 2 --workload " + workload;
+        parseReport(runBench(options + " --duration 0"));
+        session.execute(damage);
+
+        Output output = runBench(options + " --skip-preload" + (workload.equals("diorama") ? " --mix slice" : ""));
+
+        assertThat(output.exitCode()).isOne();
+        assertThat(output.out()).contains(expectedViolation);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "--keyspace a\"b | keyspace must match",
+                "--players 1 | player count must be between",
+                "--workload trade --mix cas | does not take --mix",
+                "--keyspace absent --skip-preload --players 2 | absent",
+                "--players 2 --non-replica | not a replica"
+            })
+    void invalidOptionsGetAMessage(String options, String expectedMessage) {
+        Output output = runBench(options);
+
+        assertThat(output.exitCode()).isNotZero();
+        assertThat(output.err()).contains(expectedMessage).doesNotContain("\tat ");
+    }
+
+    private static Output runBench(String options) {
+        String duration = options.contains("--duration") ? "" : " --duration 1";
+        String command = "bench --json --warm-up 0 --concurrency 8 --timeout-ms 30000 --hosts " + cluster.firstHost();
+        return ClusterFixture.runCommand(List.of((command + duration + " " + options).split(" ")));
+    }
+
+    private static BenchReport parseReport(Output output) {
+        assertThat(output.exitCode()).as(output.out() + output.err()).isZero();
+        try {
+            return new ObjectMapper()
+                    .readerFor(BenchReport.class)
+                    .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                    .readValue(output.out());
+        } catch (JsonProcessingException e) {
+            throw new AssertionError(output.out(), e);
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package io.rondo.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import io.rondo.client.ClientOptions;
+import io.rondo.client.RondoClient;
+import io.rondo.client.TransactionId;
+import io.rondo.client.TransactionStatus;
+import io.rondo.client.UnknownOutcomeException;
+import io.rondo.client.Write;
+import io.rondo.client.WriteResult;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(180)
+class RondoClientIT {
+    private static final AtomicInteger NEXT_DROP = new AtomicInteger();
+    private static ClusterFixture cluster;
+
+    private final int drop = NEXT_DROP.getAndIncrement();
+    private CqlSession session;
+    private RondoClient client;
+    private PreparedStatement subtract;
+    private PreparedStatement select;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) {
+        cluster = ClusterFixture.start(directory, "127.0.17.25");
+        try (CqlSession session = cluster.openSession()) {
+            session.execute("CREATE KEYSPACE game WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
+            session.execute("CREATE TABLE game.drops (id int PRIMARY KEY, stock int)");
+        }
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void openClient() {
+        session = cluster.openSession();
+        client = RondoClient.create(session);
+        subtract = session.prepare("UPDATE game.drops SET stock = stock - ? WHERE id = ? IF stock > 0");
+        select = session.prepare("SELECT stock FROM game.drops WHERE id = ?");
+    }
+
+    @AfterEach
+    void closeClient() {
+        client.close();
+        session.close();
+    }
+
+    @Test
+    void concurrentBuyersGetExactlyTheStockAndTheirStatusesAgree() {
+        setStock(100);
+        List<Write> writes = Stream.generate(this::createSale).limit(200).toList();
+
+        List<CompletableFuture<WriteResult>> results = writes.stream()
+                .map(write -> client.writeAsync(write).toCompletableFuture())
+                .toList();
+
+        assertThat(results).filteredOn(result -> result.join().applied()).hasSize(100);
+        assertThat(readStock()).isZero();
+        for (int index = 0; index < writes.size(); index++) {
+            assertThat(client.getStatus(
+                            TransactionId.parse(writes.get(index).id().toString())))
+                    .isEqualTo(
+                            results.get(index).join().applied()
+                                    ? TransactionStatus.APPLIED
+                                    : TransactionStatus.NOT_APPLIED);
+        }
+    }
+
+    @Test
+    void storedWriteHasOneEffectThroughEveryNode() {
+        setStock(1);
+        Write write = createSale();
+
+        for (Node node : session.getMetadata().getNodes().values()) {
+            assertThat(client.write(new Write(write.id(), write.statement().setNode(node)))
+                            .applied())
+                    .isTrue();
+        }
+
+        assertThat(readStock()).isZero();
+        assertThatThrownBy(() -> client.write(new Write(write.id(), subtract.bind(2, drop))))
+                .isInstanceOf(InvalidQueryException.class);
+    }
+
+    @Test
+    void statusQueryAbortsAWriteThatWasNotSent() {
+        setStock(1);
+        Write write = createSale();
+
+        assertThat(client.getStatus(write.id())).isEqualTo(TransactionStatus.ABORTED);
+
+        assertThatThrownBy(() -> client.write(write)).hasMessageContaining("ABORTED");
+        assertThat(readStock()).isOne();
+    }
+
+    @Test
+    void transactionReportsWhetherItsConditionWasTrue() {
+        setStock(1);
+        PreparedStatement transaction = session.prepare("""
+                BEGIN TRANSACTION
+                  LET item = (SELECT stock FROM game.drops WHERE id = :id);
+                  IF item.stock > 0 THEN
+                    UPDATE game.drops SET stock -= 1 WHERE id = :id;
+                  END IF
+                COMMIT TRANSACTION""");
+
+        assertThat(client.write(client.newWrite(transaction.bind().setInt("id", drop)))
+                        .applied())
+                .isTrue();
+        assertThat(client.write(client.newWrite(transaction.bind().setInt("id", drop)))
+                        .applied())
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"kill, restart", "pause, resume"})
+    void callersSeeNoErrorWhenANodeFails(String fault, String repair) throws InterruptedException {
+        int initialStock = 1_000_000_000;
+        setStock(initialStock);
+        AtomicInteger saleCount = new AtomicInteger();
+        AtomicBoolean stopped = new AtomicBoolean();
+        List<CompletableFuture<Void>> callers = Stream.generate(() -> CompletableFuture.runAsync(
+                        () -> {
+                            while (!stopped.get()) {
+                                assertThat(client.write(createSale()).applied()).isTrue();
+                                int acknowledgedCount = saleCount.incrementAndGet();
+                                assertThat(readStock()).isLessThanOrEqualTo(initialStock - acknowledgedCount);
+                            }
+                        },
+                        Thread::startVirtualThread))
+                .limit(16)
+                .toList();
+        try {
+            waitForSales(saleCount, callers);
+            cluster.runClusterCommand(fault, "--node", "2");
+            waitForSales(saleCount, callers);
+            stopped.set(true);
+            callers.forEach(CompletableFuture::join);
+        } finally {
+            stopped.set(true);
+            cluster.runClusterCommand(repair, "--node", "2");
+        }
+
+        assertThat(readStock()).isEqualTo(initialStock - saleCount.get());
+    }
+
+    @Test
+    void unknownOutcomeIsResolvedOnceAMajorityIsBack() {
+        setStock(5);
+        Write write = createSale();
+        try (RondoClient shortTimeoutClient =
+                RondoClient.create(session, new ClientOptions(Duration.ofMillis(15), Duration.ofSeconds(1)))) {
+            cluster.runClusterCommand("pause", "--node", "2,3");
+            assertThatThrownBy(() -> shortTimeoutClient.write(write)).isInstanceOf(UnknownOutcomeException.class);
+        } finally {
+            cluster.runClusterCommand("resume", "--node", "2,3");
+        }
+
+        TransactionStatus status = client.getStatus(write.id());
+
+        assertThat(status).isIn(TransactionStatus.APPLIED, TransactionStatus.ABORTED);
+        assertThat(readStock()).isEqualTo(status == TransactionStatus.APPLIED ? 4 : 5);
+    }
+
+    private static void waitForSales(AtomicInteger saleCount, List<CompletableFuture<Void>> callers)
+            throws InterruptedException {
+        int targetCount = saleCount.get() + 500;
+        while (saleCount.get() < targetCount && callers.stream().noneMatch(CompletableFuture::isDone)) {
+            Thread.sleep(10);
+        }
+    }
+
+    private void setStock(int stock) {
+        client.write(client.newWrite(session.prepare("INSERT INTO game.drops (id, stock) VALUES (?, ?)")
+                .bind(drop, stock)));
+    }
+
+    private Write createSale() {
+        return client.newWrite(subtract.bind(1, drop));
+    }
+
+    private int readStock() {
+        return client.read(select.bind(drop)).getFirst().getInt(0);
+    }
+}
