@@ -1,0 +1,71 @@
+// Runs against the three-node cluster whose addresses are in RONDO_HOSTS and whose directory is RONDO_CLUSTER.
+import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
+import { after, before, test } from 'node:test';
+import cassandra from 'cassandra-driver';
+import { RondoClient } from './rondo-client.js';
+
+const options = { contactPoints: process.env.RONDO_HOSTS.split(','), localDataCenter: 'dc1' };
+const driver = new cassandra.Client(options);
+const client = new RondoClient(options);
+
+before(async () => {
+  await driver.execute(
+    "CREATE KEYSPACE IF NOT EXISTS nodejs WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}",
+  );
+  await driver.execute('CREATE TABLE IF NOT EXISTS nodejs.drops (id uuid PRIMARY KEY, stock int)');
+  await client.connect();
+});
+
+after(() => Promise.all([driver.shutdown(), client.close()]));
+
+async function createDrop(stock) {
+  const id = cassandra.types.Uuid.random();
+  await driver.execute('INSERT INTO nodejs.drops (id, stock) VALUES (?, ?)', [id, stock], { prepare: true });
+  return id;
+}
+
+function createStatusQuery(id, requestId) {
+  return { query: 'SELECT transaction_status(?) FROM nodejs.drops WHERE id = ?', params: [requestId, id] };
+}
+
+function buyUnit(id, requestId = client.generateRequestId()) {
+  const statement = { query: 'UPDATE nodejs.drops SET stock = stock - 1 WHERE id = ? IF stock > 0', params: [id] };
+  return client.write(statement, requestId, createStatusQuery(id, requestId));
+}
+
+async function readStock(id) {
+  return (await client.read({ query: 'SELECT stock FROM nodejs.drops WHERE id = ?', params: [id] })).first().stock;
+}
+
+test('a repeated request is applied once', async () => {
+  const id = await createDrop(5);
+  const requestId = client.generateRequestId();
+
+  assert.deepEqual(await Promise.all([1, 2, 3].map(() => buyUnit(id, requestId))), [true, true, true]);
+  assert.equal(await readStock(id), 4);
+  assert.equal((await client.read(createStatusQuery(id, requestId))).first().get(0), 'APPLIED');
+});
+
+test('a status query aborts a write that was not sent', async () => {
+  const id = await createDrop(5);
+  const requestId = client.generateRequestId();
+
+  assert.equal((await client.read(createStatusQuery(id, requestId))).first().get(0), 'ABORTED');
+  await assert.rejects(buyUnit(id, requestId), cassandra.errors.ResponseError);
+  assert.equal(await readStock(id), 5);
+});
+
+test('200 buyers get exactly 100 units while a node is paused', async () => {
+  const id = await createDrop(101);
+  await buyUnit(id);
+  const pid = Number(readFileSync(`${process.env.RONDO_CLUSTER}/node1/pid`, 'utf8'));
+
+  process.kill(pid, 'SIGSTOP');
+  const results = await Promise.all(Array.from({ length: 200 }, () => buyUnit(id))).finally(() =>
+    process.kill(pid, 'SIGCONT'),
+  );
+
+  assert.equal(results.filter(Boolean).length, 100);
+  assert.equal(await readStock(id), 0);
+});

@@ -1,0 +1,26 @@
+# Hedging in the client
+
+## Problem
+
+When one of three nodes is killed or paused, callers must see no error and no request over 100 ms. The driver alone
+reports an error for each non-idempotent request on a closed connection, and waits 2 s for a paused node.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The driver's speculative execution | Rejected from its source, not measured. Its timer ticks every 100 ms by default, it needs the application's session to be configured for it, and an idempotent statement's final error does not say whether an attempt went unanswered. The Python and Node.js recipes use their drivers' equivalent and always end with a status query. |
+| Let the driver choose the first node, and hedge by hand | The driver does not reveal the node until it answers, so a third of the hedges would go to the same node. |
+| **Choose nodes and hedge in the client** | Chosen. It works on any session. |
+
+A fixed delay would send every request three times once latency exceeds it, which is when the cluster can least afford it.
+The delay is three times a moving mean, at least 15 ms. Samples are capped at twice the delay, so one stall does not slow the next hedges.
+
+A timeout is resolved by resending first, and by a status query only at the deadline: a resend returns the full result,
+while a status query loses the rows, may abort the write and is stored for good.
+
+## A wrong guess
+
+The first version took `applied` from the driver's `wasApplied()`, which is true for any result without an `[applied]`
+column. For a `BEGIN TRANSACTION` with a false `IF` it said true when answered directly, and false when resolved by status.
+Such a write is now always followed by a status query.
