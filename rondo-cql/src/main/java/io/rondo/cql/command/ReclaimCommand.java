@@ -4,21 +4,26 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.ByteReader;
 import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.row.Partition;
+import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes what has expired in one token. The commit timestamp decides, so a sender with a wrong clock does no harm.
+ * Deletes what one token no longer needs. The commit timestamp decides what has expired, so a sender with a wrong
+ * clock does no harm.
  *
- * @param keys outcomes and table rows that the sender found expired
- * @param deletesAllOutcomes whether to delete every expired outcome of the token, as one interval
+ * @param keys outcomes and rows that the sender found expired, and rows of retired tables
+ * @param retiredTableIds sorted; tables that have been dropped or truncated
+ * @param deletesIntervals whether to delete all expired outcomes and all rows of those tables, listed or not
  */
-public record ReclaimCommand(long token, List<byte[]> keys, boolean deletesAllOutcomes) implements Command {
+public record ReclaimCommand(long token, List<byte[]> keys, int[] retiredTableIds, boolean deletesIntervals)
+        implements Command {
     @Override
     public long[] getTokens() {
         return new long[] {token};
@@ -26,20 +31,20 @@ public record ReclaimCommand(long token, List<byte[]> keys, boolean deletesAllOu
 
     @Override
     public List<Span> getReads() {
-        return keys.stream().filter(ReclaimCommand::isTableRow).map(Span::ofKey).toList();
+        return keys.stream().filter(this::isInLiveTable).map(Span::ofKey).toList();
     }
 
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
-        long horizonMillis = RequestId.getHorizonMillis(timestampMicros);
-        if (deletesAllOutcomes && horizonMillis > 0) {
-            workspace.write(new Write.DeleteInterval(
-                    RequestId.getOutcomeBound(token, 0), RequestId.getOutcomeBound(token, horizonMillis)));
+        if (deletesIntervals) {
+            deleteIntervals(workspace, RequestId.getHorizonMillis(timestampMicros));
         }
         for (byte[] key : keys) {
-            if (isTableRow(key)
+            boolean isGarbage = isInLiveTable(key)
                     ? isExpiredRow(workspace.get(key), timestampMicros)
-                    : RequestId.isExpiredOutcome(key, timestampMicros)) {
+                    : Partition.getTableId(key) != Partition.NO_TABLE
+                            || RequestId.isExpiredOutcome(key, timestampMicros);
+            if (isGarbage) {
                 workspace.write(new Write.Delete(key));
             }
         }
@@ -48,12 +53,9 @@ public record ReclaimCommand(long token, List<byte[]> keys, boolean deletesAllOu
 
     @Override
     public byte[] encode() {
-        return new ByteWriter(128)
-                .writeByte(Commands.RECLAIM)
-                .writeLong(token)
-                .writeList(keys, (key, writer) -> writer.writeBytes(key))
-                .writeBoolean(deletesAllOutcomes)
-                .toArray();
+        ByteWriter writer = new ByteWriter(128).writeByte(Commands.RECLAIM).writeLong(token);
+        Commands.writeIds(retiredTableIds, writer.writeList(keys, (key, output) -> output.writeBytes(key)));
+        return writer.writeBoolean(deletesIntervals).toArray();
     }
 
     /** Whether every cell of the table row {@code value} has expired. A row in an unknown format has not. */
@@ -68,10 +70,26 @@ public record ReclaimCommand(long token, List<byte[]> keys, boolean deletesAllOu
     }
 
     static ReclaimCommand read(ByteReader reader) {
-        return new ReclaimCommand(reader.readLong(), reader.readList(ByteReader::readBytes), reader.readBoolean());
+        return new ReclaimCommand(
+                reader.readLong(),
+                reader.readList(ByteReader::readBytes),
+                Commands.readIds(reader),
+                reader.readBoolean());
     }
 
-    private static boolean isTableRow(byte[] key) {
-        return Partition.getTableId(key) != Partition.NO_TABLE;
+    private void deleteIntervals(Workspace workspace, long horizonMillis) {
+        if (horizonMillis > 0) {
+            workspace.write(new Write.DeleteInterval(
+                    RequestId.getOutcomeBound(token, 0), RequestId.getOutcomeBound(token, horizonMillis)));
+        }
+        for (int tableId : retiredTableIds) {
+            byte[] prefix = Partition.getTablePrefix(token, tableId);
+            workspace.write(new Write.DeleteInterval(prefix, Slice.getPrefixEnd(prefix)));
+        }
+    }
+
+    private boolean isInLiveTable(byte[] key) {
+        int tableId = Partition.getTableId(key);
+        return tableId != Partition.NO_TABLE && Arrays.binarySearch(retiredTableIds, tableId) < 0;
     }
 }

@@ -3,16 +3,15 @@ package io.rondo.cql.type;
 import static io.rondo.cql.CqlException.invalid;
 
 import com.datastax.oss.protocol.internal.response.result.RawType;
+import io.rondo.cql.syntax.Identifiers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /** A user-defined type. Stored values identify fields by index, so fields are only ever appended or renamed. */
 public record UserType(
         String keyspace, String name, List<String> fieldNames, List<DataType> fieldTypes, boolean isFrozen)
         implements StructType {
-    private static final Pattern UNQUOTED_NAME = Pattern.compile("[a-z][a-z0-9_]*");
 
     @Override
     public RawType toRawType() {
@@ -49,7 +48,7 @@ public record UserType(
 
     @Override
     public String toString() {
-        String quoted = UNQUOTED_NAME.matcher(name).matches() ? name : '"' + name.replace("\"", "\"\"") + '"';
+        String quoted = Identifiers.quoteName(name);
         return isFrozen ? "frozen<" + quoted + ">" : quoted;
     }
 }

@@ -1,0 +1,61 @@
+package io.rondo.cql.select;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.cql.testing.CheckedDatabase;
+import io.rondo.cql.testing.TestSession;
+import org.junit.jupiter.api.Test;
+
+final class ExpiryTest {
+    private final TestSession session = new TestSession(
+            "CREATE TABLE leases (name text, slot int, owner text, tags set<int>, PRIMARY KEY (name, slot))");
+    private final CheckedDatabase database = session.getDatabase();
+
+    @Test
+    void firstReadToSeeExpiryCommitsAndLaterReadsDoNot() {
+        session.run("INSERT INTO leases (name, slot, owner) VALUES ('a', 0, 'x') USING TTL 10");
+        database.getCommands().clear();
+        database.advanceSeconds(4);
+        assertThat(session.run("SELECT owner, ttl(owner) FROM leases WHERE name = 'a'"))
+                .containsExactly("'x', 6");
+        assertThat(database.getCommands()).isEmpty();
+        database.advanceSeconds(6);
+        assertThat(session.run("SELECT * FROM leases WHERE name = 'a'")).isEmpty();
+        assertThat(session.run("SELECT * FROM leases WHERE name = 'a'")).isEmpty();
+        assertThat(database.getCommands()).hasSize(1);
+        assertThat(session.run("INSERT INTO leases (name, slot, owner) VALUES ('a', 0, 'y') IF NOT EXISTS"))
+                .containsExactly("true");
+    }
+
+    @Test
+    void cellsAndElementsExpireSeparately() {
+        session.run("INSERT INTO leases (name, slot, tags) VALUES ('a', 0, {1})");
+        session.run("UPDATE leases USING TTL 5 SET owner = 'x', tags = tags + {2} WHERE name = 'a' AND slot = 0");
+        assertThat(session.run("SELECT writetime(owner) FROM leases"))
+                .containsExactly(Long.toString(database.getClusterMicros()));
+        database.advanceSeconds(5);
+        assertThat(session.run("SELECT owner, tags FROM leases")).containsExactly("null, [1]");
+    }
+
+    @Test
+    void limitCountsOnlyLiveRows() {
+        for (int slot = 0; slot < 1000; slot++) {
+            session.run("INSERT INTO leases (name, slot) VALUES ('a', %d) USING TTL %d"
+                    .formatted(slot, slot < 998 ? 1 : 0));
+        }
+        database.advanceSeconds(2);
+        assertThat(session.run("SELECT slot FROM leases WHERE name = 'a' LIMIT 1"))
+                .containsExactly("998");
+        assertThat(database.getReadCount()).isLessThan(12);
+        assertThat(session.runPaged("SELECT slot FROM leases", 1)).containsExactly("998", "999");
+    }
+
+    @Test
+    void tableDefaultAppliesUnlessOverridden() {
+        session.define("CREATE TABLE sessions (id int PRIMARY KEY) WITH default_time_to_live = 5");
+        session.run("INSERT INTO sessions (id) VALUES (1)");
+        session.run("INSERT INTO sessions (id) VALUES (2) USING TTL 0");
+        database.advanceSeconds(6);
+        assertThat(session.run("SELECT * FROM sessions")).containsExactly("2");
+    }
+}

@@ -1,0 +1,149 @@
+package io.rondo.cql.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.cql.command.Commands;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * An in-memory database that holds commands to their contract: it executes only what it has decoded from their
+ * encoding, and fails the test on an undeclared read or a key outside the declared tokens. Time moves only on request.
+ */
+public final class CheckedDatabase implements Database, Clock {
+    public static final Ranges RANGES = new Ranges(16);
+
+    private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+    private final Map<Long, Long> committedMicrosByToken = new HashMap<>();
+    private final List<Command> commands = new ArrayList<>();
+    private long nowMicros = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
+    private int readCount;
+    private Failure failure;
+
+    public void advanceSeconds(long seconds) {
+        nowMicros += seconds * 1_000_000;
+    }
+
+    /** Makes every request fail with {@code failure}, or with null succeed again. */
+    public void setFailure(Failure failure) {
+        this.failure = failure;
+    }
+
+    public int getRowCount() {
+        return rows.size();
+    }
+
+    public int getReadCount() {
+        return readCount;
+    }
+
+    public List<Command> getCommands() {
+        return commands;
+    }
+
+    @Override
+    public long getClusterMicros() {
+        return nowMicros;
+    }
+
+    @Override
+    public long getMonotonicMicros() {
+        return nowMicros;
+    }
+
+    @Override
+    public void submit(Command submitted, Callback<byte[]> callback) {
+        if (failure != null) {
+            callback.onFailure(failure);
+            return;
+        }
+        Command command = Commands.decode(submitted.encode());
+        commands.add(command);
+        assertThat(command.getTokens())
+                .isEqualTo(submitted.getTokens())
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
+        for (Span span : command.getReads()) {
+            assertThat(command.getTokens()).contains(span.getFirstToken());
+            assertThat(span.getLastToken()).isEqualTo(span.getFirstToken());
+        }
+        nowMicros++;
+        Arrays.stream(command.getTokens()).forEach(token -> committedMicrosByToken.put(token, nowMicros));
+        callback.onSuccess(command.execute(new CheckedWorkspace(command), nowMicros));
+    }
+
+    @Override
+    public void read(List<Span> spans, Callback<ReadResult> callback) {
+        if (failure != null) {
+            callback.onFailure(failure);
+            return;
+        }
+        readCount++;
+        long firstToken = spans.getFirst().getFirstToken();
+        boolean isOneToken = spans.stream()
+                .allMatch(span -> span.getFirstToken() == firstToken && span.getLastToken() == firstToken);
+        if (!isOneToken) {
+            assertThat(spans).hasSize(1);
+            assertThat(RANGES.getRange(spans.getFirst().getLastToken())).isEqualTo(RANGES.getRange(firstToken));
+        }
+        long committedMicros = isOneToken ? committedMicrosByToken.getOrDefault(firstToken, 0L) : 0;
+        callback.onSuccess(
+                new ReadResult(spans.stream().map(span -> span.readFrom(rows)).toList(), committedMicros, nowMicros));
+    }
+
+    private final class CheckedWorkspace implements Workspace {
+        private final Command command;
+        private final Set<byte[]> readStarts = new TreeSet<>(Keys.ORDER);
+
+        CheckedWorkspace(Command command) {
+            this.command = command;
+            command.getReads().forEach(span -> readStarts.add(span.start()));
+        }
+
+        @Override
+        public byte[] get(byte[] key) {
+            assertThat(readStarts.contains(key))
+                    .as("the key is a declared read")
+                    .isTrue();
+            return rows.get(key);
+        }
+
+        @Override
+        public Page scan(Span span) {
+            assertThat(readStarts.contains(span.start()))
+                    .as("the span is a declared read")
+                    .isTrue();
+            return span.readFrom(rows);
+        }
+
+        @Override
+        public void write(Write write) {
+            assertThat(command.getTokens()).contains(Keys.getToken(write.key()));
+            if (write instanceof Write.DeleteInterval interval) {
+                assertThat(Keys.ORDER.compare(interval.key(), interval.end())).isNegative();
+                assertThat(Keys.getToken(interval.end())).isEqualTo(Keys.getToken(interval.key()));
+            }
+            write.applyTo(rows);
+        }
+    }
+}

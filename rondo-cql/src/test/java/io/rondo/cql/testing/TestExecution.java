@@ -1,0 +1,31 @@
+package io.rondo.cql.testing;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.Result;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.Ranges;
+import java.util.List;
+
+/** An execution that collects its results and errors in {@code answers}. */
+public record TestExecution(
+        byte[][] getValues,
+        int getPageSize,
+        byte[] getPagingState,
+        byte[] getRequestId,
+        Database getDatabase,
+        Ranges getRanges,
+        Clock getClock,
+        List<Object> answers)
+        implements Execution {
+    @Override
+    public void complete(Result result) {
+        answers.add(result);
+    }
+
+    @Override
+    public void fail(CqlException error) {
+        answers.add(error);
+    }
+}
