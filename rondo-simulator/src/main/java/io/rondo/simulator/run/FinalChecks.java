@@ -88,13 +88,8 @@ public final class FinalChecks {
                 "the ring does not settle: %s",
                 cluster.getControlPlane());
         checkQuiescence();
-        checkConvergence(checkHistory());
+        checkConvergence(HistoryChecker.checkHistory(clients.getHistory(), checker.getSerialOrder()));
         cluster.getServingProcesses().forEach(this::checkResources);
-    }
-
-    /** Checks the answers so far, and returns the rows that they imply. */
-    public NavigableMap<byte[], byte[]> checkHistory() {
-        return HistoryChecker.checkHistory(clients.getHistory(), checker.getSerialOrder());
     }
 
     private void repeatUntilSuccess(

@@ -1,0 +1,32 @@
+package io.rondo.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Short campaigns. The system property {@code rondo.seeds} makes them longer. */
+class CampaignTest {
+    private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+    @Test
+    void staticRingKeepsEveryPromise() {
+        assertSuccess(Campaign.run(1, Long.getLong("rondo.seeds", 400), false, THREAD_COUNT, 1));
+    }
+
+    @Test
+    void ringChangesKeepEveryPromise() {
+        assertSuccess(Campaign.run(1, Long.getLong("rondo.seeds", 100), true, THREAD_COUNT, 1));
+    }
+
+    @Test
+    void campaignReportsMissedPaths() {
+        assertThat(Campaign.run(1, 1, false, 1, 1).getMissedEvents()).isNotEmpty();
+    }
+
+    private static void assertSuccess(Campaign campaign) {
+        campaign.getViolationsBySeed().forEach((seed, violation) -> {
+            throw new AssertionError("seed " + seed + ": " + violation.getMessage(), violation);
+        });
+        assertThat(campaign.getMissedEvents()).isEmpty();
+    }
+}

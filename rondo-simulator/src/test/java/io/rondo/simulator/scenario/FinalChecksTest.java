@@ -1,0 +1,60 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.Violations.assertViolation;
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+
+import io.rondo.protocol.message.BarrierResult;
+import io.rondo.simulator.core.Invariant;
+import io.rondo.simulator.run.FinalChecks;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Shows that each of the final checks can fail. */
+class FinalChecksTest {
+    private final Scenario scenario = Scenario.withThreeReplicas(3);
+    private final FinalChecks checks = scenario.getFinalChecks();
+
+    @Test
+    void progressFailsWithoutMajority() {
+        scenario.crash(2);
+        scenario.crash(3);
+        assertViolation(Invariant.PROGRESS, checks::checkProgress);
+    }
+
+    @Test
+    void singleCallbackFailsWithoutAnswer() {
+        scenario.getMachine(1).getProcess().pause();
+        scenario.read(1, TOKEN_A);
+        assertViolation(Invariant.SINGLE_CALLBACK, checks::checkHealedCluster);
+    }
+
+    @Test
+    void quiescenceFailsWithoutBarriers() {
+        scenario.block(ofType(BarrierResult.class));
+        scenario.append(1, TOKEN_A);
+        assertViolation(Invariant.QUIESCENCE, checks::checkHealedCluster);
+    }
+
+    @Test
+    void convergenceFailsWithLostRow() {
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.runFor(MILLISECOND);
+        scenario.getMachine(2)
+                .getDataDirectory()
+                .rowTables()
+                .getFirst()
+                .getRows()
+                .pollLastEntry();
+        assertViolation(Invariant.CONVERGENCE, checks::checkHealedCluster);
+    }
+
+    @Test
+    void boundedResourcesFailsWithRetainedSegments() {
+        IntStream.range(0, 20)
+                .forEach(index ->
+                        scenario.getMachine(1).getDataDirectory().journal().createFile("extra" + index, 1));
+        assertViolation(Invariant.BOUNDED_RESOURCES, checks::checkHealedCluster);
+    }
+}

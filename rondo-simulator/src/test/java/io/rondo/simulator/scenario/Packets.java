@@ -1,0 +1,38 @@
+package io.rondo.simulator.scenario;
+
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Invalidate;
+import io.rondo.simulator.cluster.Packet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Selectors of packets. */
+final class Packets {
+    private Packets() {}
+
+    static Predicate<Packet> sentBy(int... nodeIds) {
+        return packet -> IntStream.of(nodeIds)
+                .anyMatch(nodeId -> nodeId == packet.sender().getNumber());
+    }
+
+    static Predicate<Packet> sentTo(int... nodeIds) {
+        return packet -> IntStream.of(nodeIds)
+                .anyMatch(nodeId -> nodeId == packet.receiver().getNumber());
+    }
+
+    /** The packets between {@code nodeId} and any other node. */
+    static Predicate<Packet> involving(int nodeId) {
+        return sentBy(nodeId).or(sentTo(nodeId)).and(packet -> !packet.sender().equals(packet.receiver()));
+    }
+
+    static Predicate<Packet> ofType(Class<?>... types) {
+        return packet -> List.of(types).contains(packet.payload().getClass());
+    }
+
+    /** Every packet that reveals a decision. */
+    static Predicate<Packet> decisions() {
+        return ofType(Commit.class, Invalidate.class, Apply.class);
+    }
+}

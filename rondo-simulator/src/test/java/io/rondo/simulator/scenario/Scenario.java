@@ -1,0 +1,272 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.Engine;
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.ring.Topology;
+import io.rondo.simulator.check.ProtocolChecker;
+import io.rondo.simulator.cluster.Cluster;
+import io.rondo.simulator.cluster.EngineLoop;
+import io.rondo.simulator.cluster.Machine;
+import io.rondo.simulator.cluster.Packet;
+import io.rondo.simulator.core.Environment;
+import io.rondo.simulator.core.Parameters;
+import io.rondo.simulator.core.SeededRandom;
+import io.rondo.simulator.ring.StaticRing;
+import io.rondo.simulator.run.Clients;
+import io.rondo.simulator.run.FinalChecks;
+import io.rondo.simulator.workload.History;
+import io.rondo.simulator.workload.Operation;
+import io.rondo.simulator.workload.Statement;
+import io.rondo.simulator.workload.TestRows;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * A scripted run of the simulator. Every invariant of the protocol is checked throughout, and {@link #finish} adds the
+ * final checks. A round trip with its sync takes 0.3 ms, a recovery starts after 10 to 50 ms, and a barrier after 200 to
+ * 800 ms. Set the system property {@code rondo.trace} to print the trace.
+ */
+final class Scenario {
+    static final long MILLISECOND = 1_000;
+    static final long SECOND = 1_000_000;
+
+    /** Two tokens of range 0, and one of range 1. */
+    static final long TOKEN_A = -1_000_000_007, TOKEN_A2 = -1_000_000_009, TOKEN_B = 1_000_000_007;
+
+    private static final long TIMEOUT_MICROS = 20 * SECOND;
+    private static final Settings SETTINGS = new Settings(
+            3 * SECOND,
+            2 * MILLISECOND,
+            100 * MILLISECOND,
+            100 * MILLISECOND,
+            4_000,
+            20_000,
+            500,
+            10_000,
+            1_000,
+            1L << 30);
+
+    private final Environment environment;
+    private final StaticRing ring;
+    private final Cluster cluster;
+    private final History history = new History();
+    private final Clients clients;
+    private final FinalChecks finalChecks;
+
+    /** Starts the nodes 1 to {@code nodeCount}, with one event loop each, and waits for their handshakes. */
+    Scenario(int nodeCount, NodeSet replicasOfA, NodeSet replicasOfB) {
+        Ranges ranges = new Ranges(2);
+        Parameters parameters = new Parameters(
+                nodeCount,
+                replicasOfA.size(),
+                1,
+                ranges,
+                List.of(TOKEN_A, TOKEN_A2, TOKEN_B),
+                100,
+                100,
+                50 * MILLISECOND,
+                0,
+                4_000,
+                SETTINGS);
+        environment = Environment.create(
+                parameters,
+                new SeededRandom(1),
+                System.getProperty("rondo.trace") == null ? null : System.out::println);
+        List<Placement> placements = Stream.of(replicasOfA, replicasOfB, replicasOfA)
+                .map(replicas -> Placement.createStable(1, replicas))
+                .toList();
+        ring = new StaticRing(new Topology(1, ranges, placements));
+        ProtocolChecker checker = new ProtocolChecker(ranges, environment.trace());
+        cluster = new Cluster(environment, ring, checker);
+        clients = new Clients(cluster, history);
+        finalChecks = new FinalChecks(cluster, clients, checker);
+        Stream.generate(cluster::addMachine).limit(nodeCount).toList().forEach(Machine::start);
+        runFor(10 * MILLISECOND);
+    }
+
+    /** The nodes 1, 2 and 3 replicate every range, and any further nodes replicate none. */
+    static Scenario withThreeReplicas(int nodeCount) {
+        return new Scenario(nodeCount, NodeSet.of(1, 2, 3), NodeSet.of(1, 2, 3));
+    }
+
+    // Clients
+
+    Operation submit(int nodeId, Statement... statements) {
+        return send(nodeId, history.startCommand(List.of(statements)));
+    }
+
+    Operation append(int nodeId, long... tokens) {
+        return submit(
+                nodeId, LongStream.of(tokens).mapToObj(Statement::createAppend).toArray(Statement[]::new));
+    }
+
+    Operation read(int nodeId, long token) {
+        return send(nodeId, history.startRead(List.of(TestRows.getTokenSpan(token))));
+    }
+
+    Operation.Answer awaitAnswer(Operation operation) {
+        runUntil(operation::isAnswered);
+        return operation.getAnswer();
+    }
+
+    Operation awaitSuccess(Operation operation) {
+        assertThat(awaitAnswer(operation)).as("answer to %s", operation).isNotInstanceOf(Operation.Answer.Failed.class);
+        return operation;
+    }
+
+    /** Reads through {@code nodeId}, and returns the ID of the last command that wrote to {@code token}. */
+    int readVersion(int nodeId, long token) {
+        ReadResult result =
+                ((Operation.Answer.RowsRead) awaitSuccess(read(nodeId, token)).getAnswer()).result();
+        return TestRows.findVersion(token, result.pages().getFirst().rows());
+    }
+
+    // Time
+
+    long getNowMicros() {
+        return environment.getNowMicros();
+    }
+
+    void runFor(long durationMicros) {
+        environment.queue().runFor(durationMicros);
+    }
+
+    void runUntil(BooleanSupplier condition) {
+        assertThat(environment.queue().runUntil(condition, TIMEOUT_MICROS))
+                .as("condition before the timeout")
+                .isTrue();
+    }
+
+    // Faults
+
+    Interception block(Predicate<Packet> selector) {
+        return new Interception(cluster.getNetwork(), selector, true);
+    }
+
+    /** Lets the selected packets pass, unless an older rule blocks them. */
+    Interception observe(Predicate<Packet> selector) {
+        return new Interception(cluster.getNetwork(), selector, false);
+    }
+
+    void healNetwork() {
+        cluster.getNetwork().removeAllRules();
+    }
+
+    void crash(int nodeId) {
+        getMachine(nodeId).crash(Machine.CrashKind.POWER_LOSS);
+    }
+
+    /** Crashes the node if it is running, starts it, and leaves time for a handshake. */
+    void restart(int nodeId) {
+        crash(nodeId);
+        getMachine(nodeId).setExtraSyncMicros(0);
+        getMachine(nodeId).start();
+        runFor(MILLISECOND);
+    }
+
+    /** Crashes node 1 before it has synced its vote on a write of token A, for which only node 2 has voted. */
+    Operation loseCoordinatorVote() {
+        Interception preAccepts = block(ofType(PreAccept.class).and(sentTo(3, 4)));
+        getMachine(1).setExtraSyncMicros(SECOND);
+        Operation write = append(1, TOKEN_A);
+        runFor(MILLISECOND);
+        crash(1);
+        preAccepts.remove();
+        return write;
+    }
+
+    // Ring changes
+
+    /** Publishes a phase of the move of range 0 to {@code target}, which only {@code informedNodeIds} learn of. */
+    void publish(Placement.Phase phase, NodeSet target, int... informedNodeIds) {
+        Topology topology = ring.getTopology();
+        Placement current = topology.getPlacement(0);
+        boolean hasNewQuorums = phase == Placement.Phase.JOINT || current.phase() == Placement.Phase.JOINT;
+        int epoch = hasNewQuorums ? topology.epoch() + 1 : current.epoch();
+        ring.publish(
+                0, new Placement(epoch, phase, phase == Placement.Phase.STABLE ? target : current.source(), target));
+        IntStream.of(informedNodeIds).forEach(nodeId -> ring.install(getMachine(nodeId), ring.getTopology()));
+    }
+
+    /** Waits until each of {@code nodeIds} has rows of range 0 and, after the learning phase, has drained its placement. */
+    void awaitPhase(int... nodeIds) {
+        int epoch = ring.getTopology().getPlacement(0).epoch();
+        runUntil(() -> IntStream.of(nodeIds)
+                .allMatch(nodeId -> getEngine(nodeId).getRangeStatuses().stream()
+                        .anyMatch(
+                                status -> status.range() == 0 && status.hasRows() && status.drainedEpoch() >= epoch)));
+    }
+
+    /** Takes range 0 through every phase of its move to {@code target}, with the participation of {@code nodeIds}. */
+    void moveRange(NodeSet target, int... nodeIds) {
+        for (Placement.Phase phase :
+                List.of(Placement.Phase.LEARNING, Placement.Phase.JOINT, Placement.Phase.CLEANUP)) {
+            publish(phase, target, nodeIds);
+            awaitPhase(IntStream.of(nodeIds).filter(target::contains).toArray());
+        }
+        publish(Placement.Phase.STABLE, target, nodeIds);
+    }
+
+    // Inspection
+
+    Machine getMachine(int nodeId) {
+        return cluster.getMachines().get(nodeId - 1);
+    }
+
+    /** For inspection only. */
+    Engine getEngine(int nodeId) {
+        return getLoop(nodeId).getEngine();
+    }
+
+    EngineLoop getLoop(int nodeId) {
+        return getMachine(nodeId).getProcess().getLoops().getFirst();
+    }
+
+    long getEventCount(Event event) {
+        return cluster.getEventCounts().getOrDefault(event.name(), 0L);
+    }
+
+    FinalChecks getFinalChecks() {
+        return finalChecks;
+    }
+
+    /** Ends every fault and a move in cleanup, and runs the final checks both before and after new requests. */
+    void finish() {
+        healNetwork();
+        for (Machine machine : cluster.getMachines()) {
+            machine.setExtraSyncMicros(0);
+            machine.start();
+            ring.install(machine, ring.getTopology());
+        }
+        Placement placement = ring.getTopology().getPlacement(0);
+        if (placement.phase() == Placement.Phase.CLEANUP) {
+            awaitPhase(placement.target().stream().toArray());
+            publish(
+                    Placement.Phase.STABLE,
+                    placement.target(),
+                    IntStream.rangeClosed(1, cluster.getMachines().size()).toArray());
+        }
+        finalChecks.checkHealedCluster();
+        finalChecks.checkProgress();
+        finalChecks.checkHealedCluster();
+    }
+
+    private Operation send(int nodeId, Operation operation) {
+        clients.send(operation, getLoop(nodeId), () -> {});
+        return operation;
+    }
+}
