@@ -40,6 +40,9 @@ public final class Storage implements Closeable {
     /** How long row writes collect for a batch. No request waits for it. */
     private static final Duration ROW_BATCH_INTERVAL = Duration.ofMillis(20);
 
+    /** The least time between the flushes that follow dropped ranges, of which thousands can come in a row. */
+    private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(10);
+
     private static final int LOOKUP_THREADS_PER_LOOP = 4;
     private static final long READER_IDLE_SECONDS = 30;
 
@@ -58,6 +61,9 @@ public final class Storage implements Closeable {
     private final LongAdder syncCount = new LongAdder();
     private final LongAdder syncNanos = new LongAdder();
     private volatile boolean isClosed;
+
+    /** Confined to the row writer. */
+    private long reclaimNanos = System.nanoTime() - RECLAIM_INTERVAL.toNanos();
 
     private Storage(StorageOptions options, StorageHost host) throws IOException {
         this.host = host;
@@ -210,12 +216,16 @@ public final class Storage implements Closeable {
     }
 
     private void writeRows(Worker worker) {
-        if (worker.waitForRequest()) {
+        if (rows.hasDroppedTokens() ? worker.waitForRequest(RECLAIM_INTERVAL) : worker.waitForRequest()) {
             LockSupport.parkNanos(ROW_BATCH_INTERVAL.toNanos());
             boolean hasMoreChanges = true;
             while (hasMoreChanges) {
                 hasMoreChanges = rows.writeBatch();
             }
+        }
+        if (rows.hasDroppedTokens() && System.nanoTime() - reclaimNanos >= RECLAIM_INTERVAL.toNanos()) {
+            reclaimNanos = System.nanoTime();
+            rows.reclaimSpace();
         }
     }
 

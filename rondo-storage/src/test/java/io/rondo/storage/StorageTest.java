@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -186,6 +187,28 @@ class StorageTest implements StorageHost {
     private static void releaseJournals(Storage storage) {
         for (int loopIndex = 0; loopIndex < LOOP_COUNT; loopIndex++) {
             storage.getJournal(loopIndex).release(storage.getJournal(loopIndex).getEndPosition());
+        }
+    }
+
+    @Test
+    void idleNodeFreesTheSpaceOfADroppedRange() throws Exception {
+        try (Storage storage = openStorage("node")) {
+            Journal journal = storage.getJournal(0);
+            SplittableRandom random = new SplittableRandom(1);
+            for (int token = 0; token < 60_000; token++) {
+                byte[] value = new byte[VALUE_BYTES];
+                random.nextBytes(value);
+                storage.getRowStore(0)
+                        .write(journal.append(_ -> {}), List.of(new Write.Put(Keys.getTokenStart(token), value)));
+                journal.requestSync();
+                runTasksUntil(() -> !storage.getRowStore(0).isBacklogged());
+            }
+            runTasksUntil(() -> storage.getMetric(StorageMetric.ROW_BACKLOG_BYTES) == 0
+                    && storage.getMetric(StorageMetric.ROW_DISK_BYTES) > 50 << 20);
+            Write drop = new Write.DeleteInterval(Keys.getTokenStart(0), Keys.getTokenEnd(60_000));
+            storage.getRowStore(0).write(journal.append(_ -> {}), List.of(drop));
+            journal.requestSync();
+            runTasksUntil(() -> storage.getMetric(StorageMetric.ROW_DISK_BYTES) < 25 << 20);
         }
     }
 

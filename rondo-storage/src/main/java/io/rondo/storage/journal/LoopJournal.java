@@ -123,6 +123,11 @@ public final class LoopJournal implements Journal {
         if (!appendBuffer.isReadable()) {
             return;
         }
+        long waitingBytes = endPosition - appendBuffer.readableBytes() - syncedPosition;
+        if (waitingBytes > journal.getOptions().maxUnsyncedBytes()) {
+            journal.fail(new IOException("the disk has stalled with " + waitingBytes + " bytes of loop " + loopIndex
+                    + " waiting for a sync"));
+        }
         if (!journal.hasFailed()) {
             synchronized (this) {
                 queue.writeBytes(appendBuffer);

@@ -102,6 +102,10 @@ public final class SharedJournal implements Closeable {
         return new SharedJournal(options, flushTracker, host, segments, manifest.startPositions(), endPositions);
     }
 
+    JournalOptions getOptions() {
+        return options;
+    }
+
     public LoopJournal getJournal(int loopIndex) {
         return loops[loopIndex];
     }

@@ -13,7 +13,10 @@ import org.rocksdb.TablePropertiesCollectorFactory;
 final class DatabaseOptions implements AutoCloseable {
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int MAX_MEMTABLES = 4;
-    private static final int MAX_MEMTABLE_RANGE_DELETIONS = 1024;
+    /** The next level is as large as these files together, so that merging them rewrites little. */
+    private static final int LEVEL0_FILES = 8;
+
+    private static final int MAX_MEMTABLE_RANGE_DELETIONS = 256;
     private static final int DELETION_WINDOW_KEYS = 8192;
     private static final int MAX_DELETIONS_IN_WINDOW = 4096;
 
@@ -35,6 +38,8 @@ final class DatabaseOptions implements AutoCloseable {
                 .setAllowConcurrentMemtableWrite(false)
                 .setWriteBufferSize(storeOptions.memtableBytes())
                 .setMaxWriteBufferNumber(MAX_MEMTABLES)
+                .setLevel0FileNumCompactionTrigger(LEVEL0_FILES)
+                .setMaxBytesForLevelBase(LEVEL0_FILES * storeOptions.memtableBytes())
                 .useFixedLengthPrefixExtractor(Keys.TOKEN_LENGTH)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)

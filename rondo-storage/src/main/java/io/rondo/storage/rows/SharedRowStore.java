@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.row.Keys;
 import io.rondo.storage.journal.FlushTracker;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
 
     /** Set after a batch is lost. A later batch would carry a watermark that covers the lost changes. */
     private boolean hasFailed;
+
+    private boolean hasDroppedTokens;
 
     private SharedRowStore(RowStoreOptions options, RowDatabase database, RowStoreHost host, List<LoopRowStore> loops) {
         this.database = database;
@@ -100,6 +103,7 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
             List<byte[]> keys = database.listKeys(interval.start(), interval.end(), MAX_POINT_DELETES);
             if (keys == null) {
                 encoder.deleteRange(interval.start(), interval.end());
+                hasDroppedTokens |= Keys.getToken(interval.start()) != Keys.getToken(interval.end());
             } else {
                 keys.forEach(encoder::delete);
             }
@@ -111,6 +115,21 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
                 encoder.put(entry.key(), entry.value());
             }
         });
+    }
+
+    /** Whether a batch has deleted a range of tokens since the last {@link #reclaimSpace}. Call on the writing thread. */
+    public boolean hasDroppedTokens() {
+        return hasDroppedTokens;
+    }
+
+    /** Starts a flush, because compaction frees deleted ranges only once their tombstones are in a file. */
+    public void reclaimSpace() {
+        hasDroppedTokens = false;
+        try {
+            database.flush(false);
+        } catch (IOException e) {
+            host.onFailure(e);
+        }
     }
 
     private void encodeWatermarks(List<List<Change>> changesByLoop) {

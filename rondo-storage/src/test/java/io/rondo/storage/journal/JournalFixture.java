@@ -14,7 +14,7 @@ import java.util.TreeMap;
 final class JournalFixture implements JournalHost, FlushTracker {
     static final int LOOP_COUNT = 2;
     static final int SEGMENT_BYTES = 512;
-    static final JournalOptions OPTIONS = new JournalOptions(LOOP_COUNT, SEGMENT_BYTES, 2, 4 * SEGMENT_BYTES);
+    static final JournalOptions OPTIONS = new JournalOptions(LOOP_COUNT, SEGMENT_BYTES, 2, 4 * SEGMENT_BYTES, 1 << 20);
 
     final MemoryDirectory directory = new MemoryDirectory();
     final ArrayDeque<Runnable> tasks = new ArrayDeque<>();

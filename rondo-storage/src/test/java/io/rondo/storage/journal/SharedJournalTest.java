@@ -67,6 +67,14 @@ class SharedJournalTest {
     }
 
     @Test
+    void stalledDiskIsFatalOnceTheQueueIsFull() {
+        fixture.append(0, "r".repeat(JournalFixture.OPTIONS.maxUnsyncedBytes()));
+        assertThat(fixture.failures).isEmpty();
+        fixture.append(0, "r");
+        assertThat(fixture.failures).singleElement().asString().contains("stalled");
+    }
+
+    @Test
     void recordWriterThatThrowsLeavesNoPartialRecord() throws IOException {
         assertThatThrownBy(() -> fixture.getLoop(0).append(buffer -> {
                     buffer.writeLong(1);
