@@ -3,6 +3,10 @@ package io.rondo.verify.fault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
@@ -26,6 +30,11 @@ public final class LocalCluster implements AutoCloseable {
     public static final String DATACENTER = "dc1";
     public static final int CQL_PORT = 9042;
     static final int ZONE_COUNT = 3;
+
+    private static final int HTTP_PORT = 9180;
+    private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(5);
+    /** Light nodes, with few ranges so that a short run has many requests on each. */
+    private static final List<String> START_OPTIONS = List.of("--profile", "small", "--loops", "2", "--ranges", "64");
 
     private final CommandRunner runner;
     private final Path directory;
@@ -51,6 +60,7 @@ public final class LocalCluster implements AutoCloseable {
         addMembers(nodeCount);
         List<Object> arguments =
                 new ArrayList<>(List.of("--nodes", nodeCount, "--base-address", baseAddress.getHostAddress()));
+        arguments.addAll(START_OPTIONS);
         arguments.addAll(options);
         runCommand("start", arguments.toArray());
     }
@@ -80,6 +90,21 @@ public final class LocalCluster implements AutoCloseable {
         return IntStream.rangeClosed(1, lastNode.get())
                 .boxed()
                 .collect(Collectors.toMap(node -> node, node -> "z" + getZone(node)));
+    }
+
+    /** Stores each member's metrics beside its log, for the diagnosis of a failed run. */
+    public void saveMetrics() throws IOException, InterruptedException {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            for (Map.Entry<Integer, InetSocketAddress> member : members.entrySet()) {
+                URI uri = URI.create("http://" + member.getValue().getHostString() + ":" + HTTP_PORT + "/metrics");
+                try {
+                    client.send(HttpRequest.newBuilder(uri).timeout(HTTP_TIMEOUT).build(),
+                            HttpResponse.BodyHandlers.ofFile(getNodeDirectory(member.getKey()).resolve("metrics.txt")));
+                } catch (IOException e) {
+                    appendToLog("no metrics at " + uri + ": " + e);
+                }
+            }
+        }
     }
 
     /** Registers the nodes that the next {@code start} or {@code add} creates. */

@@ -32,14 +32,10 @@ import java.util.stream.Stream;
  */
 public record Run(Scenario scenario, long seed, Duration duration, int stepsPerSecond) {
     private static final Duration WARM_UP = Duration.ofSeconds(2);
-    private static final List<String> START_OPTIONS = List.of("--profile", "small", "--loops", "2", "--ranges", "64");
 
     /** Starts {@code cluster}, and records it under the scenario's faults. */
     public History recordLocalCluster(LocalCluster cluster) throws IOException, InterruptedException {
-        cluster.startNodes(
-                scenario.nodeCount(),
-                Stream.concat(START_OPTIONS.stream(), scenario.startOptions().stream())
-                        .toList());
+        cluster.startNodes(scenario.nodeCount(), scenario.startOptions());
         SplittableRandom random = createRandom();
         Timeline timeline = new Timeline();
         FaultInjector injector = new FaultInjector(cluster, timeline);
@@ -60,6 +56,7 @@ public record Run(Scenario scenario, long seed, Duration duration, int stepsPerS
             Tasks.awaitAll(sequences);
             recorder.auditCluster();
             injector.checkProcesses();
+            cluster.saveMetrics();
 
             List<Request> requests = recorder.listRequests();
             boolean fixedRing = !scenario.resizesRing() && !injector.hasLostDisk();

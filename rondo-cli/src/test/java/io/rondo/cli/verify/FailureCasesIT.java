@@ -1,0 +1,147 @@
+package io.rondo.cli.verify;
+
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+
+/** Failures that users have reported against similar systems, reproduced on three real processes. */
+class FailureCasesIT {
+    private static final List<Integer> NODES = List.of(1, 2, 3);
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestCluster(directory, "127.0.18.11");
+    }
+
+    @AfterEach
+    void healCluster() throws IOException, InterruptedException {
+        cluster.runCommand("heal");
+        for (int node : NODES) {
+            cluster.writeValue(node, 0, 0);
+        }
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void oneOfFiveThousandClaimsWinsAndNoneFails() throws InterruptedException {
+        cluster.writeValue(1, 1, 0);
+        // One connection carries 1,024 requests.
+        try (CqlSession first = cluster.openSession(); CqlSession second = cluster.openSession(); CqlSession third = cluster.openSession()) {
+            List<CqlSession> sessions = List.of(first, second, third);
+            PreparedStatement claim = sessions.stream()
+                    .map(session -> session.prepare("UPDATE game.items SET value = ? WHERE id = 1 IF value = 0"))
+                    .toList().getFirst();
+
+            List<Row> answers = awaitRows(IntStream.rangeClosed(1, 5000)
+                    .mapToObj(client -> sessions.get(client % sessions.size()).executeAsync(claim.bind(client)).toCompletableFuture()));
+
+            int winner = cluster.readValue(2, 1);
+            assertThat(answers.get(winner - 1).getBoolean("[applied]")).isTrue();
+            assertThat(answers).filteredOn(row -> !row.getBoolean("[applied]")).hasSize(4999).allMatch(row -> row.getInt("value") == winner);
+        }
+    }
+
+    @Test
+    void concurrentDecrementsSellExactlyTheStockWithoutRetries() throws InterruptedException {
+        cluster.writeValue(1, 2, 100);
+
+        List<Row> answers = awaitRows(IntStream.range(0, 200).mapToObj(client -> cluster.executeAsync(
+                NODES.get(client % NODES.size()),
+                "UPDATE game.items USING REQUEST_ID ? SET value = value - 1 WHERE id = 2 IF value > 0", Uuids.timeBased())));
+
+        assertThat(answers).filteredOn(row -> row.getBoolean("[applied]")).hasSize(100);
+        assertThat(cluster.readValue(3, 2)).isZero();
+    }
+
+    @Test
+    void requestIdAppliesOnceThroughEveryCoordinatorAndAfterARestart() throws IOException, InterruptedException {
+        String debit = "UPDATE game.items USING REQUEST_ID ? SET value = value - ? WHERE id = 3 IF value = 10";
+        UUID requestId = Uuids.timeBased();
+        cluster.writeValue(1, 3, 10);
+
+        assertThat(awaitRows(NODES.stream().map(node -> cluster.executeAsync(node, debit, requestId, 1))))
+                .allMatch(row -> row.getBoolean("[applied]"));
+        cluster.runCommand("restart", "--all");
+
+        for (int node : NODES) {
+            assertThat(cluster.executeUntilAnswered(node, debit, requestId, 1).wasApplied()).isTrue();
+            assertThatThrownBy(cluster.executeAsync(node, debit, requestId, 2)::join)
+                    .hasCauseInstanceOf(InvalidQueryException.class)
+                    .hasMessageContaining("different");
+            assertThat(cluster.readValue(node, 3)).isEqualTo(9);
+        }
+    }
+
+    @Test
+    void writeThatReachedOneReplicaStaysHiddenAfterARead() throws IOException, InterruptedException {
+        leaveWriteOnFirstNode(4);
+        assertThat(cluster.readValue(2, 4)).isZero();
+        assertWriteStaysHidden(4);
+    }
+
+    @Test
+    void writeThatReachedOneReplicaStaysHiddenAfterAFailedCondition() throws IOException, InterruptedException {
+        leaveWriteOnFirstNode(5);
+        assertThat(cluster.executeUntilAnswered(2, "UPDATE game.items SET value = 2 WHERE id = 5 IF value = 1").wasApplied()).isFalse();
+        assertWriteStaysHidden(5);
+    }
+
+    @Test
+    void delayedRequestDoesNotApplyAfterItsStatusWasAborted() throws IOException, InterruptedException {
+        UUID requestId = Uuids.timeBased();
+        cluster.writeValue(1, 6, 0);
+        cluster.runCommand("pause", "--node", 1);
+        CompletableFuture<AsyncResultSet> delayed =
+                cluster.executeAsync(1, "UPDATE game.items USING REQUEST_ID ? SET value = 1 WHERE id = 6", requestId);
+        String status = queryStatus(2, requestId, 6);
+        cluster.runCommand("resume", "--node", 1);
+
+        assertThat(status).isEqualTo("ABORTED");
+        assertThatThrownBy(delayed::join).hasCauseInstanceOf(DriverException.class);
+        for (int node : NODES) {
+            assertThat(queryStatus(node, requestId, 6)).isEqualTo("ABORTED");
+            assertThat(cluster.readValue(node, 6)).isZero();
+        }
+    }
+
+    @Test
+    void writeTimeRisesWhileAClockIsFastAndStepsBack() throws IOException, InterruptedException {
+        List<Long> writeTimes = new ArrayList<>();
+        for (int offsetMillis : List.of(300, 0, -300)) {
+            cluster.runCommand("skew", "--node", 1, "--ms=" + offsetMillis);
+            for (int index = 0; index < 60; index++) {
+                int node = NODES.get(index % NODES.size());
+                cluster.writeValue(node, 7, index);
+                writeTimes.add(cluster.executeUntilAnswered(node, "SELECT WRITETIME(value) FROM game.items WHERE id = 7").one().getLong(0));
+            }
+        }
+        assertThat(writeTimes).isSorted().doesNotHaveDuplicates();
+    }
+
+    private static void leaveWriteOnFirstNode(int id) throws IOException, InterruptedException {
+        cluster.writeValue(1, id, 0);
+        cluster.runCommand("partition", "--nodes", 1);
+        assertThatThrownBy(cluster.executeAsync(1, "UPDATE game.items SET value = 1 WHERE id = ? IF value = 0", id)::join)
+                .hasCauseInstanceOf(DriverException.class);
+    }
+
+    private static void assertWriteStaysHidden(int id) throws IOException, InterruptedException {
+        cluster.runCommand("heal");
+        for (int node : NODES) {
+            assertThat(cluster.readValue(node, id)).isZero();
+        }
+    }
+
+    private static String queryStatus(int node, UUID requestId, int id) throws InterruptedException {
+        return cluster.executeUntilAnswered(node, "SELECT transaction_status(?) FROM game.items WHERE id = ?", requestId, id).one().getString(0);
+    }
+
+    /** Sends all {@code requests} before it waits for any, and throws if one fails. */
+    private static List<Row> awaitRows(Stream<CompletableFuture<AsyncResultSet>> requests) {
+        return requests.toList().stream().map(request -> request.join().one()).toList();
+    }
+}

@@ -1,0 +1,78 @@
+package io.rondo.cli.verify;
+
+
+/** A local cluster with the table {@code game.items}, and statements through a chosen coordinator. */
+final class TestCluster implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+    private final LocalCluster cluster;
+    private final InetAddress baseAddress;
+    private final CqlSession session;
+
+    TestCluster(Path directory, String baseAddress) throws IOException {
+        this.baseAddress = InetAddress.getByName(baseAddress);
+        cluster = new LocalCluster(new InProcessRunner(), directory, this.baseAddress);
+        try {
+            cluster.startNodes(3, List.of());
+            session = openSession();
+            for (String cql : List.of(
+                    "CREATE KEYSPACE game WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}",
+                    "CREATE TABLE game.items (id int PRIMARY KEY, value int)")) {
+                session.execute(SimpleStatement.newInstance(cql).setTimeout(TIMEOUT));
+            }
+        } catch (IOException | RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    CqlSession openSession() {
+        return CqlSession.builder()
+                .addContactPoint(new InetSocketAddress(baseAddress, LocalCluster.CQL_PORT))
+                .withLocalDatacenter(LocalCluster.DATACENTER)
+                .build();
+    }
+
+    void runCommand(String command, Object... arguments) throws IOException {
+        cluster.runCommand(command, arguments);
+    }
+
+    /** Sends one attempt through {@code node}. */
+    CompletableFuture<AsyncResultSet> executeAsync(int node, String cql, Object... values) {
+        return session.executeAsync(SimpleStatement.newInstance(cql, values).setNode(findNode(node))).toCompletableFuture();
+    }
+
+    /** Repeats a statement that is safe to repeat until {@code node} answers it. */
+    AsyncResultSet executeUntilAnswered(int node, String cql, Object... values) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return executeAsync(node, cql, values).join();
+            } catch (CompletionException e) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw e;
+                }
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    int readValue(int node, int id) throws InterruptedException {
+        return requireNonNull(executeUntilAnswered(node, "SELECT value FROM game.items WHERE id = ?", id).one()).getInt(0);
+    }
+
+    void writeValue(int node, int id, int value) throws InterruptedException {
+        executeUntilAnswered(node, "UPDATE game.items USING REQUEST_ID ? SET value = ? WHERE id = ?", Uuids.timeBased(), value, id);
+    }
+
+    @Override
+    public void close() {
+        try (cluster) {
+            session.close();
+        }
+    }
+
+    private Node findNode(int node) {
+        return session.getMetadata().findNode(cluster.getMembers().get(node)).orElseThrow();
+    }
+}
