@@ -1,6 +1,28 @@
 package io.rondo.cli.verify;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import com.datastax.oss.driver.api.core.uuid.Uuids;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Failures that users have reported against similar systems, reproduced on three real processes. */
 class FailureCasesIT {
@@ -30,18 +52,26 @@ class FailureCasesIT {
     void oneOfFiveThousandClaimsWinsAndNoneFails() throws InterruptedException {
         cluster.writeValue(1, 1, 0);
         // One connection carries 1,024 requests.
-        try (CqlSession first = cluster.openSession(); CqlSession second = cluster.openSession(); CqlSession third = cluster.openSession()) {
+        try (CqlSession first = cluster.openSession();
+                CqlSession second = cluster.openSession();
+                CqlSession third = cluster.openSession()) {
             List<CqlSession> sessions = List.of(first, second, third);
             PreparedStatement claim = sessions.stream()
                     .map(session -> session.prepare("UPDATE game.items SET value = ? WHERE id = 1 IF value = 0"))
-                    .toList().getFirst();
+                    .toList()
+                    .getFirst();
 
             List<Row> answers = awaitRows(IntStream.rangeClosed(1, 5000)
-                    .mapToObj(client -> sessions.get(client % sessions.size()).executeAsync(claim.bind(client)).toCompletableFuture()));
+                    .mapToObj(client -> sessions.get(client % sessions.size())
+                            .executeAsync(claim.bind(client))
+                            .toCompletableFuture()));
 
             int winner = cluster.readValue(2, 1);
             assertThat(answers.get(winner - 1).getBoolean("[applied]")).isTrue();
-            assertThat(answers).filteredOn(row -> !row.getBoolean("[applied]")).hasSize(4999).allMatch(row -> row.getInt("value") == winner);
+            assertThat(answers)
+                    .filteredOn(row -> !row.getBoolean("[applied]"))
+                    .hasSize(4999)
+                    .allMatch(row -> row.getInt("value") == winner);
         }
     }
 
@@ -49,9 +79,11 @@ class FailureCasesIT {
     void concurrentDecrementsSellExactlyTheStockWithoutRetries() throws InterruptedException {
         cluster.writeValue(1, 2, 100);
 
-        List<Row> answers = awaitRows(IntStream.range(0, 200).mapToObj(client -> cluster.executeAsync(
-                NODES.get(client % NODES.size()),
-                "UPDATE game.items USING REQUEST_ID ? SET value = value - 1 WHERE id = 2 IF value > 0", Uuids.timeBased())));
+        List<Row> answers = awaitRows(IntStream.range(0, 200)
+                .mapToObj(client -> cluster.executeAsync(
+                        NODES.get(client % NODES.size()),
+                        "UPDATE game.items USING REQUEST_ID ? SET value = value - 1 WHERE id = 2 IF value > 0",
+                        Uuids.timeBased())));
 
         assertThat(answers).filteredOn(row -> row.getBoolean("[applied]")).hasSize(100);
         assertThat(cluster.readValue(3, 2)).isZero();
@@ -68,7 +100,8 @@ class FailureCasesIT {
         cluster.runCommand("restart", "--all");
 
         for (int node : NODES) {
-            assertThat(cluster.executeUntilAnswered(node, debit, requestId, 1).wasApplied()).isTrue();
+            assertThat(cluster.executeUntilAnswered(node, debit, requestId, 1).wasApplied())
+                    .isTrue();
             assertThatThrownBy(cluster.executeAsync(node, debit, requestId, 2)::join)
                     .hasCauseInstanceOf(InvalidQueryException.class)
                     .hasMessageContaining("different");
@@ -86,7 +119,9 @@ class FailureCasesIT {
     @Test
     void writeThatReachedOneReplicaStaysHiddenAfterAFailedCondition() throws IOException, InterruptedException {
         leaveWriteOnFirstNode(5);
-        assertThat(cluster.executeUntilAnswered(2, "UPDATE game.items SET value = 2 WHERE id = 5 IF value = 1").wasApplied()).isFalse();
+        assertThat(cluster.executeUntilAnswered(2, "UPDATE game.items SET value = 2 WHERE id = 5 IF value = 1")
+                        .wasApplied())
+                .isFalse();
         assertWriteStaysHidden(5);
     }
 
@@ -116,7 +151,10 @@ class FailureCasesIT {
             for (int index = 0; index < 60; index++) {
                 int node = NODES.get(index % NODES.size());
                 cluster.writeValue(node, 7, index);
-                writeTimes.add(cluster.executeUntilAnswered(node, "SELECT WRITETIME(value) FROM game.items WHERE id = 7").one().getLong(0));
+                writeTimes.add(
+                        cluster.executeUntilAnswered(node, "SELECT WRITETIME(value) FROM game.items WHERE id = 7")
+                                .one()
+                                .getLong(0));
             }
         }
         assertThat(writeTimes).isSorted().doesNotHaveDuplicates();
@@ -125,7 +163,8 @@ class FailureCasesIT {
     private static void leaveWriteOnFirstNode(int id) throws IOException, InterruptedException {
         cluster.writeValue(1, id, 0);
         cluster.runCommand("partition", "--nodes", 1);
-        assertThatThrownBy(cluster.executeAsync(1, "UPDATE game.items SET value = 1 WHERE id = ? IF value = 0", id)::join)
+        assertThatThrownBy(
+                        cluster.executeAsync(1, "UPDATE game.items SET value = 1 WHERE id = ? IF value = 0", id)::join)
                 .hasCauseInstanceOf(DriverException.class);
     }
 
@@ -137,7 +176,10 @@ class FailureCasesIT {
     }
 
     private static String queryStatus(int node, UUID requestId, int id) throws InterruptedException {
-        return cluster.executeUntilAnswered(node, "SELECT transaction_status(?) FROM game.items WHERE id = ?", requestId, id).one().getString(0);
+        return cluster.executeUntilAnswered(
+                        node, "SELECT transaction_status(?) FROM game.items WHERE id = ?", requestId, id)
+                .one()
+                .getString(0);
     }
 
     /** Sends all {@code requests} before it waits for any, and throws if one fails. */

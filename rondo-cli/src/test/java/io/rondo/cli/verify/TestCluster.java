@@ -1,5 +1,21 @@
 package io.rondo.cli.verify;
 
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.uuid.Uuids;
+import io.rondo.verify.fault.LocalCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** A local cluster with the table {@code game.items}, and statements through a chosen coordinator. */
 final class TestCluster implements AutoCloseable {
@@ -39,7 +55,8 @@ final class TestCluster implements AutoCloseable {
 
     /** Sends one attempt through {@code node}. */
     CompletableFuture<AsyncResultSet> executeAsync(int node, String cql, Object... values) {
-        return session.executeAsync(SimpleStatement.newInstance(cql, values).setNode(findNode(node))).toCompletableFuture();
+        return session.executeAsync(SimpleStatement.newInstance(cql, values).setNode(findNode(node)))
+                .toCompletableFuture();
     }
 
     /** Repeats a statement that is safe to repeat until {@code node} answers it. */
@@ -58,11 +75,14 @@ final class TestCluster implements AutoCloseable {
     }
 
     int readValue(int node, int id) throws InterruptedException {
-        return requireNonNull(executeUntilAnswered(node, "SELECT value FROM game.items WHERE id = ?", id).one()).getInt(0);
+        return requireNonNull(executeUntilAnswered(node, "SELECT value FROM game.items WHERE id = ?", id)
+                        .one())
+                .getInt(0);
     }
 
     void writeValue(int node, int id, int value) throws InterruptedException {
-        executeUntilAnswered(node, "UPDATE game.items USING REQUEST_ID ? SET value = ? WHERE id = ?", Uuids.timeBased(), value, id);
+        executeUntilAnswered(
+                node, "UPDATE game.items USING REQUEST_ID ? SET value = ? WHERE id = ?", Uuids.timeBased(), value, id);
     }
 
     @Override

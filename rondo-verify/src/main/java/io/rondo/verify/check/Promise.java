@@ -14,7 +14,7 @@ public enum Promise {
     REFUSAL("P5: a range without a majority refuses requests with Unavailable"),
     AVAILABILITY("P5: a range with a majority serves requests, also while it moves"),
     RECOVERY("after the faults, every node serves all data and every status"),
-    OPERATION("no node exits by itself, and operator commands succeed"),
+    OPERATION("no node exits by itself, ring changes finish, and the scrub finds no difference"),
     PROGRESS("the run injected faults and completed enough requests to be evidence");
 
     private final String description;

@@ -6,6 +6,6 @@ import java.util.List;
 /** Runs one {@code rondo} command. */
 @FunctionalInterface
 public interface CommandRunner {
-    /** Returns when the command has ended, and throws with its output if it failed. */
-    void runCommand(List<String> arguments) throws IOException;
+    /** Returns the command's standard output, and throws if it fails or hangs. */
+    String runCommand(List<String> arguments) throws IOException;
 }

@@ -1,19 +1,21 @@
 package io.rondo.verify.fault;
 
-import io.rondo.verify.Directories;
 import io.rondo.verify.Tasks.Task;
 import io.rondo.verify.history.Fault;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import org.apache.commons.io.FileUtils;
 
 /**
- * A node that restarts on an empty, old or corrupt disk. All disk faults of a run hit the same node, because data that
- * loses two of its three disks is not promised to survive.
+ * A node that restarts on an empty, old or corrupt disk. Data is promised to survive one lost disk at a time, so each
+ * fault lasts until the node has rejoined. Corruption can stay undetected, so after it the faults stay on that node.
  */
 public final class DiskFaults {
     private static final int CORRUPTED_BYTE_COUNT = 3;
@@ -23,7 +25,7 @@ public final class DiskFaults {
     public static void wipeDisk(FaultInjector injector, RandomGenerator random)
             throws IOException, InterruptedException {
         int node = reserveNode(injector, random);
-        restartOnDamagedDisk(injector, "wipe", node, () -> injector.getCluster().runCommand("wipe", "--node", node));
+        replaceDisk(injector, "wipe", node, () -> injector.getCluster().runCommand("wipe", "--node", node));
     }
 
     /** Copies a stopped node's disk, lets the node run on, and then restarts it on the copy. */
@@ -31,8 +33,8 @@ public final class DiskFaults {
             throws IOException, InterruptedException {
         LocalCluster cluster = injector.getCluster();
         int node = reserveNode(injector, random);
-        Path data = cluster.getNodeDirectory(node).resolve("data");
-        Path copy = cluster.getNodeDirectory(node).resolve("old-data");
+        File data = getDataDirectory(cluster, node);
+        File copy = new File(data.getParentFile(), "old-data");
         // After a pause the copy has the node's current incarnation, so only the journal position reveals its age.
         boolean pause = random.nextBoolean();
         injector.recordFault(
@@ -40,26 +42,38 @@ public final class DiskFaults {
                 Fault.Effect.DOWN,
                 Set.of(node),
                 () -> cluster.runCommand(pause ? "pause" : "kill", "--node", node),
-                () -> Directories.copyTree(data, copy),
+                () -> FileUtils.copyDirectory(data, copy),
                 () -> cluster.runCommand(pause ? "resume" : "restart", "--node", node));
         Thread.sleep(FaultInjector.chooseHoldMillis(random));
-        restartOnDamagedDisk(injector, "old disk", node, () -> {
-            Directories.deleteTree(data);
-            Files.move(copy, data);
+        replaceDisk(injector, "old disk", node, () -> {
+            FileUtils.deleteDirectory(data);
+            FileUtils.moveDirectory(copy, data);
         });
     }
 
+    /** Flips bits in a random third of the node's files. */
     public static void corruptDisk(FaultInjector injector, RandomGenerator random)
             throws IOException, InterruptedException {
         LocalCluster cluster = injector.getCluster();
         int node = reserveNode(injector, random);
-        restartOnDamagedDisk(injector, "corrupt disk", node, () -> {
-            for (Path file : Directories.listTree(cluster.getNodeDirectory(node).resolve("data"))) {
-                if (Files.isRegularFile(file) && random.nextInt(3) == 0) {
-                    cluster.appendToLog("corrupted " + file + " at " + corruptFile(file, random));
-                }
-            }
-        });
+        injector.recordCorruptDisk(node);
+        injector.recordFault(
+                "corrupt disk",
+                Fault.Effect.DOWN,
+                Set.of(node),
+                () -> cluster.runCommand("kill", "--node", node),
+                () -> {
+                    for (File file : new TreeSet<>(FileUtils.listFiles(getDataDirectory(cluster, node), null, true))) {
+                        if (random.nextInt(3) == 0) {
+                            cluster.appendToLog("corrupted " + file + " at " + corruptFile(file.toPath(), random));
+                        }
+                    }
+                },
+                () -> {
+                    cluster.runCommand("restart", "--node", node);
+                    injector.getMonitor().waitUntilStable();
+                });
+        injector.releaseNodes(Set.of(node));
     }
 
     /** Flips bits before the file's trailing zeros, which are preallocated space, and returns their offsets. */
@@ -78,23 +92,30 @@ public final class DiskFaults {
     }
 
     private static int reserveNode(FaultInjector injector, RandomGenerator random) throws IOException {
-        Optional<Integer> earlier = injector.findNodeWithLostDisk();
-        return injector.reserveNodes(1, node -> earlier.orElse(node).equals(node), random)
+        Optional<Integer> corrupted = injector.findNodeWithCorruptDisk();
+        return injector.reserveNodes(1, node -> corrupted.orElse(node).equals(node), random)
                 .iterator()
                 .next();
     }
 
-    private static void restartOnDamagedDisk(FaultInjector injector, String description, int node, Task damage)
+    private static File getDataDirectory(LocalCluster cluster, int node) {
+        return cluster.getNodeDirectory(node).resolve("data").toFile();
+    }
+
+    private static void replaceDisk(FaultInjector injector, String description, int node, Task replacement)
             throws IOException, InterruptedException {
         LocalCluster cluster = injector.getCluster();
-        injector.recordLostDisk(node);
+        int oldId = injector.getMonitor().readIdentity(node);
         injector.recordFault(
                 description,
                 Fault.Effect.DOWN,
                 Set.of(node),
                 () -> cluster.runCommand("kill", "--node", node),
-                damage,
-                () -> cluster.runCommand("restart", "--node", node));
+                replacement,
+                () -> {
+                    cluster.runCommand("restart", "--node", node);
+                    injector.getMonitor().waitUntilRejoined(node, oldId);
+                });
         injector.releaseNodes(Set.of(node));
     }
 }

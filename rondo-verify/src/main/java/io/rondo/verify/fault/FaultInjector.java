@@ -27,14 +27,16 @@ public final class FaultInjector {
     private static final int MAX_HOLD_MILLIS = 4000;
 
     private final LocalCluster cluster;
+    private final ClusterMonitor monitor;
     private final Timeline timeline;
     private final List<Fault> faults = new CopyOnWriteArrayList<>();
     private final List<String> incidents = new CopyOnWriteArrayList<>();
     private final Set<Integer> reservedNodes = new HashSet<>();
-    private final Set<Integer> rejoiningNodes = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> corruptedNodes = ConcurrentHashMap.newKeySet();
 
     public FaultInjector(LocalCluster cluster, Timeline timeline) {
         this.cluster = cluster;
+        this.monitor = new ClusterMonitor(cluster);
         this.timeline = timeline;
     }
 
@@ -56,9 +58,17 @@ public final class FaultInjector {
         }
     }
 
-    /** Reports each member that is not running, after every sequence has ended. */
-    public void checkProcesses() throws IOException {
-        checkProcesses(cluster.getMembers().keySet());
+    /** After every sequence has ended: each member must run, be in a stable ring, and agree with the other replicas. */
+    public void checkCluster() throws InterruptedException {
+        try {
+            checkProcesses(cluster.getMembers().keySet());
+            monitor.waitUntilStable();
+            for (int node : cluster.getMembers().keySet()) {
+                monitor.checkMetrics(node);
+            }
+        } catch (IOException e) {
+            incidents.add(e.toString());
+        }
     }
 
     public List<Fault> getFaults() {
@@ -69,9 +79,8 @@ public final class FaultInjector {
         return incidents;
     }
 
-    /** Whether a node has lost its disk, and so may not hold the ranges that a driver expects. */
-    public boolean hasLostDisk() {
-        return !rejoiningNodes.isEmpty();
+    ClusterMonitor getMonitor() {
+        return monitor;
     }
 
     LocalCluster getCluster() {
@@ -103,17 +112,23 @@ public final class FaultInjector {
         }
     }
 
-    /** Records that {@code node} may lack its ranges for the rest of the run. */
-    void recordLostDisk(int node) {
+    /** Records that {@code node} may find damage, and rejoin, at any later time. */
+    void recordCorruptDisk(int node) {
         long nowMicros = timeline.getMicros();
-        if (rejoiningNodes.add(node)) {
+        if (corruptedNodes.add(node)) {
             faults.add(new Fault(
-                    "rejoin", Fault.Effect.DEGRADED, Set.of(node), nowMicros, nowMicros, nowMicros, Long.MAX_VALUE));
+                    "undetected corruption",
+                    Fault.Effect.DEGRADED,
+                    Set.of(node),
+                    nowMicros,
+                    nowMicros,
+                    nowMicros,
+                    Long.MAX_VALUE));
         }
     }
 
-    Optional<Integer> findNodeWithLostDisk() {
-        return rejoiningNodes.stream().findAny();
+    Optional<Integer> findNodeWithCorruptDisk() {
+        return corruptedNodes.stream().findAny();
     }
 
     /** A random subset of the members, of at most {@code count} nodes. */

@@ -3,10 +3,6 @@ package io.rondo.verify.fault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
@@ -24,6 +20,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The node processes of one run, numbered from 1. Thread-safe. Every command is logged in {@code commands.log}. */
 public final class LocalCluster implements AutoCloseable {
@@ -31,16 +28,19 @@ public final class LocalCluster implements AutoCloseable {
     public static final int CQL_PORT = 9042;
     static final int ZONE_COUNT = 3;
 
-    private static final int HTTP_PORT = 9180;
-    private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(5);
-    /** Light nodes, with few ranges so that a short run has many requests on each. */
-    private static final List<String> START_OPTIONS = List.of("--profile", "small", "--loops", "2", "--ranges", "64");
+    /** Light nodes, with few ranges so that a short run has many requests on each, and scrubs each several times. */
+    private static final List<String> START_OPTIONS =
+            List.of("--profile=small", "--loops=2", "--ranges=64", "--set=scrub_interval_ms=100");
+    /** These change the fault file and then wait for each running node to read it, so they must not overlap. */
+    private static final Set<String> EXCLUSIVE_COMMANDS =
+            Set.of("skew", "delay", "loss", "partition", "heal", "pause", "resume");
 
     private final CommandRunner runner;
     private final Path directory;
     private final InetAddress baseAddress;
     private final NavigableMap<Integer, InetSocketAddress> members = new ConcurrentSkipListMap<>();
     private final AtomicInteger lastNode = new AtomicInteger();
+    private final Object faultFileLock = new Object();
 
     public LocalCluster(CommandRunner runner, Path directory, InetAddress baseAddress) {
         this.runner = runner;
@@ -67,22 +67,40 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Runs {@code rondo cluster COMMAND} on this cluster. A set of nodes becomes a comma-separated list. */
     public void runCommand(String command, Object... arguments) throws IOException {
-        List<String> words = new ArrayList<>(List.of("cluster", command, "--dir", directory.toString()));
+        List<String> words = new ArrayList<>(List.of("cluster", command));
         for (Object argument : arguments) {
             words.add(
                     argument instanceof Set<?> nodes
                             ? nodes.stream().map(String::valueOf).sorted().collect(Collectors.joining(","))
                             : argument.toString());
         }
-        String description = command + " " + String.join(" ", words.subList(4, words.size()));
+        String description = String.join(" ", words);
+        words.addAll(List.of("--dir", directory.toString()));
         appendToLog("started: " + description);
-        runner.runCommand(words);
+        if (EXCLUSIVE_COMMANDS.contains(command)) {
+            synchronized (faultFileLock) {
+                runner.runCommand(words);
+            }
+        } else {
+            runner.runCommand(words);
+        }
         appendToLog("finished: " + description);
+    }
+
+    /** Runs {@code rondo admin COMMAND} through {@code node}, and returns its output. */
+    public String runAdminCommand(int node, String command, String... arguments) throws IOException {
+        return runner.runCommand(
+                Stream.concat(Stream.of("admin", command, "--host", getHost(node)), Stream.of(arguments))
+                        .toList());
     }
 
     /** The nodes that belong to the cluster, joining and leaving ones included. */
     public Map<Integer, InetSocketAddress> getMembers() {
         return members;
+    }
+
+    public String getHost(int node) throws UnknownHostException {
+        return addOffset(baseAddress, node - 1).getHostAddress();
     }
 
     /** The zone of every node that was ever a member. */
@@ -92,23 +110,8 @@ public final class LocalCluster implements AutoCloseable {
                 .collect(Collectors.toMap(node -> node, node -> "z" + getZone(node)));
     }
 
-    /** Stores each member's metrics beside its log, for the diagnosis of a failed run. */
-    public void saveMetrics() throws IOException, InterruptedException {
-        try (HttpClient client = HttpClient.newHttpClient()) {
-            for (Map.Entry<Integer, InetSocketAddress> member : members.entrySet()) {
-                URI uri = URI.create("http://" + member.getValue().getHostString() + ":" + HTTP_PORT + "/metrics");
-                try {
-                    client.send(HttpRequest.newBuilder(uri).timeout(HTTP_TIMEOUT).build(),
-                            HttpResponse.BodyHandlers.ofFile(getNodeDirectory(member.getKey()).resolve("metrics.txt")));
-                } catch (IOException e) {
-                    appendToLog("no metrics at " + uri + ": " + e);
-                }
-            }
-        }
-    }
-
     /** Registers the nodes that the next {@code start} or {@code add} creates. */
-    Set<Integer> addMembers(int count) throws UnknownHostException {
+    public Set<Integer> addMembers(int count) throws UnknownHostException {
         Set<Integer> added = new HashSet<>();
         while (added.size() < count) {
             int node = lastNode.incrementAndGet();
@@ -135,7 +138,6 @@ public final class LocalCluster implements AutoCloseable {
         return Files.exists(pidFile)
                 && Files.readString(pidFile)
                         .lines()
-                        .limit(1)
                         .anyMatch(pid -> ProcessHandle.of(Long.parseLong(pid)).isPresent());
     }
 

@@ -4,6 +4,7 @@ import io.rondo.verify.Tasks;
 import io.rondo.verify.Tasks.Task;
 import io.rondo.verify.history.Fault;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -15,7 +16,9 @@ import java.util.random.RandomGenerator;
 /** Joins and removals. By themselves they justify no failed request. */
 public final class RingFaults {
     private static final int MAX_NODE_COUNT = 7;
-    private static final int MAX_INTERRUPTION_DELAY_MILLIS = 3000;
+    /** A node starts in about a second, and its ranges start to move three seconds after it has registered. */
+    private static final int MAX_INTERRUPTION_DELAY_MILLIS = 7000;
+
     private static final int POLL_INTERVAL_MILLIS = 50;
     private static final Task NOTHING = () -> {};
 
@@ -71,7 +74,7 @@ public final class RingFaults {
     /** Reserves a node whose zone has another, or none if the ring is to grow. */
     private static Set<Integer> reserveLeaver(FaultInjector injector, RandomGenerator random) throws IOException {
         Set<Integer> members = injector.getCluster().getMembers().keySet();
-        if (members.size() < MAX_NODE_COUNT && random.nextInt(3) == 0) {
+        if (members.size() < MAX_NODE_COUNT && random.nextInt(2) == 0) {
             return Set.of();
         }
         return injector.reserveNodes(
@@ -87,15 +90,22 @@ public final class RingFaults {
         return injector.reserveNewNodes(random.nextInt(LocalCluster.ZONE_COUNT) + 1);
     }
 
+    /** A command that another fault interrupts is repeated only if it has started no node. */
     private static void addNodes(FaultInjector injector, Set<Integer> joiners)
             throws IOException, InterruptedException {
+        LocalCluster cluster = injector.getCluster();
+        Task add = () -> {
+            if (!Files.exists(cluster.getNodeDirectory(Collections.min(joiners)))) {
+                cluster.runCommand("add", "--nodes", joiners.size());
+            }
+        };
         injector.recordFault(
                 "join",
                 Fault.Effect.NONE,
                 joiners,
                 NOTHING,
-                () -> injector.getCluster().runCommand("add", "--nodes", joiners.size()),
-                NOTHING);
+                () -> injector.getMonitor().retryUntilDone(add),
+                injector.getMonitor()::waitUntilStable);
     }
 
     private static void removeNode(FaultInjector injector, Set<Integer> leaver)
@@ -106,7 +116,7 @@ public final class RingFaults {
                 Fault.Effect.NONE,
                 leaver,
                 NOTHING,
-                () -> cluster.runCommand("remove", "--node", leaver),
+                () -> injector.getMonitor().retryUntilDone(() -> cluster.runCommand("remove", "--node", leaver)),
                 () -> leaver.forEach(cluster::removeMember));
     }
 }

@@ -1,6 +1,5 @@
 package io.rondo.verify.run;
 
-import io.rondo.verify.Directories;
 import io.rondo.verify.Tasks;
 import io.rondo.verify.check.HistoryChecker;
 import io.rondo.verify.check.Report;
@@ -22,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
+import org.apache.commons.io.FileUtils;
 
 /**
  * Runs on local clusters, several at a time.
@@ -61,7 +61,7 @@ public record Campaign(
         Report report = HistoryChecker.checkHistory(history);
         listener.accept(report, directory);
         if (report.isPassed() && !keepPassed) {
-            Directories.deleteTree(directory);
+            FileUtils.deleteDirectory(directory.toFile());
         }
     }
 

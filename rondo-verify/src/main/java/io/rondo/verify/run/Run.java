@@ -21,7 +21,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * One recording of a scenario. The seed fixes the random choices of the faults and the load, but not the timing of
@@ -55,17 +54,15 @@ public record Run(Scenario scenario, long seed, Duration duration, int stepsPerS
                     Request.Phase.LOAD, stepsPerSecond, () -> sequences.stream().allMatch(Future::isDone));
             Tasks.awaitAll(sequences);
             recorder.auditCluster();
-            injector.checkProcesses();
-            cluster.saveMetrics();
+            injector.checkCluster();
 
             List<Request> requests = recorder.listRequests();
-            boolean fixedRing = !scenario.resizesRing() && !injector.hasLostDisk();
             return new History(
                     scenario.name(),
                     seed,
                     false,
                     cluster.getZones(),
-                    fixedRing ? recorder.findReplicas(requests) : Map.of(),
+                    scenario.changesRing() ? Map.of() : recorder.findReplicas(requests),
                     injector.getFaults(),
                     injector.getIncidents(),
                     requests);

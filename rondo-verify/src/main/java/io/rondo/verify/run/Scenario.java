@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * A cluster, its load and its faults.
  *
  * @param faultSequences the sequences run side by side; each draws its faults from its own list
- * @param resizesRing whether nodes join or leave
+ * @param changesRing whether nodes join, rejoin or leave
  * @param startOptions further options of {@code cluster start}
  */
 public record Scenario(
@@ -23,7 +23,7 @@ public record Scenario(
         int nodeCount,
         List<WorkloadType> workloads,
         List<List<FaultAction>> faultSequences,
-        boolean resizesRing,
+        boolean changesRing,
         List<String> startOptions) {
 
     private static final List<WorkloadType> GENERAL = List.of(
@@ -56,14 +56,16 @@ public record Scenario(
     private static final List<FaultAction> LONG_ABSENCE = List.of(ProcessFaults::stopNodeForLong);
     private static final List<FaultAction> RING = List.of(RingFaults::resizeRing, RingFaults::resizeRingWithFailure);
     /** Leaves a returning replica no journal to catch up from. */
-    private static final List<String> SHORT_JOURNAL = List.of();
+    private static final List<String> SHORT_JOURNAL = List.of("--set=history_bytes=0", "--set=checkpoint_bytes=64KiB");
 
     public static final List<Scenario> ALL = List.of(
             createFixed("kill", 3, GENERAL, List.of(KILLS)),
             createFixed("pause", 3, GENERAL, List.of(PAUSES)),
             createFixed("network", 3, GENERAL, List.of(NETWORK)),
             createFixed("skew", 4, GENERAL, List.of(CLOCKS)),
-            createFixed("disk", 3, GENERAL, List.of(DISKS)),
+            new Scenario("disk", 3, GENERAL, List.of(DISKS), true, List.of()),
+            new Scenario(
+                    "rejoin", 4, GENERAL, List.of(List.of(DiskFaults::wipeDisk), PROCESS, NETWORK), true, List.of()),
             createFixed("zone", 6, GENERAL, List.of(List.of(ProcessFaults::stopZone, NetworkFaults::isolateZone))),
             createFixed(
                     "majority",
