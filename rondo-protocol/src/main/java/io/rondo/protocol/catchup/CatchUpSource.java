@@ -120,7 +120,7 @@ public final class CatchUpSource {
                 context.getOutbox().send(key.receiver(), lastChunk);
             } else if (!range.isCurrent() || range.getCopyCount() != copyCount) {
                 refuse();
-            } else if (chunkIndex == chunkCount) {
+            } else if (chunkIndex == chunkCount && !isReading()) {
                 chunkCount++;
                 readChunk(chunkIndex);
             }
@@ -134,6 +134,11 @@ public final class CatchUpSource {
             expiry.cancel();
             range.removeApplyListener(applyListener);
             sessions.remove(key, this);
+        }
+
+        /** A request for the next chunk can arrive meanwhile, if an earlier session of the same ID served this one. */
+        private boolean isReading() {
+            return chunkCount > (lastChunk == null ? 0 : lastChunk.chunkIndex() + 1);
         }
 
         private void refuse() {
