@@ -26,6 +26,7 @@ public final class Checkpointer {
     private long limitPosition;
     private long checkpointPosition;
     private long releasedPosition;
+    private boolean hasRelocated;
 
     public Checkpointer(Context context, ReplicaState state, CatchUpSource catchUpSource) {
         this.context = context;
@@ -37,17 +38,19 @@ public final class Checkpointer {
     /** An idle engine also releases what its last checkpoint had to retain, because its journal may not grow again. */
     public void checkpointIfDue(boolean isIdle) {
         long nodeBytes = journal.getNodeBytes();
-        if (nodeBytes < dueNodeBytes && !(isIdle && findNeededPosition() > releasedPosition)) {
+        if (nodeBytes < dueNodeBytes && !(isIdle && (hasRelocated || findNeededPosition() > releasedPosition))) {
             return;
         }
         context.count(Event.CHECKPOINT);
         checkpointPosition = journal.getEndPosition();
         advanceLimit(new Mark(nodeBytes, checkpointPosition));
         catchUpSource.trimSessions(limitPosition);
+        hasRelocated = false;
         dueNodeBytes = nodeBytes + context.getSettings().checkpointBytes();
         for (RangeState range : state.getRanges()) {
             range.getHistory().forgetRecordsBelow(limitPosition);
             if (range.getOldestPosition() < limitPosition) {
+                hasRelocated = true;
                 state.relocateTransactions(range, limitPosition);
                 relocateApplied(range);
             }

@@ -51,7 +51,7 @@ public final class Watermarks {
         reports.completeMicrosByNode.mergeLong(sender.nodeId(), progress.completeMicros(), Math::max);
         adopt(range, progress.watermarkMicros());
         advance(range, reports);
-        range.getHistory().raiseFloor(Math.min(getNeededMicros(range), range.getWatermarkMicros()));
+        trimHistory(range);
         if (progress.isReplyExpected()) {
             reportTo(sender.nodeId(), range, false);
         }
@@ -72,6 +72,9 @@ public final class Watermarks {
         }
         reports.nextReminderMicros = nowMicros + context.getSettings().barrierIntervalMicros();
         advance(range, reports);
+        if (range.getHistory().getOldestPosition() != ReplicaState.NO_POSITION) {
+            trimHistory(range); // The replica that needed it may have left.
+        }
         Shards shards = context.getRing().getShards(range.getIndex());
         int behindMask = shards.getFullMask() & ~getCompleteMask(shards, reports, range.getWatermarkMicros());
         if (behindMask != 0) {
@@ -112,6 +115,10 @@ public final class Watermarks {
             reports.majorityMicros = majorityMicros;
             reports.laggingSinceMicros = nowMicros;
         }
+    }
+
+    private void trimHistory(RangeState range) {
+        range.getHistory().raiseFloor(Math.min(getNeededMicros(range), range.getWatermarkMicros()));
     }
 
     /** The lowest completeness of the other replicas that the history can still serve. Silence counts as needing all of it. */
