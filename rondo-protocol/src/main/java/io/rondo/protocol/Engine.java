@@ -56,6 +56,7 @@ import io.rondo.protocol.replica.Acceptor;
 import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.RestartHandshake;
+import io.rondo.protocol.replica.StorageGuard;
 import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
@@ -103,6 +104,7 @@ public final class Engine implements Database {
     private final CatchUp catchUp;
     private final Checkpointer checkpointer;
     private final Scrubber scrubber;
+    private final StorageGuard storageGuard;
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private Scheduler.Timer tick = Scheduler.Timer.NONE;
     private boolean isIdle = true;
@@ -129,6 +131,7 @@ public final class Engine implements Database {
         catchUp = new CatchUp(context, state, learner, watermarks);
         checkpointer = new Checkpointer(context, state, catchUpSource);
         scrubber = new Scrubber(context, state);
+        storageGuard = new StorageGuard(context);
     }
 
     /** Replays the journal and starts the restart handshake. */
@@ -165,7 +168,9 @@ public final class Engine implements Database {
         if (isIdle && !(message instanceof Ping || message instanceof Pong || message instanceof Scrub)) {
             scheduleTick(false);
         }
-        dispatch(new Address(senderNodeId, senderLoopIndex), message);
+        if (!storageGuard.shouldIgnore(message)) {
+            dispatch(new Address(senderNodeId, senderLoopIndex), message);
+        }
     }
 
     /** A hint that the connection to {@code nodeId} was refused or reset. */
@@ -378,6 +383,7 @@ public final class Engine implements Database {
 
     private void runMaintenance() {
         long nowMicros = context.getNowMicros();
+        storageGuard.update(nowMicros);
         boolean hasWork = completion.retry();
         hasWork |= catchUp.startSessions();
         for (RangeState range : state.getRanges()) {

@@ -65,8 +65,7 @@ public final class BarrierRounds {
     /** Starts a barrier if one is due, and returns whether {@code range} needs any. */
     public boolean startIfDue(RangeState range, long nowMicros) {
         Schedule schedule = schedules[range.getIndex()];
-        boolean isUndrained = range.getDrainedEpoch()
-                < context.getRing().getPlacement(range.getIndex()).epoch();
+        boolean isUndrained = range.getDrainedEpoch() < context.getRing().getPlacementEpoch(range.getIndex());
         boolean hasTransactions = range.getHighestMicros() >= Math.max(1, range.getWatermarkMicros());
         if (!range.isCurrent() || !(isUndrained || hasTransactions)) {
             schedule.dueMicros = NOT_DUE;
@@ -166,10 +165,7 @@ public final class BarrierRounds {
                         - Math.max(intervalMicros / 4, 4 * context.getPeers().getTimeoutMicros(shards));
         micros = Math.max(micros, isUndrained ? Math.max(range.getFenceMicros(), schedule.highestFenceMicros) : 0);
         schedule.previousHighestMicros = range.getHighestMicros();
-        Barrier barrier = new Barrier(
-                range.getIndex(),
-                context.getRing().getPlacement(range.getIndex()).epoch(),
-                micros);
+        Barrier barrier = new Barrier(range.getIndex(), context.getRing().getPlacementEpoch(range.getIndex()), micros);
         schedule.round = new Round(barrier, shards);
         context.getOutbox().sendToVoters(shards, context.getPeers().getLiveMask(shards), barrier);
     }

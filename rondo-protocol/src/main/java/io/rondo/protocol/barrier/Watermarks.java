@@ -147,7 +147,7 @@ public final class Watermarks {
     }
 
     private Progress createProgress(RangeState range, boolean isReplyExpected) {
-        int epoch = context.getRing().getPlacement(range.getIndex()).epoch();
+        int epoch = context.getRing().getPlacementEpoch(range.getIndex());
         return new Progress(
                 range.getIndex(), epoch, range.getCompleteMicros(), range.getWatermarkMicros(), isReplyExpected);
     }

@@ -172,7 +172,7 @@ public final class CatchUp {
                 abort();
                 return;
             }
-            int epoch = context.getRing().getPlacement(range.getIndex()).epoch();
+            int epoch = context.getRing().getPlacementEpoch(range.getIndex());
             context.getOutbox()
                     .send(
                             sourceNodeId,

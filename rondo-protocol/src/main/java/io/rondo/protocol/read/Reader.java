@@ -316,7 +316,7 @@ public final class Reader {
         }
 
         private int getPlacementEpoch() {
-            return context.getRing().getPlacement(rangeIndex).epoch();
+            return context.getRing().getPlacementEpoch(rangeIndex);
         }
 
         private void finish() {

@@ -32,9 +32,6 @@ public final class RestartHandshake {
         final Notice notice;
         NodeSet holders;
 
-        @Nullable
-        Shards readyShards;
-
         Handshake(Notice notice) {
             this.notice = notice;
             this.holders = NodeSet.of(notice.nodeId());
@@ -44,6 +41,9 @@ public final class RestartHandshake {
     private final Context context;
     private final ReplicaState state;
     private final @Nullable Handshake[] handshakes;
+    /** By range, the shards last found ready. */
+    private final @Nullable Shards[] readyShards;
+
     private Scheduler.Timer retry = Scheduler.Timer.NONE;
     private int attemptCount;
 
@@ -51,6 +51,7 @@ public final class RestartHandshake {
         this.context = context;
         this.state = state;
         this.handshakes = new Handshake[context.getRing().getRanges().getCount()];
+        this.readyShards = new Shards[handshakes.length];
     }
 
     /** Starts the handshake on every range, or continues it after a topology change. */
@@ -61,6 +62,7 @@ public final class RestartHandshake {
                 Notice notice = createNotice(range);
                 state.saveNotice(range, notice);
                 handshakes[range.getIndex()] = new Handshake(notice);
+                readyShards[range.getIndex()] = null;
             }
         }
         attemptCount = 0;
@@ -70,14 +72,14 @@ public final class RestartHandshake {
 
     /** Whether a majority holds the notice, in each of {@code shards} that this node belongs to. */
     public boolean isReady(RangeState range, Shards shards) {
-        Handshake handshake = requireNonNull(handshakes[range.getIndex()]);
-        if (shards.equals(handshake.readyShards)) {
+        if (shards.equals(readyShards[range.getIndex()])) {
             return true;
         }
+        Handshake handshake = requireNonNull(handshakes[range.getIndex()]);
         boolean isReady =
                 shards.hasMajorityAround(shards.getBit(context.getNodeId()), shards.getMask(handshake.holders));
         if (isReady) {
-            handshake.readyShards = shards;
+            readyShards[range.getIndex()] = shards;
         }
         return isReady;
     }
@@ -144,7 +146,7 @@ public final class RestartHandshake {
             Shards shards = context.getRing().getBarrierShards(range.getIndex());
             if (!isReady(range, shards)) {
                 Handshake handshake = requireNonNull(handshakes[range.getIndex()]);
-                int epoch = context.getRing().getPlacement(range.getIndex()).epoch();
+                int epoch = context.getRing().getPlacementEpoch(range.getIndex());
                 int missing = context.getPeers().getLiveMask(shards) & ~shards.getMask(handshake.holders);
                 context.getOutbox()
                         .sendToVoters(shards, missing, new RestartNotice(range.getIndex(), epoch, handshake.notice));

@@ -1,23 +1,34 @@
 package io.rondo.protocol.ring;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An engine's current topology, and the quorums that follow from it. */
 public final class Ring {
     private final Ranges ranges;
     private final @Nullable Shards[] currentShards;
+    /** Ranges with equal quorums share one object, and their epochs lie side by side, which keeps both in the cache. */
+    private final Map<Shards, Shards> distinctShards = new HashMap<>();
+
+    private final int[] placementEpochs;
     private Topology topology;
 
     public Ring(Topology topology) {
         this.topology = topology;
         this.ranges = topology.ranges();
         this.currentShards = new Shards[ranges.getCount()];
+        this.placementEpochs = new int[ranges.getCount()];
+        Arrays.setAll(placementEpochs, range -> topology.getPlacement(range).epoch());
     }
 
     public void setTopology(Topology topology) {
         this.topology = topology;
+        Arrays.setAll(placementEpochs, range -> topology.getPlacement(range).epoch());
         Arrays.fill(currentShards, null);
+        distinctShards.clear();
     }
 
     public int getEpoch() {
@@ -36,6 +47,10 @@ public final class Ring {
         return topology.getPlacement(range);
     }
 
+    public int getPlacementEpoch(int range) {
+        return placementEpochs[range];
+    }
+
     /** The shards of new transactions and reads. */
     public Shards getShards(int range) {
         Shards shards = currentShards[range];
@@ -46,6 +61,7 @@ public final class Ring {
                 case JOINT -> Shards.of(placement.source(), placement.target());
                 case CLEANUP -> Shards.of(placement.target(), placement.target());
             };
+            shards = distinctShards.computeIfAbsent(shards, Function.identity());
             currentShards[range] = shards;
         }
         return shards;
@@ -56,10 +72,10 @@ public final class Ring {
      * which is safe because every majority of them has a replica that knows the transaction's fate.
      */
     public Shards getShards(int range, int epoch) {
-        Placement placement = getPlacement(range);
-        if (epoch >= placement.epoch()) {
+        if (epoch >= placementEpochs[range]) {
             return getShards(range);
         }
+        Placement placement = getPlacement(range);
         return Shards.of(
                 placement.source(),
                 placement.phase() == Placement.Phase.CLEANUP ? placement.target() : placement.source());
@@ -83,7 +99,7 @@ public final class Ring {
     public int getEpoch(long[] tokens) {
         int epoch = 0;
         for (long token : tokens) {
-            epoch = Math.max(epoch, getPlacement(getRange(token)).epoch());
+            epoch = Math.max(epoch, placementEpochs[getRange(token)]);
         }
         return epoch;
     }

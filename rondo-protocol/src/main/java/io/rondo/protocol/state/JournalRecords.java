@@ -123,7 +123,7 @@ final class JournalRecords {
             long token = buffer.readLong();
             tables.getOrCreateEntry(getRangeOfToken(token), id, token).voteMicros = buffer.readLong();
         }
-        TxnState txn = requireNonNull(tables.txns.get(id));
+        TxnState txn = requireNonNull(tables.txns.find(id));
         tables.setFirstPosition(txn, Math.min(txn.firstPosition, position));
         tables.witnessTimestamp(txn, buffer.readLong());
         long decidedMicros = buffer.readLong();

@@ -1,7 +1,6 @@
 package io.rondo.protocol.state;
 
 import io.rondo.protocol.txn.Notice;
-import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +30,7 @@ public final class RangeState {
     int fenceEpoch;
     long completeMicros;
     int drainedEpoch;
-    Timestamp watermark = Timestamp.ZERO;
+    long watermarkMicros;
     boolean hasRows;
     long appliedBoundMicros;
     long highestMicros;
@@ -91,7 +90,7 @@ public final class RangeState {
     }
 
     public long getWatermarkMicros() {
-        return watermark.micros();
+        return watermarkMicros;
     }
 
     /** False from the creation of a learner, or the start of a snapshot, until the copy is finished. */
@@ -100,7 +99,7 @@ public final class RangeState {
     }
 
     public boolean isCurrent() {
-        return hasRows && completeMicros >= watermark.micros() && !isDropped;
+        return hasRows && completeMicros >= watermarkMicros && !isDropped;
     }
 
     public boolean isDropped() {

@@ -64,7 +64,7 @@ public final class ReplicaState {
     }
 
     public @Nullable TxnState findTxn(TxnId id) {
-        return tables.txns.get(id);
+        return tables.txns.find(id);
     }
 
     public @Nullable Entry findEntry(TxnId id, long token) {
@@ -77,7 +77,7 @@ public final class ReplicaState {
 
     public Timestamp getFrontier(RangeState range, long token) {
         TokenState tokenState = tables.tokens.get(token);
-        return tokenState == null ? range.watermark : tokenState.getFrontier();
+        return tokenState == null ? Timestamp.createBound(range.watermarkMicros) : tokenState.getFrontier();
     }
 
     /** Whether the rows of {@code token} include every transaction at or below {@code frontier}. */

@@ -11,11 +11,9 @@ import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +23,7 @@ final class Tables {
     final @Nullable RangeState[] rangesByIndex;
     final List<RangeState> heldRanges = new ArrayList<>();
     final Long2ObjectMap<TokenState> tokens = new Long2ObjectOpenHashMap<>();
-    final Map<TxnId, TxnState> txns = new Object2ObjectOpenHashMap<>();
+    final TxnIndex txns = new TxnIndex();
 
     Tables(Ranges ranges) {
         this.ranges = ranges;
@@ -44,15 +42,15 @@ final class Tables {
 
     @Nullable
     Entry findEntry(TxnId id, long token) {
-        TxnState txn = txns.get(id);
+        TxnState txn = txns.find(id);
         return txn == null ? null : txn.findEntry(token);
     }
 
     Entry getOrCreateEntry(RangeState range, TxnId id, long token) {
-        TxnState txn = txns.get(id);
+        TxnState txn = txns.find(id);
         if (txn == null) {
             txn = new TxnState(id);
-            txns.put(id, txn);
+            txns.add(txn);
         }
         Entry entry = txn.findEntry(token);
         if (entry != null) {
@@ -156,7 +154,7 @@ final class Tables {
         if (watermarkMicros <= range.getWatermarkMicros()) {
             return;
         }
-        range.watermark = Timestamp.createBound(watermarkMicros);
+        range.watermarkMicros = watermarkMicros;
         range.fenceMicros = Math.max(range.fenceMicros, watermarkMicros);
         History history = range.history;
         if (history.getFloorMicros() < watermarkMicros) {
@@ -223,7 +221,7 @@ final class Tables {
         }
         TxnState txn = entry.txn;
         if (txn.entries.length == 1) {
-            txns.remove(txn.id);
+            txns.remove(txn);
             txn.entries = TxnState.NO_ENTRIES;
             return;
         }

@@ -44,7 +44,9 @@ public final class TokenState {
 
     /** What this replica tells others that it has applied. */
     public Timestamp getFrontier() {
-        return Timestamp.max(lastApplied, range.watermark);
+        return lastApplied.micros() >= range.watermarkMicros
+                ? lastApplied
+                : Timestamp.createBound(range.watermarkMicros);
     }
 
     /**

@@ -27,6 +27,9 @@ public final class TxnState {
     @Nullable
     Definition definition;
 
+    @Nullable
+    TxnState nextInChain;
+
     Ballot promised = Ballot.ZERO;
 
     @Nullable

@@ -1,0 +1,35 @@
+package io.rondo.protocol.replica;
+
+import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.runtime.Context;
+
+/**
+ * Bounds the memory of a replica whose disk stalls while its peers continue. Such a replica ignores new transactions, as
+ * if the messages were lost, and catches up later.
+ */
+public final class StorageGuard {
+    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+
+    private final Context context;
+    private long lastHealthyMicros;
+    private boolean isStalled;
+
+    public StorageGuard(Context context) {
+        this.context = context;
+    }
+
+    /** A short backlog is not a stall: coordinators then refuse new writes, and those in flight should finish. */
+    public void update(long nowMicros) {
+        Journal journal = context.getHost().journal();
+        if (!context.getHost().rowStore().isBacklogged()) {
+            lastHealthyMicros = nowMicros;
+        }
+        isStalled = nowMicros - lastHealthyMicros > context.getSettings().requestTimeoutMicros()
+                || journal.getEndPosition() - journal.getSyncedPosition() > MAX_UNSYNCED_BYTES;
+    }
+
+    public boolean shouldIgnore(Message message) {
+        return isStalled && message instanceof Message.ForTransaction;
+    }
+}
