@@ -18,12 +18,21 @@ enum Profile {
 
     List<String> getJvmOptions(int nodeCount) {
         return switch (this) {
-            case DEFAULT -> List.of("-Xmx" + getShareMib(nodeCount) + "m");
+            case DEFAULT -> {
+                long initialMib = Math.min(getShareMib(nodeCount), MAX_HEAP_MIB / 2);
+                yield List.of(
+                        "-Xms" + initialMib + "m",
+                        "-XX:SoftMaxHeapSize=" + initialMib + "m",
+                        "-Xmx" + getShareMib(nodeCount) + "m");
+            }
             case SMALL ->
                 List.of(
                         "-Xms16m",
                         "-Xmx256m",
                         "-Xmn8m",
+                        "-XX:SoftMaxHeapSize=256m",
+                        "-XX:-UseZGC",
+                        "-XX:-AlwaysPreTouch",
                         "-XX:+UseSerialGC",
                         "-XX:TieredStopAtLevel=1",
                         "-XX:ActiveProcessorCount=1",

@@ -57,7 +57,10 @@ public final class Executor {
                 rowSource.readEarly(
                         id, tokens[index], program.getSpans(index), rows -> execution.offerRows(rows, false));
             } else {
-                readerNodeIds[index] = selectReader(tokens[index], shards[index], 0);
+                int nodeId = selectReader(tokens[index], shards[index], 0);
+                readerNodeIds[index] = nodeId;
+                // If its rows do not come, it is probably catching up, and another replica is the better second choice.
+                execution.triedMasks[index] = shards[index].getBit(nodeId);
             }
         }
         return readerNodeIds;
@@ -111,7 +114,8 @@ public final class Executor {
     private int selectReader(long token, Shards shards, int triedMask) {
         boolean isOwnLoop = context.ownsRange(context.getRing().getRange(token));
         int untried = shards.getFullMask() & ~triedMask & ~(isOwnLoop ? shards.getBit(context.getNodeId()) : 0);
-        return untried == 0 ? 0 : context.getPeers().selectNearest(shards, untried);
+        int live = untried & context.getPeers().getLiveMask(shards);
+        return live == 0 ? 0 : context.getPeers().selectNearest(shards, live);
     }
 
     private final class Execution {
@@ -230,8 +234,11 @@ public final class Executor {
                 });
             } else if (shouldBroadcast) {
                 Shards shards = context.getRing().getShards(context.getRing().getRange(token));
+                if (selectReader(token, shards, triedMasks[index]) == 0) {
+                    triedMasks[index] = 0;
+                }
                 int nodeId = selectReader(token, shards, triedMasks[index]);
-                triedMasks[index] = nodeId == 0 ? 0 : triedMasks[index] | shards.getBit(nodeId);
+                triedMasks[index] |= shards.getBit(nodeId);
                 if (nodeId != 0) {
                     context.count(Event.ROWS_REQUESTED);
                     context.getOutbox().send(nodeId, request);

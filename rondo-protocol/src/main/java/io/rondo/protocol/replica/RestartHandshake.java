@@ -6,6 +6,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.RestartNotice;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
@@ -140,10 +141,18 @@ public final class RestartHandshake {
         return new Notice(context.getNodeId(), context.getHost().incarnation(), List.copyOf(survivors.values()));
     }
 
+    /** While a learner copies, the handshake runs ahead for the joint phase, which would otherwise begin with refusals. */
+    private Shards getNoticeShards(RangeState range) {
+        Placement placement = context.getRing().getPlacement(range.getIndex());
+        return placement.phase() == Placement.Phase.LEARNING
+                ? Shards.of(placement.source(), placement.target())
+                : context.getRing().getBarrierShards(range.getIndex());
+    }
+
     private void sendNotices() {
         long timeoutMicros = 0;
         for (RangeState range : state.getRanges()) {
-            Shards shards = context.getRing().getBarrierShards(range.getIndex());
+            Shards shards = getNoticeShards(range);
             if (!isReady(range, shards)) {
                 Handshake handshake = requireNonNull(handshakes[range.getIndex()]);
                 int epoch = context.getRing().getPlacementEpoch(range.getIndex());

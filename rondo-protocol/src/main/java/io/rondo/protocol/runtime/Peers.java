@@ -26,6 +26,10 @@ public final class Peers {
         long deviationMicros;
         long timeoutMicros;
         int incarnation;
+
+        long getExpectedMicros() {
+            return roundTripMicros == 0 ? timeoutMicros : roundTripMicros;
+        }
     }
 
     private final Host host;
@@ -149,7 +153,9 @@ public final class Peers {
                 int nodeId = shards.voters().get(index);
                 long cost = nodeId == host.nodeId()
                         ? -1
-                        : isSuspected(nodeId) ? Long.MAX_VALUE - 1 : getPeer(nodeId).roundTripMicros;
+                        : isSuspected(nodeId)
+                                ? Long.MAX_VALUE - 1
+                                : getPeer(nodeId).getExpectedMicros();
                 if (cost < lowestCost) {
                     lowestCost = cost;
                     nearestNodeId = nodeId;
