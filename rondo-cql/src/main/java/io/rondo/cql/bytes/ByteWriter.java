@@ -1,5 +1,6 @@
 package io.rondo.cql.bytes;
 
+import static io.rondo.cql.CqlException.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends big-endian numbers, varints and byte strings to a growing array. */
 public final class ByteWriter {
+    /** Above every limit on requests and results. It stops an expression that multiplies a large value. */
+    private static final int MAX_LENGTH = 64 << 20;
+
     private byte[] buffer;
     private int length;
 
@@ -94,6 +98,9 @@ public final class ByteWriter {
 
     private void reserve(int byteCount) {
         if (length + byteCount > buffer.length) {
+            if (length + byteCount > MAX_LENGTH) {
+                throw invalid("A value or request exceeds the limit of " + MAX_LENGTH + " bytes");
+            }
             buffer = Arrays.copyOf(buffer, Math.max(length + byteCount, buffer.length * 2));
         }
     }

@@ -17,11 +17,13 @@ public final class Comparison {
             case IS_NOT_NULL -> actual != null;
             case CONTAINS, CONTAINS_KEY ->
                 actual != null && expected != null && contains((CollectionType) type, actual, operator, expected);
-            default ->
-                type.isMultiCell()
-                        ? compare(type, replaceNull(type, actual), operator, replaceNull(type, expected))
-                        : compare(type, actual, operator, expected);
+            default -> compare(type, actual, operator, isEmptyMultiCellCollection(type, expected) ? null : expected);
         };
+    }
+
+    /** Whether {@code value} is stored as no cells, and is therefore the same as null. */
+    public static boolean isEmptyMultiCellCollection(DataType type, byte @Nullable [] value) {
+        return value != null && value.length == Integer.BYTES && type instanceof CollectionType && type.isMultiCell();
     }
 
     public static boolean isOrdering(Operator operator) {
@@ -58,13 +60,5 @@ public final class Comparison {
             }
         }
         return false;
-    }
-
-    /** A multi-cell column cannot tell null from empty. */
-    private static byte[] replaceNull(DataType type, byte @Nullable [] value) {
-        if (value != null) {
-            return value;
-        }
-        return type instanceof CollectionType collection ? collection.pack(List.of()) : new byte[0];
     }
 }

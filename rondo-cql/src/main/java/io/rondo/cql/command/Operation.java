@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.cql.bytes.ByteReader;
 import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.row.Cell;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Elements;
@@ -143,6 +144,7 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
                     elements.stream()
                             .map(element -> factory.create(null, element))
                             .toList());
+            checkSize(cells);
         }
     }
 
@@ -181,6 +183,11 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
         }
         if (value != null) {
             cells.add(index >= 0 ? index : -index - 1, cell);
+            checkSize(cells);
         }
+    }
+
+    private static void checkSize(List<Cell> cells) {
+        Limits.check("number of elements in a collection", cells.size(), Limits.MAX_COLLECTION_ELEMENTS);
     }
 }

@@ -17,7 +17,8 @@ public record ResultCallback(
         try {
             result = formatter.apply(CommandResult.decode(encoded));
         } catch (CqlException e) {
-            execution.fail(e);
+            // Every error but a timeout tells the client that nothing was applied.
+            execution.fail(CommandResult.isApplied(encoded) ? errorFactory.apply(Failure.TIMEOUT) : e);
             return;
         }
         execution.complete(result);

@@ -15,6 +15,9 @@ public final class Limits {
 
     public static final int MAX_REQUEST_PARTITIONS = 1024;
 
+    /** For a collection that is not frozen. Every update rewrites its row. */
+    public static final int MAX_COLLECTION_ELEMENTS = 65_535;
+
     /** The values in one page of a result, or in a whole result if it cannot be paged. */
     public static final int MAX_RESULT_BYTES = 64 << 20;
 

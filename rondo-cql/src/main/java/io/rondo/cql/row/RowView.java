@@ -35,13 +35,6 @@ public final class RowView {
         return new RowView(layout, null, StoredRow.createEmpty(), null, StoredRow.createEmpty());
     }
 
-    /** The part of the key after the partition prefix. */
-    public byte[] getSuffix() {
-        return key == null
-                ? Slice.STATIC_ROW.start()
-                : requireNonNull(partition).getSuffix(key);
-    }
-
     /** The key of the row, or that of the static row if the view has no other. */
     public byte[] getKey() {
         return key == null ? requireNonNull(partition).getKey(Slice.STATIC_ROW.start()) : key;

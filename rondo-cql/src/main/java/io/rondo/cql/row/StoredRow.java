@@ -77,7 +77,8 @@ public final class StoredRow {
 
     /** Whether a cell of the table row {@code encoded} expires after {@code afterMicros} and by {@code byMicros}. */
     public static boolean expiresBetween(byte[] encoded, long afterMicros, long byMicros) {
-        return (encoded[ROW_FLAGS_OFFSET] & HAS_TTL) != 0
+        return encoded[0] == FORMAT_VERSION
+                && (encoded[ROW_FLAGS_OFFSET] & HAS_TTL) != 0
                 && decode(encoded, afterMicros).cells.stream().anyMatch(cell -> cell.getExpiryMicros() <= byMicros);
     }
 

@@ -6,6 +6,7 @@ import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.syntax.DataStatement;
+import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.TermCompiler;
 import io.rondo.protocol.api.ReadResult;
@@ -21,6 +22,10 @@ public final class EmbeddedSelect {
         query = Query.compile(compiler, select);
         if (!query.where().namesPartitions()) {
             throw invalid("The SELECT of a transaction must restrict the partition key by = or IN");
+        }
+        // A selector that fails would hide the result of a transaction that has been applied.
+        if (!select.selectors().stream().allMatch(selector -> selector.expression() instanceof Expression.Identifier)) {
+            throw invalid("The SELECT of a transaction can only select plain columns");
         }
     }
 

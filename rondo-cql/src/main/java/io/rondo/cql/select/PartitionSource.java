@@ -106,12 +106,12 @@ final class PartitionSource implements RowSource {
             byte[] end = span.end();
             if (end != null && page.isTruncated() && !builder.isPartitionComplete(span.start())) {
                 byte[] lastKey = page.rows().getLast().key();
-                spans.set(
-                        nextIndex,
-                        isReversed
-                                ? Span.ofInterval(span.start(), lastKey)
-                                : Span.ofInterval(Keys.getSuccessor(lastKey), end));
-                break;
+                byte[] newStart = isReversed ? span.start() : Keys.getSuccessor(lastKey);
+                byte[] newEnd = isReversed ? lastKey : end;
+                if (Keys.ORDER.compare(newStart, newEnd) < 0) {
+                    spans.set(nextIndex, Span.ofInterval(newStart, newEnd));
+                    break;
+                }
             }
             nextIndex++;
         }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * A validated SELECT statement.
  *
  * @param groupKey the columns whose values end a group when they change; null without aggregates and GROUP BY
- * @param mergesPartitions whether ORDER BY applies across the partitions of an IN
+ * @param mergeKey the ORDER BY columns if they apply across the partitions of an IN; otherwise empty
  * @param readsStaticRow whether the static row can affect the result
  * @param returnsStaticOnlyRows whether a partition with nothing but static cells yields a row
  */
@@ -34,7 +34,7 @@ public record Query(
         @Nullable List<Column> groupKey,
         boolean isDistinct,
         boolean isReversed,
-        boolean mergesPartitions,
+        List<Column> mergeKey,
         boolean readsStaticRow,
         boolean returnsStaticOnlyRows,
         @Nullable Term perPartitionLimit,
@@ -77,11 +77,19 @@ public record Query(
                 groupKey,
                 select.isDistinct(),
                 isReversed(select, layout, where),
-                !select.orderBy().isEmpty() && where.hasIn(Column.Kind.PARTITION_KEY),
+                where.hasIn(Column.Kind.PARTITION_KEY)
+                        ? select.orderBy().stream()
+                                .map(ordering -> layout.table().getColumn(ordering.column()))
+                                .toList()
+                        : List.of(),
                 layout.hasStaticColumns() && (usesStaticCells || !restrictsRows),
                 !restrictsRows,
                 perPartitionLimit,
                 compileLimit(compiler, select.limit(), "[limit]"));
+    }
+
+    boolean mergesPartitions() {
+        return !mergeKey.isEmpty();
     }
 
     /** The value of {@link #limit} or {@link #perPartitionLimit}. */

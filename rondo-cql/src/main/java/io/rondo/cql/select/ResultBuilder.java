@@ -4,6 +4,7 @@ import io.rondo.cql.plan.Result;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.RowView;
+import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.term.Bindings;
@@ -33,7 +34,7 @@ final class ResultBuilder {
     private final int pageSize;
     private final List<byte[] @Nullable []> rows = new ArrayList<>();
 
-    /** The clustering suffix of each row, if the query merges partitions. */
+    /** The ordered encoding of the merge key of each row, if the query merges partitions. */
     private final List<byte[]> sortKeys = new ArrayList<>();
 
     private int returnedCount;
@@ -201,8 +202,17 @@ final class ResultBuilder {
         lastRow = coveredRow;
         lastPartitionCount = ordinalInPartition;
         if (query.mergesPartitions()) {
-            sortKeys.add(coveredRow.getSuffix());
+            sortKeys.add(getSortKey(coveredRow));
         }
+    }
+
+    private byte[] getSortKey(RowView row) {
+        byte[] sortKey = new byte[0];
+        for (Column column : query.mergeKey()) {
+            byte[] value = row.getValue(column);
+            sortKey = value == null ? sortKey : Slice.append(sortKey, column, value);
+        }
+        return sortKey;
     }
 
     private List<byte[] @Nullable []> getSortedRows() {

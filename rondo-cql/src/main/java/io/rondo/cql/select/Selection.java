@@ -1,6 +1,7 @@
 package io.rondo.cql.select;
 
 import io.rondo.cql.plan.ColumnSpec;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Table;
@@ -32,8 +33,8 @@ record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> agg
         for (DataStatement.Selector selector : getSelectors(select, layout.table())) {
             Term term = compiler.compileInferred(selector.expression(), "[selection]", null);
             terms.add(term);
-            String name =
-                    Objects.requireNonNullElseGet(selector.alias(), () -> SelectorNames.getName(selector.expression()));
+            String name = Objects.requireNonNullElseGet(
+                    selector.alias(), () -> getDefaultName(selector.expression(), term, layout.table()));
             columns.add(layout.describe(name, term.type()));
         }
         Selection selection = new Selection(List.copyOf(columns), terms, aggregates, compiler.getReferencedColumns());
@@ -43,8 +44,12 @@ record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> agg
     /** Computes the result row for the current row of {@code bindings}. */
     byte[] @Nullable [] evaluate(Bindings bindings) {
         byte[] @Nullable [] values = new byte[terms.size()][];
+        long byteCount = 0;
         for (int index = 0; index < values.length; index++) {
-            values[index] = terms.get(index).evaluate(bindings);
+            byte[] value = terms.get(index).evaluate(bindings);
+            values[index] = value;
+            byteCount += value == null ? 0 : value.length;
+            Limits.check("size in bytes of a result row", byteCount, Limits.MAX_RESULT_BYTES);
         }
         return values;
     }
@@ -57,6 +62,15 @@ record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> agg
                 .map(column ->
                         new DataStatement.Selector(new Expression.Identifier(column.name()), null, column.name()))
                 .toList();
+    }
+
+    /** A cast of a column to its own type keeps the name of the column. */
+    private static String getDefaultName(Expression expression, Term term, Table table) {
+        return expression instanceof Expression.Cast cast
+                        && cast.operand() instanceof Expression.Identifier(String name)
+                        && table.getColumn(name).type().equals(term.type())
+                ? name
+                : SelectorNames.getName(expression);
     }
 
     private Selection toJson(TableLayout layout) {

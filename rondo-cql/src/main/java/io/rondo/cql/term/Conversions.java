@@ -56,7 +56,9 @@ public final class Conversions {
             if (target.isString() && source != BLOB && source != DURATION && source != TEXT) {
                 return operand.map(target, value -> Values.ofText(ValueText.format(source, value)));
             }
-            if (isInstant(source) && (target == DATE || target == TIMESTAMP)) {
+            if (isInstant(source)
+                    ? target == DATE || target == TIMESTAMP || (source == TIMESTAMP && target == BIGINT)
+                    : source == BIGINT && (target == DATE || target == TIMESTAMP)) {
                 return operand.map(target, value -> fromUnixMillis(target, toUnixMillis(source, value)));
             }
         }

@@ -5,6 +5,7 @@ import static io.rondo.cql.CqlException.unsupported;
 
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.row.Cell;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.syntax.Expression;
@@ -70,9 +71,11 @@ final class FunctionCalls {
             case "ttl", "writetime", "maxwritetime" -> compileCellMetadata();
             case "tojson" -> {
                 Term argument = compileArgument(null);
-                yield new Term(
-                        NativeType.TEXT,
-                        bindings -> Values.ofText(Json.format(argument.type(), argument.evaluate(bindings))));
+                yield new Term(NativeType.TEXT, bindings -> {
+                    byte[] json = Values.ofText(Json.format(argument.type(), argument.evaluate(bindings)));
+                    Limits.check("size in bytes of a JSON value", json.length, Limits.MAX_REQUEST_BYTES);
+                    return json;
+                });
             }
             case "fromjson" -> {
                 if (hint == null) {

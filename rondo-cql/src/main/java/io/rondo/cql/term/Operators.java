@@ -63,7 +63,7 @@ final class Operators {
                 return left.combine(
                         right,
                         leftType == rightType ? leftType : NativeType.TEXT,
-                        (first, second) -> new ByteWriter(first.length + second.length)
+                        (first, second) -> new ByteWriter(first.length)
                                 .writeRaw(first)
                                 .writeRaw(second)
                                 .toArray());

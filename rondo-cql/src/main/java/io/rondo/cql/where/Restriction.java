@@ -65,7 +65,8 @@ public record Restriction(
                 boolean isVolatile = compiler.getVolatileCallCount() != volatileCallCount;
                 return new Restriction(List.of(column), false, null, column.type(), operator, operands, isVolatile);
             }
-            case Expression.Element(Expression.Identifier(String name), Expression key) -> {
+            case Expression.Element(Expression.Identifier(String name), Expression key)
+            when operator != Operator.IN -> {
                 Column column = table.getColumn(name);
                 if (!(column.type() instanceof MapType map) || map.isFrozen() || operator != Operator.EQUAL) {
                     throw invalid(
@@ -80,7 +81,7 @@ public record Restriction(
             }
             default ->
                 throw CqlException.syntax(
-                        "The left side of a relation must be a column, a tuple of columns or token()");
+                        "The left side of a relation must be a column, a map entry, a tuple of columns or token()");
         }
     }
 

@@ -148,11 +148,13 @@ public final class WhereClause {
     }
 
     public Predicate<RowView> bindFilter(Bindings bindings) {
-        Predicate<RowView> filter = row -> true;
-        for (Restriction restriction : filters) {
-            filter = filter.and(restriction.bindFilter(bindings));
+        if (filters.isEmpty()) {
+            return row -> true;
         }
-        return filter;
+        List<Predicate<RowView>> tests = filters.stream()
+                .map(restriction -> restriction.bindFilter(bindings))
+                .toList();
+        return row -> tests.stream().allMatch(test -> test.test(row));
     }
 
     private void addPartitions(Bindings bindings, List<byte[]> keyValues, List<Partition> partitions) {

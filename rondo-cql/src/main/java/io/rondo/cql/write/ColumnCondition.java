@@ -45,6 +45,9 @@ record ColumnCondition(ColumnPath subject, Operator operator, RightOperands oper
             if (needsValue || value != null) {
                 Term.checkPresent(value, subject.name());
             }
+            if (Comparison.isOrdering(operator) && Comparison.isEmptyMultiCellCollection(subject.type(), value)) {
+                throw invalid("Invalid comparison with an empty collection for operator " + operator);
+            }
             bound.add(Operand.of(value));
         }
         return new Check(statementIndex, subject.bindReference(bindings, rowIndex), operator, bound);

@@ -18,6 +18,7 @@ import io.rondo.cql.type.Values;
 import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -129,7 +130,9 @@ final class ConditionalResults {
         }
         Stream<Column> primaryKey = table.columns().stream().filter(column -> isBatch && column.isPrimaryKey());
         Stream<Column> subjects = statements.stream()
-                .flatMap(statement -> statement.conditions().stream())
+                .flatMap(statement -> statement.conditions().stream()
+                        .sorted(Comparator.comparing(
+                                condition -> condition.subject().isStatic())))
                 .map(condition -> condition.subject().column());
         return Stream.concat(primaryKey, subjects).distinct().toList();
     }

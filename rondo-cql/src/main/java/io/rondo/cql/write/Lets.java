@@ -62,7 +62,10 @@ final class Lets {
             }
             columns.add(layout.table().getColumn(columnName));
         }
-        boolean readsStaticRow = columns.stream().anyMatch(column -> column.kind() == Column.Kind.STATIC);
+        // With *, a retry must find the same rows in its stored result even if a static column was added meanwhile.
+        boolean readsStaticRow = select.selectors().isEmpty()
+                ? !layout.clusteringKey().isEmpty()
+                : columns.stream().anyMatch(column -> column.kind() == Column.Kind.STATIC);
         if (lets.put(name, new Let(layout, where, columns, rowCount, readsStaticRow)) != null) {
             throw invalid("The name " + name + " is used by more than one LET");
         }

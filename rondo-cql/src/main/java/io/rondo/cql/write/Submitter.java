@@ -13,13 +13,11 @@ import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
-import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Command;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the request ID of a write, and submits its command. */
@@ -33,15 +31,11 @@ final class Submitter {
     private final List<OffsetTerm> requestIds;
     private final boolean hasArithmetic;
     private final boolean hasVolatilePartitionKey;
-    private final Supplier<String> description;
+    private final List<StatementHash> statementHashes;
 
-    /** The hash of {@code description}, or 0 before the first request with an ID. */
-    private volatile long statementHash;
-
-    /** {@code description} supplies a text that identifies the statement, whichever node planned it. */
-    Submitter(List<WriteStatement> statements, List<OffsetTerm> requestIds, Supplier<String> description) {
+    Submitter(List<WriteStatement> statements, List<OffsetTerm> requestIds, List<StatementHash> statementHashes) {
         this.requestIds = requestIds;
-        this.description = description;
+        this.statementHashes = statementHashes;
         hasArithmetic = statements.stream().anyMatch(WriteStatement::hasArithmetic);
         hasVolatilePartitionKey =
                 statements.stream().anyMatch(statement -> statement.where().hasVolatilePartitionKey());
@@ -80,10 +74,9 @@ final class Submitter {
 
     /** Hashes the request as the client sent it. The command itself differs between retries if it calls now(). */
     private long getFingerprint(byte[] @Nullable [] values) {
-        long hash = statementHash;
-        if (hash == 0) {
-            hash = Murmur3Partitioner.getToken(Values.ofText(description.get()));
-            statementHash = hash;
+        long hash = 0;
+        for (StatementHash statementHash : statementHashes) {
+            hash = HashCommon.murmurHash3(hash + statementHash.getHash());
         }
         for (byte[] value : values) {
             long valueHash = value == null ? 1 : Term.isUnset(value) ? 2 : Murmur3Partitioner.getToken(value);

@@ -89,7 +89,7 @@ public final class TransactionPlan implements Plan {
         submitter = new Submitter(
                 statements,
                 requestId == null ? List.of() : List.of(new Submitter.OffsetTerm(requestId, 0)),
-                () -> tables + " " + transaction);
+                List.of(new StatementHash(tables, transaction)));
         variables = scope.getVariables();
     }
 

@@ -13,13 +13,12 @@ import io.rondo.cql.term.TermCompiler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A planned INSERT, UPDATE, DELETE or batch. Its statements apply atomically and in order. */
 public final class WritePlan implements Plan {
-    private record Entry(WriteStatement statement, int markerOffset, DataStatement syntax) {}
+    private record Entry(WriteStatement statement, int markerOffset, StatementHash hash) {}
 
     private static final int[] NO_COLUMNS = new int[0];
 
@@ -42,11 +41,7 @@ public final class WritePlan implements Plan {
             checkCounters(statements, batchKind);
         }
         submitter = new Submitter(
-                statements,
-                requestIds,
-                () -> entries.stream()
-                        .map(entry -> entry.statement().layout().table() + " " + entry.syntax())
-                        .collect(Collectors.joining(";")));
+                statements, requestIds, entries.stream().map(Entry::hash).toList());
         conditionalResults = statements.stream().anyMatch(WriteStatement::isConditional)
                 ? new ConditionalResults(statements, batchKind != null)
                 : null;
@@ -70,7 +65,7 @@ public final class WritePlan implements Plan {
         List<Submitter.OffsetTerm> requestIds = new ArrayList<>();
         for (WritePlan plan : plans) {
             int offset = variables.size();
-            plan.entries.forEach(entry -> entries.add(new Entry(entry.statement(), offset, entry.syntax())));
+            plan.entries.forEach(entry -> entries.add(new Entry(entry.statement(), offset, entry.hash())));
             plan.requestIds.forEach(id -> requestIds.add(new Submitter.OffsetTerm(id.term(), offset)));
             variables.addAll(plan.variables);
         }
@@ -136,7 +131,8 @@ public final class WritePlan implements Plan {
                             statement.requestId())
                     .filter(Objects::nonNull)
                     .forEach(term -> requestIds.add(new Submitter.OffsetTerm(term, 0)));
-            entries.add(new Entry(statement, 0, syntax));
+            entries.add(new Entry(
+                    statement, 0, new StatementHash(List.of(statement.layout().table()), syntax)));
         }
         return new WritePlan(entries, scope.getVariables(), requestIds, batchKind);
     }

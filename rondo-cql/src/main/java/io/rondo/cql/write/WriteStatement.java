@@ -75,19 +75,20 @@ record WriteStatement(
         List<Operation> staticOperations = bindOperations(bindings, staticUpdates, false);
         List<Operation> rowOperations = bindOperations(bindings, rowUpdates, kind == Kind.INSERT);
         List<Slice> slices = bindSlices(bindings);
-        boolean isReturned = returnsRows && isConditional();
+        boolean testsRow = conditionKind == Condition.Kind.COLUMNS ? hasCondition(false) : isConditional();
         for (Partition partition : where.bindPartitions(bindings)) {
             program.addToken(partition.token());
-            int staticIndex =
-                    readsStaticRow() ? program.addRow(layout, partition, Slice.STATIC_ROW, isReturned) : NO_ROW;
+            int staticIndex = !staticUpdates.isEmpty() || hasCondition(true)
+                    ? program.addRow(layout, partition, Slice.STATIC_ROW, returnsRows && isConditional())
+                    : NO_ROW;
             if (!staticOperations.isEmpty()) {
                 program.addUpdate(staticIndex, ttlSeconds, staticOperations);
             }
             int rowIndex = staticIndex;
             for (Slice slice : slices) {
                 boolean updatesRow = kind != Kind.DELETE_ROWS && !rowOperations.isEmpty();
-                if (slice.end() == null && (updatesRow || isConditional())) {
-                    rowIndex = program.addRow(layout, partition, slice, isReturned);
+                if (updatesRow || testsRow) {
+                    rowIndex = program.addRow(layout, partition, slice, returnsRows && testsRow);
                 }
                 if (updatesRow) {
                     program.addUpdate(rowIndex, ttlSeconds, addExactClustering(rowOperations, bindings, slice));
@@ -99,13 +100,13 @@ record WriteStatement(
         }
     }
 
-    private boolean readsStaticRow() {
+    private boolean hasCondition(boolean isStatic) {
         for (ColumnCondition condition : conditions) {
-            if (condition.subject().isStatic()) {
+            if (condition.subject().isStatic() == isStatic) {
                 return true;
             }
         }
-        return !staticUpdates.isEmpty();
+        return false;
     }
 
     private List<Slice> bindSlices(Bindings bindings) {

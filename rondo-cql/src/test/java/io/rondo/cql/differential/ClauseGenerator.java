@@ -30,7 +30,8 @@ final class ClauseGenerator {
     /** Uses two of the literals for a partition key and three for a clustering column, to keep tables dense. */
     String generateKeyValue(ColumnSample column) {
         List<String> literals = column.type().literals();
-        int count = Math.min(literals.size(), table.partitionKey().contains(column) ? 2 : 3);
+        int count = Math.min(
+                literals.size(), table.partitionKey().contains(column) ? TableSample.PARTITION_VALUE_COUNT : 3);
         return GeneratedStatement.markValue(chooser.pick(literals.subList(0, count)));
     }
 
@@ -83,9 +84,11 @@ final class ClauseGenerator {
                             ? " CONTAINS KEY " + generateValue(type.parts().getFirst())
                             : " CONTAINS " + generateValue(type.parts().getLast()));
         }
-        Part part = chooser.isChosen(40) && (isCondition || type.kind() == TypeSample.Kind.MAP)
-                ? generatePart(column)
-                : new Part(subject, type);
+        // In a condition, Cassandra compares the value of a map entry as if it had the type of the key.
+        boolean allowsPart = type.kind() == TypeSample.Kind.MAP
+                ? !isCondition || type.parts().getFirst().equals(type.parts().getLast())
+                : isCondition;
+        Part part = chooser.isChosen(40) && allowsPart ? generatePart(column) : new Part(subject, type);
         Supplier<String> operand = () -> isCondition ? generateNullableValue(part.type()) : generateValue(part.type());
         if (chooser.isChosen(15)) {
             return part.text() + " IN " + generateList(operand);

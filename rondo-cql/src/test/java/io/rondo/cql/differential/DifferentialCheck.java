@@ -49,6 +49,7 @@ final class DifferentialCheck {
         rondo.define(scenario.table().definition());
         cassandra.define(scenario.table().definition());
         Chooser chooser = new Chooser(-seed);
+        GeneratedStatement readAll = scenario.table().createReadOfAllPartitions();
         for (GeneratedStatement statement : scenario.statements()) {
             boolean isPrepared = chooser.isChosen(30);
             // Cassandra refuses to page an ordering across partitions.
@@ -59,39 +60,38 @@ final class DifferentialCheck {
             waitForTimestampTick(statement);
             Observation expected = cassandra.observe(statement, isPrepared, pageSize);
             waitForTimestampTick(statement);
-            if (!statement.isSelect() && KnownDifferences.isRefusedOnlyByCassandra(expected)) {
-                counts.merge("skipped writes", 1, Integer::sum);
+            if (KnownDifferences.isInternalError(expected)) {
+                counts.merge("Cassandra fails with an internal error", 1, Integer::sum);
                 continue;
             }
             Observation actual = rondo.observe(statement, isPrepared, pageSize);
-            String category = actual.matches(expected)
-                    ? expected.error().isEmpty() ? "equal results" : "equal errors"
-                    : KnownDifferences.explain(statement, expected, actual);
-            counts.merge(category == null ? "unexplained" : category, 1, Integer::sum);
-            if (category == null) {
-                differences.add("seed %d: %s%n  %s (prepared: %b, page size: %d)%n  Cassandra: %s%n  Rondo:     %s"
-                        .formatted(
-                                seed,
-                                scenario.table().definition(),
-                                statement.withLiterals(),
-                                isPrepared,
-                                pageSize,
-                                expected,
-                                actual));
-                if (!statement.isSelect() && !isSameEffect(expected, actual)) {
+            String context = "seed %d: %s%n  %s (prepared: %b, page size: %d)"
+                    .formatted(seed, scenario.table().definition(), statement.withLiterals(), isPrepared, pageSize);
+            if (actual.matches(expected)) {
+                counts.merge(expected.error().isEmpty() ? "equal results" : "equal errors", 1, Integer::sum);
+            } else {
+                KnownDifferences.explain(statement, expected, actual)
+                        .ifPresentOrElse(
+                                explanation -> counts.merge(explanation, 1, Integer::sum),
+                                () -> reportDifference(context, expected, actual));
+            }
+            if (!statement.isSelect()) {
+                Observation expectedState = cassandra.observe(readAll, true, 0);
+                Observation actualState = rondo.observe(readAll, true, 0);
+                if (!actualState.matches(expectedState)) {
+                    reportDifference(
+                            context + " leaves different rows",
+                            expectedState.without(actualState),
+                            actualState.without(expectedState));
                     return;
                 }
             }
         }
     }
 
-    private static boolean isSameEffect(Observation first, Observation second) {
-        return isApplied(first) == isApplied(second);
-    }
-
-    private static boolean isApplied(Observation observation) {
-        return observation.error().isEmpty()
-                && observation.rows().stream().noneMatch(row -> row.contains("[applied]\":false"));
+    private void reportDifference(String context, Observation expected, Observation actual) {
+        counts.merge("unexplained", 1, Integer::sum);
+        differences.add("%s%n  Cassandra: %s%n  Rondo:     %s".formatted(context, expected, actual));
     }
 
     /** Cassandra orders conditional and plain writes correctly only if they fall into different milliseconds. */

@@ -26,6 +26,19 @@ final class Endpoint implements AutoCloseable {
      * @param message is reported but not compared
      */
     record Observation(String error, String variables, String columns, List<String> rows, String message) {
+        boolean isNotApplied() {
+            return rows.stream().anyMatch(row -> row.startsWith("[\"[applied]\":false"));
+        }
+
+        Observation without(Observation other) {
+            return new Observation(
+                    error,
+                    variables,
+                    columns,
+                    rows.stream().filter(row -> !other.rows.contains(row)).toList(),
+                    message);
+        }
+
         boolean matches(Observation other) {
             return error.equals(other.error)
                     && variables.equals(other.variables)
@@ -41,6 +54,7 @@ final class Endpoint implements AutoCloseable {
                 .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
                 .withString(DefaultDriverOption.TIMESTAMP_GENERATOR_CLASS, "ServerSideTimestampGenerator")
                 .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, Duration.ofSeconds(30))
+                .withInt(DefaultDriverOption.REQUEST_PAGE_SIZE, 0)
                 .withBoolean(DefaultDriverOption.METADATA_SCHEMA_ENABLED, false)
                 .withBoolean(DefaultDriverOption.REQUEST_LOG_WARNINGS, false)
                 .build();
@@ -75,8 +89,11 @@ final class Endpoint implements AutoCloseable {
                         prepared.getVariableDefinitions().get(index).getType());
                 bound = bound.set(index, codec.parse(literals.get(index)), codec);
             }
-            String variables =
-                    describe(prepared.getVariableDefinitions()) + " routed by " + prepared.getPartitionKeyIndices();
+            // Of several candidates for the routing key, Cassandra takes the last; Rondo takes the first, or none for
+            // IN.
+            boolean hasOneKey = !statement.template().matches("BEGIN.*|.* p\\d (IN|[<>]).*");
+            String variables = describe(prepared.getVariableDefinitions())
+                    + (hasOneKey ? " routed by " + prepared.getPartitionKeyIndices() : "");
             return describe(variables, session.execute(bound.build()));
         } catch (DriverException | IllegalArgumentException e) {
             return new Observation(e.getClass().getSimpleName(), "", "", List.of(), String.valueOf(e.getMessage()));

@@ -1,17 +1,63 @@
 package io.rondo.cql.differential;
 
 import io.rondo.cql.differential.Endpoint.Observation;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Recognizes the differences from Cassandra that docs/cql.md lists. */
 final class KnownDifferences {
+    private static final Set<String> INTERNAL_ERRORS = Set.of("ServerError", "ReadFailureException", "ProtocolError");
+    private static final Pattern EXTRA_FUNCTION =
+            Pattern.compile("(todate|cast_as_\\w+), none of its type signatures|requires a (collection|map) argument");
+    private static final Pattern INVALID_VALUE =
+            Pattern.compile("A TTL must be|Invalid null value|with an empty collection");
+    private static final Pattern REGULAR_VALUE = Pattern.compile("\\b[cv]\\d");
+
     private KnownDifferences() {}
 
-    static boolean isRefusedOnlyByCassandra(Observation cassandra) {
-        return false;
+    /** Whether Cassandra failed on a statement that it should have answered or refused. */
+    static boolean isInternalError(Observation cassandra) {
+        return INTERNAL_ERRORS.contains(cassandra.error());
     }
 
-    /** The name of the deliberate difference between the observations, or null if there is none. */
-    static String explain(GeneratedStatement statement, Observation cassandra, Observation rondo) {
-        return null;
+    /** The name of the deliberate difference between the observations, if there is one. */
+    static Optional<String> explain(GeneratedStatement statement, Observation cassandra, Observation rondo) {
+        String cql = statement.withLiterals();
+        boolean areBothAnswered = cassandra.error().isEmpty() && rondo.error().isEmpty();
+        if (statement.isSelect()
+                && rondo.error().isEmpty()
+                && EXTRA_FUNCTION.matcher(cassandra.message()).find()) {
+            return Optional.of("Rondo has a function overload that Cassandra lacks");
+        }
+        if (cassandra.error().isEmpty() && rondo.message().contains("cannot be cast")) {
+            return Optional.of("Cassandra casts by reinterpreting bytes");
+        }
+        if (areBothAnswered && cassandra.columns().contains("LegacyTimeUUIDType")) {
+            return Optional.of("Cassandra reports an internal type");
+        }
+        if (cassandra.isNotApplied() && INVALID_VALUE.matcher(rondo.message()).find()) {
+            return Optional.of("Rondo validates values before conditions");
+        }
+        if (cassandra.isNotApplied() && rondo.isNotApplied() && hasOnlyStaticConditions(cql)) {
+            return Optional.of("a failed static condition shows no other row");
+        }
+        if (cql.contains("[")
+                && cassandra.message().contains("list")
+                && cassandra.error().startsWith("Invalid")
+                && rondo.isNotApplied()) {
+            return Optional.of("Rondo tests conditions before list indexes");
+        }
+        return Optional.empty();
+    }
+
+    /** Whether a conditional statement of {@code cql} tests only static columns, or the static row's existence. */
+    private static boolean hasOnlyStaticConditions(String cql) {
+        return Arrays.stream(cql.split(";"))
+                .filter(part -> part.contains(" IF "))
+                .allMatch(part -> !REGULAR_VALUE
+                        .matcher(part.contains("EXISTS") ? part : part.substring(part.indexOf(" IF ")))
+                        .find());
     }
 }

@@ -83,7 +83,8 @@ final class SelectGenerator {
     private String generateAggregate(ColumnSample column) {
         List<String> forms = new ArrayList<>(List.of("count(*)", "count(%s)", "min(%s)", "max(%s)", "%s"));
         if (column.type().kind() == TypeSample.Kind.NUMBER) {
-            forms.addAll(List.of("sum(%s)", "avg(%s)"));
+            // Cassandra rounds the mean of decimals after each row.
+            forms.addAll(List.of("sum(%s)", column.type().name().equals("decimal") ? "sum(%s)" : "avg(%s)"));
         }
         return chooser.pick(forms).replace("%s", column.name());
     }
@@ -98,7 +99,11 @@ final class SelectGenerator {
         switch (type.kind()) {
             case NUMBER ->
                 forms.addAll(List.of(
-                        "%s + %s", "%s * 2", "-%s", "%s - 1.5", "CAST(%s AS " + chooser.pick(CAST_TARGETS) + ")"));
+                        "%s + %s",
+                        type.name().equals("decimal") ? "%s * %s" : "%s * 2",
+                        "-%s",
+                        "%s - 1.5",
+                        "CAST(%s AS " + chooser.pick(CAST_TARGETS) + ")"));
             case SCALAR ->
                 forms.addAll(List.of(
                         "CAST(%s AS " + chooser.pick(CAST_TARGETS) + ")", "to_unix_timestamp(%s)", "toDate(%s)"));

@@ -14,6 +14,8 @@ record TableSample(
         List<ColumnSample> clusteringKey,
         List<ColumnSample> values,
         String definition) {
+    static final int PARTITION_VALUE_COUNT = 2;
+
     record ColumnSample(String name, TypeSample type, boolean isStatic) {}
 
     static TableSample generate(String name, Chooser chooser) {
@@ -33,8 +35,10 @@ record TableSample(
                 .collect(Collectors.joining(", "));
         String key =
                 "(" + joinNames(partitionKey) + ")" + (clusteringKey.isEmpty() ? "" : ", " + joinNames(clusteringKey));
+        // Cassandra mishandles bound values of sets and maps in descending order.
         String order = clusteringKey.stream()
-                .map(column -> column.name() + (chooser.isChosen(35) ? " DESC" : " ASC"))
+                .map(column -> column.name()
+                        + (chooser.isChosen(35) && !column.type().name().matches(".*(set|map)<.*") ? " DESC" : " ASC"))
                 .collect(Collectors.joining(", ", " WITH CLUSTERING ORDER BY (", ")"));
         String definition = "CREATE TABLE %s (%s, PRIMARY KEY (%s))%s"
                 .formatted(name, columns, key, clusteringKey.isEmpty() ? "" : order);
@@ -51,6 +55,14 @@ record TableSample(
 
     List<ColumnSample> getColumns() {
         return Stream.concat(getPrimaryKey().stream(), values.stream()).toList();
+    }
+
+    /** Writes use only the first {@link #PARTITION_VALUE_COUNT} literals of each partition key column. */
+    GeneratedStatement createReadOfAllPartitions() {
+        return new GeneratedStatement(partitionKey.stream()
+                .map(column -> column.name() + " IN ("
+                        + String.join(", ", column.type().literals().subList(0, PARTITION_VALUE_COUNT)) + ")")
+                .collect(Collectors.joining(" AND ", "SELECT * FROM " + name + " WHERE ", "")));
     }
 
     boolean hasCounters() {

@@ -1,6 +1,7 @@
 package io.rondo.cql.differential;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -67,16 +68,20 @@ record TypeSample(String name, Kind kind, List<String> literals, List<TypeSample
 
     /** Generates a type that can be part of a key or an element of a collection. */
     static TypeSample generateFrozen(Chooser chooser, int depth) {
+        return generateFrozen(chooser, depth, 3);
+    }
+
+    private static TypeSample generateFrozen(Chooser chooser, int depth, int maxSize) {
         if (depth == 0 || chooser.isChosen(85)) {
             return chooser.pick(ORDERED_SCALARS);
         }
-        TypeSample type = generateComposite(chooser, depth - 1);
+        TypeSample type = generateComposite(chooser, depth - 1, maxSize);
         return new TypeSample("frozen<" + type.name + ">", type.kind, type.literals, type.parts);
     }
 
     static TypeSample generateRegular(Chooser chooser) {
         return chooser.isChosen(35)
-                ? generateComposite(chooser, 1)
+                ? generateComposite(chooser, 1, 3)
                 : chooser.isChosen(4) ? DURATION : generateFrozen(chooser, 2);
     }
 
@@ -92,22 +97,35 @@ record TypeSample(String name, Kind kind, List<String> literals, List<TypeSample
         return new TypeSample(name, kind, List.of(literals), List.of());
     }
 
-    private static TypeSample generateComposite(Chooser chooser, int depth) {
-        TypeSample first = generateFrozen(chooser, depth);
-        TypeSample second = generateFrozen(chooser, depth);
+    private static TypeSample generateComposite(Chooser chooser, int depth, int maxSize) {
+        // Cassandra does not sort a bound set or map inside another value, so those have at most one element.
+        TypeSample first = generateFrozen(chooser, depth, 1);
+        TypeSample second = chooser.isChosen(30) ? first : generateFrozen(chooser, depth, 1);
         Supplier<String> element = () -> chooser.pick(first.literals);
         return switch (chooser.pick(List.of(Kind.LIST, Kind.SET, Kind.MAP, Kind.USER, Kind.TUPLE))) {
             case LIST ->
                 new TypeSample(
-                        "list<" + first.name + ">", Kind.LIST, generateLiterals(element, "[", "]"), List.of(first));
+                        "list<" + first.name + ">",
+                        Kind.LIST,
+                        generateLiterals(size -> Stream.generate(element).limit(size), 3, "[", "]"),
+                        List.of(first));
             case SET ->
                 new TypeSample(
-                        "set<" + first.name + ">", Kind.SET, generateLiterals(element, "{", "}"), List.of(first));
+                        "set<" + first.name + ">",
+                        Kind.SET,
+                        generateLiterals(size -> Stream.generate(element).limit(size), maxSize, "{", "}"),
+                        List.of(first));
             case MAP ->
                 new TypeSample(
                         "map<" + first.name + ", " + second.name + ">",
                         Kind.MAP,
-                        generateLiterals(() -> element.get() + ": " + chooser.pick(second.literals), "{", "}"),
+                        generateLiterals(
+                                size -> chooser.pickDistinct(first.literals, size).stream()
+                                        .distinct()
+                                        .map(key -> key + ": " + chooser.pick(second.literals)),
+                                maxSize,
+                                "{",
+                                "}"),
                         List.of(first, second));
             case USER ->
                 new TypeSample(
@@ -126,9 +144,10 @@ record TypeSample(String name, Kind kind, List<String> literals, List<TypeSample
         };
     }
 
-    private static List<String> generateLiterals(Supplier<String> element, String prefix, String suffix) {
+    private static List<String> generateLiterals(
+            IntFunction<Stream<String>> elements, int maxSize, String prefix, String suffix) {
         return Stream.of(1, 2, 3, 0)
-                .map(size -> Stream.generate(element).limit(size).collect(Collectors.joining(", ", prefix, suffix)))
+                .map(size -> elements.apply(Math.min(size, maxSize)).collect(Collectors.joining(", ", prefix, suffix)))
                 .toList();
     }
 }

@@ -36,7 +36,10 @@ final class WriteGenerator {
             return generateInsert(
                     key, key.stream().map(clauses::generateKeyValue).toList(), columns, isConditional);
         }
-        List<String> relations = clauses.generateEqualities(key, isConditional ? 2 : 8);
+        // Cassandra repeats an append to a static column for each row that IN selects.
+        boolean writesStatic = columns.stream().anyMatch(ColumnSample::isStatic);
+        List<String> relations =
+                clauses.generateEqualities(key, writesStatic && !omitsClustering ? 0 : isConditional ? 2 : 8);
         // In Cassandra, a counter that has been deleted cannot be used again.
         if (choice <= 85 || table.hasCounters()) {
             return generateUpdate(columns, clauses.joinWhere(relations))

@@ -50,7 +50,7 @@ final class SelectTest {
     @Test
     void limitsAndOrderingSpanPartitions() {
         assertThat(select("v", "id IN (0, 1) PER PARTITION LIMIT 2 LIMIT 3")).containsExactly("2", "1", "11");
-        assertThat(select("v", "id IN (0, 1) ORDER BY x DESC LIMIT 3")).containsExactly("6", "15", "7");
+        assertThat(select("v", "id IN (0, 1) ORDER BY x DESC LIMIT 3")).containsExactly("6", "7", "8");
     }
 
     @Test

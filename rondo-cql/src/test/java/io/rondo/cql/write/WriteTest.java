@@ -11,8 +11,11 @@ import io.rondo.cql.planner.Planner;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.testing.TestSession;
+import io.rondo.cql.type.ListType;
+import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Failure;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -170,6 +173,24 @@ final class WriteTest {
         }
         assertThatThrownBy(() -> session.run(add, new byte[1000])).hasMessageContaining("limit");
         assertThat(session.run("SELECT collection_count(scores) FROM profiles")).containsExactly("4");
+    }
+
+    @Test
+    void refusesCollectionPastLimit() {
+        ListType type = new ListType(NativeType.INT, false);
+        String append = "UPDATE profiles SET log = log + ? WHERE player = 1";
+        session.run(append, type.pack(Collections.nCopies(Limits.MAX_COLLECTION_ELEMENTS, Values.ofInt(0))));
+        session.assertInvalid(append, "limit", type.pack(List.of(Values.ofInt(1))));
+    }
+
+    @Test
+    void refusesExpressionsThatExplode() {
+        session.run("INSERT INTO wallets (player, note) VALUES (1, ?)", Values.ofText("\"".repeat(1 << 20)));
+        session.assertInvalid("SELECT " + "toJson(".repeat(12) + "note" + ")".repeat(12) + " FROM wallets", "limit");
+        session.assertInvalid("SELECT [" + "note, ".repeat(100) + "note] FROM wallets", "limit");
+        session.assertInvalid("SELECT (decimal) 1e999999999 + (decimal) 1 FROM wallets", "limited");
+        assertThatThrownBy(() -> session.run("SELECT player" + " + 1".repeat(50_000) + " FROM wallets"))
+                .isInstanceOf(CqlException.class);
     }
 
     @Test
