@@ -54,7 +54,7 @@ final class Frames {
         return offset;
     }
 
-    /** Verifies the record at {@code fileOffset}, which ends at or before {@code endOffset}, and returns its payload. */
+    /** Verifies the record at {@code fileOffset}, which cannot pass {@code endOffset}, and returns its payload. */
     static ByteBuffer readRecord(SegmentReader reader, int fileOffset, int endOffset) throws IOException {
         ByteBuffer header = reader.read(fileOffset, RECORD_HEADER_BYTES);
         int payloadLength = header.getInt();

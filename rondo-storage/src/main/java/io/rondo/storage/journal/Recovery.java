@@ -62,7 +62,15 @@ final class Recovery {
 
     private static @Nullable LastFrame scanSegments(List<Segment> segments, Executor executor) throws IOException {
         List<CompletableFuture<@Nullable LastFrame>> scans = new ArrayList<>();
+        boolean isPreviousStarted = true;
         for (Segment segment : segments) {
+            // Spare segments come last. The first one is searched for frames after a damaged start; the rest are not.
+            boolean isStarted = startsWithSalt(segment);
+            boolean isSpare = !isStarted && !isPreviousStarted;
+            isPreviousStarted = isStarted;
+            if (isSpare) {
+                continue;
+            }
             scans.add(CompletableFuture.<@Nullable LastFrame>supplyAsync(
                     () -> {
                         try {
@@ -88,6 +96,12 @@ final class Recovery {
             }
         }
         return null;
+    }
+
+    private static boolean startsWithSalt(Segment segment) throws IOException {
+        return segment.getFile().getSize() >= Long.BYTES
+                && new SegmentReader(segment, Long.BYTES, Long.BYTES).readLong(0)
+                        == segment.getEntry().salt();
     }
 
     private static @Nullable LastFrame scanSegment(Segment segment) throws IOException {

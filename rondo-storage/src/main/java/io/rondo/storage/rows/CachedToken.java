@@ -20,7 +20,8 @@ import java.util.List;
  * item  = flags:1 suffixLength:2 valueLength:2 keySuffix
  * </pre>
  *
- * The header holds the length of the items, and whether the token is too large to cache whole. Values are apart from the items so that a search reads few cache lines.
+ * The header holds the length of the items, and whether the token is too large to cache whole. Values are apart
+ * from the items so that a search reads few cache lines.
  */
 final class CachedToken {
     private static final int MAX_DIRECTORY_BYTES = 4 << 10;

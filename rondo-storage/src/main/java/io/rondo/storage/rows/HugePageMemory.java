@@ -47,7 +47,7 @@ final class HugePageMemory implements AutoCloseable {
         return segment;
     }
 
-    /** Takes the page faults of a part in advance, without changing it. {@code offset} is a multiple of the page size. */
+    /** Takes the page faults of a part in advance, without changing it. {@code offset} is page-aligned. */
     void populate(long offset, long length) {
         adviseKernel(segment.asSlice(offset, length), MADV_POPULATE_WRITE);
     }

@@ -130,8 +130,8 @@ final class RowCache implements AutoCloseable {
     }
 
     /**
-     * Whether a miss should load all rows of {@code token}. That warms the cache with fewer reads, but once the cache is
-     * full, it displaces rows that are more likely to be read.
+     * Whether a miss should load all rows of {@code token}. That warms the cache with fewer reads, but once the cache
+     * is full, it displaces rows that are more likely to be read.
      */
     boolean shouldPrefetch(long token) {
         return !arena.isFull() && !(cached.load(token) && cached.isLarge());

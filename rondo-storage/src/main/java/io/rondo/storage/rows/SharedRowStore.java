@@ -117,7 +117,7 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
         });
     }
 
-    /** Whether a batch has deleted a range of tokens since the last {@link #reclaimSpace}. Call on the writing thread. */
+    /** Whether a range of tokens was deleted since the last {@link #reclaimSpace}. Call on the writing thread. */
     public boolean hasDroppedTokens() {
         return hasDroppedTokens;
     }

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of reading one span: base rows, which come from the cache and the database at different times, and the
- * interval that is still unread. Merging the base rows with the overlay gives the current rows, provided that the overlay
- * has retained every change that the database lacked when the read began. Any other key has had one value since then.
+ * interval that is still unread. Merging the base rows with the overlay gives the current rows, provided that the
+ * overlay has retained every change that the database lacked when the read began. Any other key has had one value since
+ * then.
  */
 final class SpanRead {
     private final Span span;
