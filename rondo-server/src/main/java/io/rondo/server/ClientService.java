@@ -3,27 +3,67 @@ package io.rondo.server;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
+import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.request.RequestProcessor;
+import io.rondo.membership.Membership;
+import io.rondo.membership.register.RegisterName;
+import io.rondo.protocol.api.Database;
 import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.loop.DeferredFlushHandler;
 import io.rondo.server.loop.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The CQL port. */
+/** The CQL side of a member: request processing, the client port, and the reclamation of expired rows. */
 final class ClientService {
     private static final long DRAIN_TIMEOUT_SECONDS = 5;
+    private static final long THREAD_KEEP_ALIVE_SECONDS = 60;
 
+    private final LoopGroup loops;
+    private final @Nullable SslContext sslContext;
+    private final @Nullable AccessControl accessControl;
     private final ClientInitializer initializer;
-    private final Channel listener;
+    private final Sweeper sweeper;
+    private @Nullable Channel listener;
+
+    /** Clients must log in if and only if {@code sslContext} is present, so no password travels in plain text. */
+    ClientService(
+            LoopGroup loops,
+            Database database,
+            Membership membership,
+            DriverView view,
+            @Nullable SslContext sslContext) {
+        this.loops = loops;
+        this.sslContext = sslContext;
+        Executor executor = createExecutor("cql-", loops.getEngineLoops().size());
+        accessControl = sslContext == null
+                ? null
+                : new AccessControl(membership.getRegister(RegisterName.ROLES), executor, createExecutor("login-", 1));
+        RequestProcessor processor = new RequestProcessor(
+                database,
+                membership.getRegister(RegisterName.SCHEMA),
+                view,
+                membership.getClock(),
+                executor,
+                accessControl);
+        initializer = new ClientInitializer(processor);
+        sweeper = new Sweeper(
+                database,
+                view.getRanges(),
+                membership.getClock(),
+                view::isSweeper,
+                () -> processor.getSchema().getRetiredTableIds());
+    }
 
     /** Blocks until the port is bound. */
-    ClientService(
-            LoopGroup loops, InetSocketAddress address, @Nullable SslContext sslContext, RequestProcessor processor)
-            throws IOException {
-        initializer = new ClientInitializer(processor);
+    void start(InetSocketAddress address) throws IOException {
         listener = Sockets.listen(loops.getControlLoop(), loops.getEngineLoops(), address, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -33,15 +73,47 @@ final class ClientService {
                 channel.pipeline().addLast(new DeferredFlushHandler(), initializer);
             }
         });
+        var _ = loops.getControlLoop()
+                .getIo()
+                .scheduleWithFixedDelay(
+                        sweeper::step,
+                        Sweeper.STEP_INTERVAL_MILLIS,
+                        Sweeper.STEP_INTERVAL_MILLIS,
+                        TimeUnit.MILLISECONDS);
+    }
+
+    /** Empty if clients need not log in. Thread-safe. */
+    Optional<AccessControl> findAccessControl() {
+        return Optional.ofNullable(accessControl);
+    }
+
+    /** Thread-safe. */
+    int getConnectionCount() {
+        return initializer.getConnectionCount();
     }
 
     /** Refuses new connections, and closes each open one once its requests are answered. */
     void drain() throws InterruptedException {
-        listener.close().await();
+        if (listener != null) {
+            listener.close().await();
+        }
         initializer
                 .drain()
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
+    }
+
+    /** The users of these executors bound the number of their tasks. */
+    private static Executor createExecutor(String namePrefix, int threadCount) {
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                THREAD_KEEP_ALIVE_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
     }
 }

@@ -9,6 +9,7 @@ import io.rondo.membership.ring.RingTokens;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeState;
+import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.loop.EventLoop;
 import java.net.InetAddress;
@@ -80,6 +81,12 @@ final class DriverView implements ClusterView {
             };
             var _ = controlLoop.getIo().schedule(announcement, delaySeconds, TimeUnit.SECONDS);
         }
+    }
+
+    /** Whether this node is the one replica that reclaims the expired rows of {@code range}. */
+    boolean isSweeper(int range) {
+        NodeSet replicas = snapshot.state().getReplicas(range);
+        return replicas.get(range % replicas.size()) == localNode.id();
     }
 
     @Override

@@ -3,12 +3,11 @@ package io.rondo.server;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.ChannelHandler;
+import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.command.Commands;
-import io.rondo.cql.request.RequestProcessor;
 import io.rondo.membership.Membership;
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.host.MembershipListener;
-import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
@@ -16,6 +15,7 @@ import io.rondo.protocol.Engine;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.server.admin.AdminApi;
+import io.rondo.server.admin.AdministeredNode;
 import io.rondo.server.admin.HttpInitializer;
 import io.rondo.server.config.NodeConfig;
 import io.rondo.server.disk.DataDirectory;
@@ -44,8 +44,8 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -57,7 +57,7 @@ import org.slf4j.LoggerFactory;
  * Connects the parts of a node, and starts them in order: membership and the peer and HTTP ports; once the node is a
  * member, the check of its disk and the engines; then the CQL port.
  */
-final class RunningNode implements MembershipListener {
+final class RunningNode implements MembershipListener, AdministeredNode {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunningNode.class);
     private static final long OBSERVATION_SAVE_INTERVAL_MILLIS = 1000;
     private static final long STATUS_TIMEOUT_SECONDS = 5;
@@ -85,7 +85,7 @@ final class RunningNode implements MembershipListener {
     private final Acceptor acceptor;
     private final CompletableFuture<EngineGroup> startedEngines = new CompletableFuture<>();
     private volatile Phase phase = Phase.WAITING;
-    private @Nullable ClientService clients;
+    private volatile @Nullable ClientService clients;
 
     // Confined to the control loop.
     private @Nullable EngineGroup engines;
@@ -136,7 +136,7 @@ final class RunningNode implements MembershipListener {
     void start() throws IOException, InterruptedException {
         NodeDescriptor descriptor = config.getDescriptor();
         NodeMetrics metrics = new NodeMetrics(loopMetrics, storage, membership);
-        AdminApi api = new AdminApi(membership, controlLoop, this::getStatus, metrics, faults);
+        AdminApi api = new AdminApi(membership, controlLoop, this, metrics, faults);
         loops.start();
         listenOnControlLoop(descriptor.address().port(), acceptor);
         controlLoop.execute(() -> controlLoop.setPoller(membership::poll));
@@ -259,17 +259,12 @@ final class RunningNode implements MembershipListener {
     }
 
     private void startClients() throws IOException {
-        RequestProcessor processor = new RequestProcessor(
-                database,
-                membership.getRegister(RegisterName.SCHEMA),
-                requireNonNull(driverView),
-                membership.getClock(),
-                Executors.newFixedThreadPool(
-                        identity.loopCount(),
-                        Thread.ofPlatform().name("cql-", 0).daemon().factory()));
+        ClientService service = new ClientService(
+                loops, database, membership, requireNonNull(driverView), tls == null ? null : tls.cqlServer());
+        clients = service;
         InetSocketAddress address =
                 config.getSocketAddress(config.getDescriptor().clientPort());
-        clients = new ClientService(loops, address, tls == null ? null : tls.cqlServer(), processor);
+        service.start(address);
         phase = Phase.SERVING;
         LOGGER.info("Serving CQL on {}:{}", address.getHostString(), address.getPort());
     }
@@ -294,7 +289,13 @@ final class RunningNode implements MembershipListener {
                         callback.accept(statuses.stream().flatMap(List::stream).toList()));
     }
 
-    private NodeStatus getStatus() {
+    @Override
+    public Optional<AccessControl> findAccessControl() {
+        return Optional.ofNullable(clients).flatMap(ClientService::findAccessControl);
+    }
+
+    @Override
+    public NodeStatus getStatus() {
         List<EngineStatus> statuses = startedEngines.isDone()
                 ? startedEngines
                         .join()
@@ -309,6 +310,7 @@ final class RunningNode implements MembershipListener {
                 ProcessHandle.current().pid(),
                 self == null ? 0 : self.id(),
                 phase == Phase.SERVING && statuses.stream().allMatch(EngineStatus::isReady),
+                clients == null ? 0 : clients.getConnectionCount(),
                 statuses.stream().mapToInt(EngineStatus::transactionCount).sum(),
                 statuses.stream().mapToInt(EngineStatus::laggingRangeCount).sum(),
                 loopMetrics.stream()

@@ -37,20 +37,19 @@ public final class Server {
     public void run() throws IOException, InterruptedException {
         try {
             DataDirectory directory = DataDirectory.lock(config.dataDirectory());
-            while (true) {
-                try {
-                    runNode(directory);
-                    directory.close();
-                    return;
-                } catch (IOException | RuntimeException e) {
-                    Throwable damage = findDiskDamage(e).orElse(null);
-                    if (damage == null) {
-                        throw e;
-                    }
-                    LOGGER.error("The data directory is invalid: {}", damage.getMessage());
-                    LOGGER.error("Moved its files to {}; joining as a new node", directory.quarantine());
+            try {
+                runNode(directory);
+            } catch (IOException | RuntimeException e) {
+                Throwable damage = findDiskDamage(e).orElse(null);
+                if (damage == null) {
+                    throw e;
                 }
+                LOGGER.error("The data directory is invalid: {}", damage.getMessage());
+                LOGGER.error("Moved its files to {}; joining as a new node", directory.quarantine());
+                // Only once, so that a failing disk does not make the cluster copy the same ranges again and again.
+                runNode(directory);
             }
+            directory.close();
         } finally {
             stopped.countDown();
         }

@@ -1,5 +1,6 @@
 package io.rondo.cli.admin;
 
+import io.rondo.cli.CommandException;
 import io.rondo.cli.Poller;
 import io.rondo.cli.Table;
 import io.rondo.membership.state.Address;
@@ -7,12 +8,16 @@ import io.rondo.membership.state.AdminResult;
 import io.rondo.server.admin.InitRequest;
 import io.rondo.server.admin.NodeRequest;
 import io.rondo.server.admin.RingStatus;
+import io.rondo.server.admin.SuperuserRequest;
 import io.rondo.server.format.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -20,7 +25,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The subcommands of {@code rondo admin}. */
-@Command(name = "admin", description = "Operates any cluster through any of its nodes.")
+@Command(
+        name = "admin",
+        description = "Operates any cluster through any of its nodes.",
+        subcommands = CertificatesCommand.class)
 public final class AdminCommand {
     private static final Duration LISTEN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -122,13 +130,48 @@ public final class AdminCommand {
         changeNode("cancel", target, subject);
     }
 
-    private void changeNode(String operation, Target target, Subject subject) throws IOException, InterruptedException {
-        AdminClient client = target.options.createClient();
-        String message = client.runOperation(target.getAddress(), operation, new NodeRequest(subject.node));
+    @Command(name = "superuser", description = "Creates a superuser for CQL login, or resets its password.")
+    void setSuperuser(
+            @Mixin Target target,
+            @Option(names = "--user", required = true, paramLabel = "NAME", description = "The role's name.")
+                    String name,
+            @Option(
+                            names = "--password-file",
+                            paramLabel = "FILE",
+                            description = "Its first line is the password. Default: a prompt.")
+                    @Nullable
+                    Path passwordFile)
+            throws IOException {
+        runOperation("superuser", target, new SuperuserRequest(name, readPassword(passwordFile)));
+    }
+
+    private static String readPassword(@Nullable Path file) throws IOException {
+        if (file != null) {
+            return Files.readString(file)
+                    .replaceFirst("^\uFEFF", "")
+                    .lines()
+                    .findFirst()
+                    .orElse("");
+        }
+        return Optional.ofNullable(System.console())
+                .map(console -> console.readPassword("New password: "))
+                .map(String::new)
+                .orElseThrow(() -> new CommandException("no password: pass --password-file, or run in a terminal"));
+    }
+
+    private void runOperation(String operation, Target target, Object request) throws IOException {
+        String message = target.options.createClient().runOperation(target.getAddress(), operation, request);
         getOutput().println(target.isJson ? Json.format(AdminResult.accept(message)) : message);
+    }
+
+    private void changeNode(String operation, Target target, Subject subject) throws IOException, InterruptedException {
+        runOperation(operation, target, new NodeRequest(subject.node));
         if (subject.isWaiting) {
             RingWatcher.waitUntilStable(
-                    client, target.getAddress(), _ -> true, spec.commandLine().getErr());
+                    target.options.createClient(),
+                    target.getAddress(),
+                    _ -> true,
+                    spec.commandLine().getErr());
         }
     }
 

@@ -25,8 +25,12 @@ final class AdminOptions {
 
     /** The HTTP address of {@code host}. A port in {@code host} is ignored. */
     Address getAddress(String host) {
+        return new Address(resolveHost(host), adminPort);
+    }
+
+    static String resolveHost(String host) {
         try {
-            return new Address(Addresses.parse(host, adminPort).host(), adminPort);
+            return Addresses.parse(host, Addresses.PEER_PORT).host();
         } catch (IllegalArgumentException e) {
             throw new CommandException("invalid host '" + host + "': " + e.getMessage(), e);
         }

@@ -23,6 +23,7 @@ record ClusterLayout(
         String baseAddress,
         List<Integer> nodeNumbers,
         int lastNodeNumber,
+        boolean hasTls,
         Profile profile,
         int cpusPerNode,
         int firstCpu,
@@ -44,7 +45,15 @@ record ClusterLayout(
                                 .boxed())
                 .toList();
         return new ClusterLayout(
-                baseAddress, numbers, lastNodeNumber + count, profile, cpusPerNode, firstCpu, jvmOptions, settings);
+                baseAddress,
+                numbers,
+                lastNodeNumber + count,
+                hasTls,
+                profile,
+                cpusPerNode,
+                firstCpu,
+                jvmOptions,
+                settings);
     }
 
     ClusterLayout removeNodes(List<Integer> removedNumbers) {
@@ -52,7 +61,7 @@ record ClusterLayout(
                 .filter(number -> !removedNumbers.contains(number))
                 .toList();
         return new ClusterLayout(
-                baseAddress, numbers, lastNodeNumber, profile, cpusPerNode, firstCpu, jvmOptions, settings);
+                baseAddress, numbers, lastNodeNumber, hasTls, profile, cpusPerNode, firstCpu, jvmOptions, settings);
     }
 
     /** The loopback address that is {@code number - 1} above the base. */

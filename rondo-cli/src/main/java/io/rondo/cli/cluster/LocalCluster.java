@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.rondo.cli.CommandException;
 import io.rondo.cli.Poller;
 import io.rondo.cli.admin.AdminClient;
+import io.rondo.cli.admin.CertificatesCommand;
 import io.rondo.cli.admin.RingWatcher;
 import io.rondo.membership.state.Address;
 import io.rondo.server.admin.ClusterStatus;
@@ -16,8 +17,11 @@ import io.rondo.server.metrics.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.SocketException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -46,7 +50,9 @@ final class LocalCluster {
         this.directory = directory.toAbsolutePath().normalize();
         this.layout = layout;
         this.progress = progress;
-        client = new AdminClient(null);
+        createCertificates();
+        client = new AdminClient(
+                layout.hasTls() ? getTlsDirectory().resolve(CertificatesCommand.ADMIN_DIRECTORY) : null);
     }
 
     static Optional<ClusterLayout> findLayout(Path directory) throws IOException {
@@ -98,7 +104,7 @@ final class LocalCluster {
                         .limit(SEED_COUNT)
                         .map(LocalNode::host)
                         .toList();
-                node.start(layout, seeds, getFaultFile());
+                node.start(layout, seeds, getFaultFile(), getTlsDirectory());
             }
         }
     }
@@ -159,6 +165,7 @@ final class LocalCluster {
                 .subList(
                         layout.nodeNumbers().size() - count,
                         layout.nodeNumbers().size());
+        createCertificates();
         updateFaults(UnaryOperator.identity());
         start(added);
         waitUntil(added, status -> status.phase() == NodeStatus.Phase.SERVING, "join");
@@ -190,8 +197,15 @@ final class LocalCluster {
     /** Changes the fault file, and tells the running nodes. The others read it when they start or resume. */
     void updateFaults(UnaryOperator<FaultPlan> change) throws IOException {
         Map<String, String> zones = getNodes().stream().collect(Collectors.toMap(LocalNode::host, LocalNode::getZone));
-        FaultPlan plan = change.apply(FaultPlan.read(getFaultFile())).withZones(zones);
-        DurableFiles.write(getFaultFile(), Json.format(plan).getBytes(UTF_8));
+        // The file lock excludes other processes, but not other threads.
+        synchronized (LocalCluster.class) {
+            try (FileChannel channel = FileChannel.open(
+                            directory.resolve("faults.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    FileLock _ = channel.lock()) {
+                FaultPlan plan = change.apply(FaultPlan.read(getFaultFile())).withZones(zones);
+                DurableFiles.write(getFaultFile(), Json.format(plan).getBytes(UTF_8));
+            }
+        }
         reloadFaults(getNodes());
     }
 
@@ -253,6 +267,16 @@ final class LocalCluster {
     private void saveLayout(ClusterLayout newLayout) throws IOException {
         DurableFiles.write(getLayoutFile(directory), Json.format(newLayout).getBytes(UTF_8));
         layout = newLayout;
+    }
+
+    private void createCertificates() throws IOException {
+        if (layout.hasTls()) {
+            CertificatesCommand.createMissing(getTlsDirectory(), getHosts(getNodes()));
+        }
+    }
+
+    private Path getTlsDirectory() {
+        return directory.resolve("tls");
     }
 
     private Path getFaultFile() {

@@ -35,10 +35,13 @@ record LocalNode(int number, String host, Path directory) {
     }
 
     /** Writes the node's configuration and starts its process in a session of its own, so that it outlives the caller. */
-    void start(ClusterLayout layout, List<String> seeds, Path faultFile) throws IOException {
+    void start(ClusterLayout layout, List<String> seeds, Path faultFile, Path tlsDirectory) throws IOException {
         Files.createDirectories(directory);
         Map<String, Object> settings = new TreeMap<>(layout.settings());
         settings.putAll(Map.of("address", host, "zone", getZone(), "data_directory", "data", "seeds", seeds));
+        if (layout.hasTls()) {
+            settings.put("tls_directory", tlsDirectory.resolve(host).toString());
+        }
         Path configFile = directory.resolve("node.yaml");
         new YAMLMapper().writeValue(configFile.toFile(), settings);
 
@@ -47,6 +50,7 @@ record LocalNode(int number, String host, Path directory) {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
         command.add("@" + Path.of(System.getProperty("rondo.home"), "bin", "node.options"));
+        command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
         command.addAll(layout.profile().getJvmOptions(layout.nodeNumbers().size()));
         command.addAll(layout.jvmOptions());
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), RondoCommand.class.getName(), "node"));

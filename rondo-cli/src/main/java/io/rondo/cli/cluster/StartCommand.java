@@ -63,6 +63,9 @@ final class StartCommand implements Callable<Integer> {
     @Option(names = "--profile", description = "'small' packs hundreds of nodes on one machine.")
     private @Nullable Profile profile;
 
+    @Option(names = "--tls", description = "Require TLS and login, with certificates in the subdirectory 'tls'.")
+    private boolean hasTls;
+
     @Option(names = "--loops", paramLabel = "N", description = "Event loops in each node.")
     private @Nullable Integer loopCount;
 
@@ -147,6 +150,7 @@ final class StartCommand implements Callable<Integer> {
                 base.baseAddress(),
                 base.nodeNumbers(),
                 base.lastNodeNumber(),
+                base.hasTls() || hasTls,
                 selectedProfile,
                 cpuCount,
                 Objects.requireNonNullElse(firstCpu, base.firstCpu()),
@@ -163,7 +167,8 @@ final class StartCommand implements Callable<Integer> {
         if (!NetUtil.isValidIpV4Address(address) || !address.startsWith("127.")) {
             throw new CommandException("--base-address must be an address in 127.0.0.0/8: " + address);
         }
-        return new ClusterLayout(address, List.of(), 0, Profile.DEFAULT, 0, 0, List.of(), Map.of()).addNodes(count);
+        return new ClusterLayout(address, List.of(), 0, false, Profile.DEFAULT, 0, 0, List.of(), Map.of())
+                .addNodes(count);
     }
 
     /** Refuses a bad option before it is saved. */

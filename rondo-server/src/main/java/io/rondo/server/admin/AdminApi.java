@@ -1,7 +1,9 @@
 package io.rondo.server.admin;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rondo.cql.auth.AccessControl;
 import io.rondo.membership.Membership;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
@@ -15,12 +17,13 @@ import io.rondo.server.metrics.NodeMetrics;
 import io.rondo.server.metrics.NodeStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The paths of the HTTP interface. Its methods block, so they do not run on an event loop. */
@@ -34,19 +37,19 @@ public final class AdminApi {
 
     private final Membership membership;
     private final Executor membershipExecutor;
-    private final Supplier<NodeStatus> statuses;
+    private final AdministeredNode localNode;
     private final NodeMetrics metrics;
     private final FaultInjector faults;
 
     public AdminApi(
             Membership membership,
             Executor membershipExecutor,
-            Supplier<NodeStatus> statuses,
+            AdministeredNode localNode,
             NodeMetrics metrics,
             FaultInjector faults) {
         this.membership = membership;
         this.membershipExecutor = membershipExecutor;
-        this.statuses = statuses;
+        this.localNode = localNode;
         this.metrics = metrics;
         this.faults = faults;
     }
@@ -60,22 +63,23 @@ public final class AdminApi {
     HttpAnswer handle(HttpMethod method, String path, byte[] body) throws IOException {
         return switch (method + " " + path) {
             case "GET /metrics" ->
-                new HttpAnswer(HttpResponseStatus.OK, NodeMetrics.CONTENT_TYPE, metrics.scrape(statuses.get()));
+                new HttpAnswer(HttpResponseStatus.OK, NodeMetrics.CONTENT_TYPE, metrics.scrape(localNode.getStatus()));
             case "GET /health" -> reportHealth();
             case "GET /admin/status" -> reportIfMember(membership.createReport(), ClusterStatus::fromReport);
             case "GET /admin/ring" ->
                 reportIfMember(membership.getState(), state -> RingStatus.fromTopology(state.topology()));
-            case "POST /admin/init" -> initialize(Json.MAPPER.readValue(body, InitRequest.class));
+            case "POST /admin/init" -> initialize(parseBody(body, InitRequest.class));
             case "POST /admin/decommission" -> changeNode(body, membership::decommission);
             case "POST /admin/remove" -> changeNode(body, membership::remove);
             case "POST /admin/cancel" -> changeNode(body, membership::cancel);
+            case "POST /admin/superuser" -> setSuperuser(parseBody(body, SuperuserRequest.class));
             case "POST /admin/reload-faults" -> reloadFaults();
             default -> HttpAnswer.ofRefusal(HttpResponseStatus.NOT_FOUND, "no such operation: " + method + " " + path);
         };
     }
 
     private HttpAnswer reportHealth() {
-        NodeStatus status = statuses.get();
+        NodeStatus status = localNode.getStatus();
         return HttpAnswer.ofJson(
                 status.isHealthy() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE, status);
     }
@@ -95,7 +99,7 @@ public final class AdminApi {
     }
 
     private HttpAnswer changeNode(byte[] body, NodeOperation operation) throws IOException {
-        String name = Json.MAPPER.readValue(body, NodeRequest.class).node();
+        String name = parseBody(body, NodeRequest.class).node();
         ClusterState state = membership.getState();
         if (state == null) {
             return refuseAsNonMember();
@@ -109,6 +113,23 @@ public final class AdminApi {
         return runOperation(callback -> operation.start(node.id(), callback));
     }
 
+    private HttpAnswer setSuperuser(SuperuserRequest request) {
+        Optional<AccessControl> accessControl = localNode.findAccessControl();
+        if (accessControl.isEmpty()) {
+            return toAnswer(AdminResult.refuse("the node has no login: it lacks tls_directory, or does not serve yet"));
+        }
+        if (request.name().isBlank()) {
+            throw new IllegalArgumentException("name must not be blank");
+        }
+        return awaitResult(accessControl
+                .get()
+                .setSuperuser(request.name(), request.password())
+                .thenApply(
+                        _ -> AdminResult.accept("role '" + request.name() + "' is a superuser with the new password"))
+                .exceptionally(failure -> AdminResult.refuse(String.valueOf(
+                        Objects.requireNonNullElse(failure.getCause(), failure).getMessage()))));
+    }
+
     private HttpAnswer reloadFaults() throws IOException {
         return toAnswer(
                 faults.reload()
@@ -119,10 +140,21 @@ public final class AdminApi {
     private HttpAnswer runOperation(Consumer<Consumer<AdminResult>> operation) {
         CompletableFuture<AdminResult> result = new CompletableFuture<>();
         membershipExecutor.execute(() -> operation.accept(result::complete));
+        return awaitResult(result);
+    }
+
+    private static HttpAnswer awaitResult(CompletableFuture<AdminResult> result) {
         AdminResult timeout = AdminResult.refuse(
                 "no result after " + OPERATION_TIMEOUT_SECONDS + " s; the operation may still take effect");
         return toAnswer(result.completeOnTimeout(timeout, OPERATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join());
+    }
+
+    private static <T> T parseBody(byte[] body, Class<T> type) throws IOException {
+        return Json.MAPPER
+                .readerFor(type)
+                .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                .readValue(body);
     }
 
     private static HttpAnswer toAnswer(AdminResult result) {

@@ -28,7 +28,6 @@ public final class EventLoop implements Executor {
     private static final long ORIGIN_NANOS = System.nanoTime();
     private static final int QUEUE_CHUNK_LENGTH = 1024;
     private static final int MAX_QUEUED_INPUTS = 1 << 16;
-    private static final int MAX_TASKS_PER_ITERATION = 2048;
     private static final int MAX_POLLS_PER_ITERATION = 4;
     private static final long MAX_WAIT_MICROS = TimeUnit.MINUTES.toMicros(1);
     private static final long NO_WAIT = -1;
@@ -144,8 +143,8 @@ public final class EventLoop implements Executor {
         long waitNanos = NO_WAIT;
         while (!io.isShuttingDown()) {
             io.run(waitNanos);
-            runTasks(completions, MAX_TASKS_PER_ITERATION);
-            runTasks(inputs, MAX_TASKS_PER_ITERATION);
+            runQueuedTasks(completions);
+            runQueuedTasks(inputs);
             long deadlineMicros = pollUntilIdle();
             wakeOtherLoops();
             while (!flushTasks.isEmpty()) {
@@ -162,15 +161,15 @@ public final class EventLoop implements Executor {
         long deadlineMicros;
         int pollCount = 0;
         do {
-            // Unlimited, so that the loop reads no further input before it has handled the last.
-            runTasks(localTasks, localTasks.size());
+            runQueuedTasks(localTasks);
             deadlineMicros = poller.getAsLong();
         } while (!localTasks.isEmpty() && ++pollCount < MAX_POLLS_PER_ITERATION);
         return deadlineMicros;
     }
 
-    private static void runTasks(Queue<Runnable> queue, int maxCount) {
-        for (int count = 0; count < maxCount; count++) {
+    /** Runs all that is queued now, so that an overloaded loop starves no queue and reads no further input meanwhile. */
+    private static void runQueuedTasks(Queue<Runnable> queue) {
+        for (int count = queue.size(); count > 0; count--) {
             Runnable task = queue.poll();
             if (task == null) {
                 return;

@@ -137,6 +137,7 @@ public final class NodeMetrics {
                         "rondo_replica_differences",
                         "Differences between replicas that the scrub found.",
                         status.replicaDifferenceCount()),
+                createGauge("rondo_client_connections", "Open CQL connections.", status.clientConnectionCount()),
                 createGauge("rondo_transactions_in_memory", "Transactions not yet evicted.", status.transactionCount()),
                 createGauge(
                         "rondo_lagging_ranges",

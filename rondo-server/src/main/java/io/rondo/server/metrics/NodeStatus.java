@@ -14,6 +14,7 @@ public record NodeStatus(
         long pid,
         int nodeId,
         boolean isHealthy,
+        int clientConnectionCount,
         int transactionCount,
         int laggingRangeCount,
         long streamedBytes,

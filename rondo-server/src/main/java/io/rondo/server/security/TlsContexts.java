@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
 
 /**
- * The TLS configuration in a directory with {@code ca.crt}, {@code node.crt} and {@code node.key}. A certificate from
+ * The TLS configuration in a directory with {@code ca.crt}, {@code tls.crt} and {@code tls.key}. A certificate from
  * the cluster's own authority is the credential of a node and of an operator.
  *
  * @param peerServer requires a certificate
@@ -18,8 +18,8 @@ import javax.net.ssl.SSLContext;
  */
 public record TlsContexts(SslContext peerServer, SslContext peerClient, SslContext adminServer, SslContext cqlServer) {
     public static final String AUTHORITY_FILE = "ca.crt";
-    public static final String CERTIFICATE_FILE = "node.crt";
-    public static final String KEY_FILE = "node.key";
+    public static final String CERTIFICATE_FILE = "tls.crt";
+    public static final String KEY_FILE = "tls.key";
 
     /** The context of an operator's client, from a directory with the same file names. */
     public static SSLContext loadClientContext(Path directory) throws IOException {

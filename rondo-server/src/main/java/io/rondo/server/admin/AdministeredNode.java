@@ -1,0 +1,14 @@
+package io.rondo.server.admin;
+
+import io.rondo.cql.auth.AccessControl;
+import io.rondo.server.metrics.NodeStatus;
+import java.util.Optional;
+
+/** The parts of a node that appear after its HTTP port opens. Thread-safe. */
+public interface AdministeredNode {
+    /** Blocks until the event loops have answered. */
+    NodeStatus getStatus();
+
+    /** Empty until the node serves clients, and if they need not log in. */
+    Optional<AccessControl> findAccessControl();
+}
