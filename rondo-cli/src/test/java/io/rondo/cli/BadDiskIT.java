@@ -1,0 +1,88 @@
+package io.rondo.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import io.rondo.server.admin.ClusterStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Node 3 and node 1 acknowledge writes that node 2 misses. Node 3 then returns with a damaged disk. It must rejoin under
+ * a new identity, so that the writes survive the loss of node 1.
+ */
+class BadDiskIT {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void emptyDiskRejoins() throws IOException {
+        assertRejoins(_ -> {}, Directories::delete, "Waiting for 'rondo admin init', or to join");
+    }
+
+    @Test
+    void corruptDiskIsQuarantinedAndRejoins() throws IOException {
+        assertRejoins(_ -> {}, data -> Files.writeString(data.resolve("identity"), "damaged"), "fails its checksum");
+    }
+
+    @Test
+    void rolledBackDiskIsQuarantinedAndRejoins() throws IOException {
+        Path copy = directory.resolve("copy");
+        assertRejoins(
+                data -> copyDirectory(data, copy),
+                data -> {
+                    Directories.delete(data);
+                    Files.move(copy, data);
+                },
+                "the disk was rolled back");
+    }
+
+    private void assertRejoins(
+            ThrowingConsumer<Path> beforeWrites, ThrowingConsumer<Path> damage, String expectedMessage)
+            throws IOException {
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            Path data = cluster.getNodeDirectory(3).resolve("data");
+            cluster.start("");
+            Counters counters;
+            try (CqlSession session = cluster.connect(1)) {
+                counters = new Counters(session);
+                cluster.run("pause --node 3");
+                beforeWrites.accept(data);
+                cluster.run("resume --node 3");
+                counters.runUnderLoad(session, () -> {
+                    cluster.run("kill --node 2");
+                    counters.awaitProgress();
+                });
+            }
+            cluster.run("kill --node 3");
+            damage.accept(data);
+            Files.delete(cluster.getNodeDirectory(3).resolve("node.log"));
+            cluster.run("restart --node 2,3");
+
+            await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> {
+                ClusterStatus status = cluster.getStatus(2);
+                assertThat(status.isStable()).isTrue();
+                assertThat(status.nodes()).map(ClusterStatus.Member::id).containsExactly(1, 2, 4);
+            });
+            assertThat(cluster.readLog(3)).contains(expectedMessage);
+            cluster.run("kill --node 1");
+            try (CqlSession session = cluster.connect(3)) {
+                counters.assertNothingLost(session, null);
+            }
+        }
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.rondo.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator sees when a node cannot start. */
+class NodeCommandIT {
+    @Test
+    void secondProcessCannotUseDataDirectory(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.start("--nodes 1");
+
+            TestCluster.CommandResult result = TestCluster.runRondo(
+                    "node",
+                    "--config",
+                    cluster.getNodeDirectory(1).resolve("node.yaml").toString());
+
+            assertThat(result.exitCode()).isOne();
+            assertThat(result.output()).contains("is in use by another process");
+        }
+    }
+
+    @Test
+    void startReportsOccupiedAddressAndChangedLoopCount(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory.resolve("first"))) {
+            cluster.start("--nodes 1");
+
+            TestCluster.CommandResult occupied = TestCluster.runRondo(
+                    "cluster",
+                    "start",
+                    "--nodes",
+                    "1",
+                    "--profile",
+                    "small",
+                    "--base-address",
+                    cluster.getHost(1),
+                    "--dir",
+                    directory.resolve("second").toString());
+            cluster.run("stop");
+            TestCluster.CommandResult changed = TestCluster.runRondo(cluster.toArguments("start --loops 3"));
+
+            assertThat(occupied.output()).contains("cannot listen on " + cluster.getHost(1));
+            assertThat(changed.output()).contains("loop_count is 3");
+        }
+    }
+
+    @Test
+    void demoSurvivesItsKill(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            assertThat(TestCluster.runSuccessfully("demo", "--base-address", cluster.getHost(1)))
+                    .contains("Killing node 3")
+                    .containsPattern("Wrong answers: +none");
+        }
+    }
+}

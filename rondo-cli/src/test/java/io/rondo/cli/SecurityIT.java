@@ -1,0 +1,139 @@
+package io.rondo.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.CqlSessionBuilder;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.rondo.cli.admin.AdminClient;
+import io.rondo.server.config.Addresses;
+import io.rondo.server.security.TlsContexts;
+import java.io.File;
+import java.io.IOException;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster with TLS and login, used with and without credentials. */
+class SecurityIT {
+    private static final String PASSWORD = "correct horse \u00e9";
+
+    @TempDir
+    private static Path directory;
+
+    private static TestCluster cluster;
+    private static Path adminDirectory;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = new TestCluster(directory.resolve("cluster"));
+        adminDirectory = directory.resolve("cluster/tls/admin");
+        cluster.start("--tls");
+        Path passwordFile = Files.writeString(directory.resolve("password"), "\uFEFF" + PASSWORD + "\r\n");
+        TestCluster.runSuccessfully(
+                "admin",
+                "superuser",
+                "--host",
+                cluster.getHost(2),
+                "--tls-directory",
+                adminDirectory.toString(),
+                "--user",
+                "root",
+                "--password-file",
+                passwordFile.toString());
+    }
+
+    @AfterAll
+    static void killCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void superuserWorksWhileNodeRestartsAndPasswordStaysOutOfLogs() throws IOException {
+        try (CqlSession session =
+                createTlsSessionBuilder().withAuthCredentials("root", PASSWORD).build()) {
+            Counters counters = new Counters(session);
+            counters.runUnderLoad(session, () -> cluster.run("restart --node 3 --graceful"));
+            counters.assertNothingLost(session, null);
+        }
+        for (int number = 1; number <= 3; number++) {
+            assertThat(cluster.readLog(number)).doesNotContain("horse");
+        }
+    }
+
+    @Test
+    void cqlPortNeedsTlsAndPassword() {
+        assertThatThrownBy(() -> cluster.connect(1)).isInstanceOf(AllNodesFailedException.class);
+        assertThatThrownBy(() -> createTlsSessionBuilder().build()).hasMessageContaining("requires authentication");
+        assertThatThrownBy(() -> createTlsSessionBuilder()
+                        .withAuthCredentials("root", "wrong")
+                        .build())
+                .hasMessageContaining("password is incorrect");
+    }
+
+    @Test
+    void adminOperationsNeedCertificateButMetricsDoNot() throws Exception {
+        assertThat(TestCluster.runSuccessfully(
+                        "admin", "status", "--host", cluster.getHost(1), "--tls-directory", adminDirectory.toString()))
+                .contains("The ring is stable");
+        assertThat(TestCluster.runRondo("admin", "status", "--host", cluster.getHost(1))
+                        .exitCode())
+                .isOne();
+        assertThat(getAnonymously("/admin/status")).isEqualTo(403);
+        assertThat(getAnonymously("/metrics")).isEqualTo(200);
+    }
+
+    @Test
+    void certificateOfAnotherAuthorityOpensNeitherAdminNorPeerPort() throws Exception {
+        Path foreign = directory.resolve("foreign");
+        TestCluster.runSuccessfully(
+                "admin", "certificates", "--hosts", cluster.getHost(4), "--output-directory", foreign.toString());
+        Files.copy(
+                adminDirectory.resolve("ca.crt"), foreign.resolve("admin/ca.crt"), StandardCopyOption.REPLACE_EXISTING);
+
+        assertThatThrownBy(() -> new AdminClient(foreign.resolve("admin")).getClusterStatus(cluster.getAdminAddress(1)))
+                .isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> readPeerPort(TlsContexts.loadClientContext(foreign.resolve("admin"))))
+                .isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> readPeerPort(createAnonymousContext())).isInstanceOf(IOException.class);
+        assertThat(readPeerPort(TlsContexts.loadClientContext(adminDirectory)))
+                .as("closed for want of a handshake")
+                .isEqualTo(-1);
+    }
+
+    private static int readPeerPort(SSLContext context) throws IOException {
+        try (Socket socket = context.getSocketFactory().createSocket(cluster.getHost(1), Addresses.PEER_PORT)) {
+            return socket.getInputStream().read();
+        }
+    }
+
+    private static int getAnonymously(String path) throws Exception {
+        URI uri = URI.create("https://" + cluster.getAdminAddress(1) + path);
+        HttpsURLConnection connection = (HttpsURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        connection.setSSLSocketFactory(createAnonymousContext().getSocketFactory());
+        return connection.getResponseCode();
+    }
+
+    private static CqlSessionBuilder createTlsSessionBuilder() throws IOException {
+        return cluster.createSessionBuilder(1).withSslContext(createAnonymousContext());
+    }
+
+    private static SSLContext createAnonymousContext() throws IOException {
+        File authority = adminDirectory.resolve("ca.crt").toFile();
+        return ((JdkSslContext)
+                        SslContextBuilder.forClient().trustManager(authority).build())
+                .context();
+    }
+}

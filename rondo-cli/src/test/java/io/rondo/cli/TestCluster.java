@@ -1,0 +1,137 @@
+package io.rondo.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.CqlSessionBuilder;
+import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import io.rondo.cli.admin.AdminClient;
+import io.rondo.membership.state.Address;
+import io.rondo.server.admin.ClusterStatus;
+import io.rondo.server.config.Addresses;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A local cluster for one test, on a block of loopback addresses that no concurrent test run uses. */
+final class TestCluster implements AutoCloseable {
+    /** The exit code and the text of both output streams. */
+    record CommandResult(int exitCode, String output) {}
+
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private static final int BLOCK_LENGTH = 8;
+    private static final int FIRST_OCTET = 128;
+    private static final int RESERVATION_PORT = 7001;
+
+    private final Path directory;
+    private final ServerSocket reservation;
+
+    TestCluster(Path directory) throws IOException {
+        this.directory = directory;
+        reservation = reserveAddresses();
+    }
+
+    static CommandResult runRondo(String... arguments) {
+        StringWriter output = new StringWriter();
+        PrintWriter writer = new PrintWriter(output, true);
+        int exitCode =
+                RondoCommand.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
+        return new CommandResult(exitCode, output.toString());
+    }
+
+    static String runSuccessfully(String... arguments) {
+        CommandResult result = runRondo(arguments);
+        assertThat(result.exitCode())
+                .as("%s: %s", List.of(arguments), result.output())
+                .isZero();
+        return result.output();
+    }
+
+    /** Starts small nodes with two event loops. {@code options} are separated by spaces. */
+    void start(String options) {
+        run("start --profile small --loops 2 --ranges 64 --base-address " + getHost(1) + " " + options);
+    }
+
+    /** Runs a {@code cluster} subcommand, whose arguments are separated by spaces, and expects success. */
+    String run(String arguments) {
+        return runSuccessfully(toArguments(arguments));
+    }
+
+    String[] toArguments(String arguments) {
+        return Stream.concat(
+                        Stream.of(("cluster " + arguments).strip().split(" +", -1)),
+                        Stream.of("--dir", directory.toString()))
+                .toArray(String[]::new);
+    }
+
+    String getHost(int nodeNumber) {
+        return "127.0.14." + (Byte.toUnsignedInt(reservation.getInetAddress().getAddress()[3]) + nodeNumber - 1);
+    }
+
+    Address getAdminAddress(int nodeNumber) {
+        return new Address(getHost(nodeNumber), Addresses.ADMIN_PORT);
+    }
+
+    Path getNodeDirectory(int nodeNumber) {
+        return directory.resolve("node" + nodeNumber);
+    }
+
+    String readLog(int nodeNumber) throws IOException {
+        return Files.readString(getNodeDirectory(nodeNumber).resolve("node.log"));
+    }
+
+    ClusterStatus getStatus(int nodeNumber) throws IOException {
+        return new AdminClient(null).getClusterStatus(getAdminAddress(nodeNumber));
+    }
+
+    /** A driver with default settings, except for timeouts that suit a loaded test machine. */
+    CqlSessionBuilder createSessionBuilder(int contactNodeNumber) {
+        return CqlSession.builder()
+                .addContactPoint(new InetSocketAddress(getHost(contactNodeNumber), Addresses.CLIENT_PORT))
+                .withLocalDatacenter("dc1")
+                .withConfigLoader(DriverConfigLoader.fromString("""
+                        datastax-java-driver {
+                          basic.request.timeout = 20 seconds
+                          advanced.connection.init-query-timeout = 20 seconds
+                          advanced.metadata.schema.request-timeout = 20 seconds
+                          advanced.metadata.schema.debouncer.window = 10 milliseconds
+                          advanced.netty.io-group.shutdown.quiet-period = 0
+                          advanced.netty.admin-group.shutdown.quiet-period = 0
+                        }"""));
+    }
+
+    CqlSession connect(int contactNodeNumber) {
+        return createSessionBuilder(contactNodeNumber).build();
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (reservation) {
+            if (Files.exists(getNodeDirectory(1))) {
+                run("kill --all");
+            }
+        }
+    }
+
+    private static ServerSocket reserveAddresses() throws IOException {
+        for (int octet = FIRST_OCTET; ; octet += BLOCK_LENGTH) {
+            try {
+                return new ServerSocket(RESERVATION_PORT, 1, InetAddress.ofLiteral("127.0.14." + octet));
+            } catch (BindException e) {
+                if (octet + 2 * BLOCK_LENGTH > 255) {
+                    throw e;
+                }
+            }
+        }
+    }
+}

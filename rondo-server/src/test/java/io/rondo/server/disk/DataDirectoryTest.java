@@ -1,0 +1,140 @@
+package io.rondo.server.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    private static final UUID HOST_ID = new UUID(1, 2);
+
+    @TempDir
+    private Path path;
+
+    private DataDirectory directory;
+
+    @BeforeEach
+    void lockDirectory() throws IOException {
+        directory = DataDirectory.lock(path);
+    }
+
+    @AfterEach
+    void unlockDirectory() throws IOException {
+        directory.close();
+    }
+
+    @Test
+    void keepsLoopCountOfCreation() throws IOException {
+        directory.loadIdentity(4);
+
+        assertThat(directory.loadIdentity(8).loopCount()).isEqualTo(4);
+    }
+
+    @Test
+    void detectsEveryFlippedBitInIdentity() throws IOException {
+        directory.loadIdentity(4);
+        byte[] original = Files.readAllBytes(path.resolve("identity"));
+        for (int bit = 0; bit < original.length * Byte.SIZE; bit++) {
+            byte[] damaged = original.clone();
+            damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            Files.write(path.resolve("identity"), damaged);
+
+            assertThatThrownBy(() -> directory.loadIdentity(4)).isInstanceOf(InvalidDiskException.class);
+        }
+    }
+
+    @Test
+    void refusesUnknownFormatVersionWithoutDeclaringDamage() throws IOException {
+        String contents = RecordFile.appendChecksum("{\"format_version\":2,\"value\":{}}");
+        Files.writeString(path.resolve("identity"), contents);
+
+        assertThatThrownBy(() -> directory.loadIdentity(4))
+                .isNotInstanceOf(InvalidDiskException.class)
+                .hasMessageContaining("format version 2");
+        assertThat(path.resolve("identity")).hasContent(contents);
+    }
+
+    @Test
+    void detectsMissingStorageOfMember() throws IOException {
+        directory.recordRun(directory.loadIdentity(1), HOST_ID, new Progress(1, 11, 0));
+
+        assertThatThrownBy(() -> directory.loadIdentity(1)).isInstanceOf(InvalidDiskException.class);
+    }
+
+    @Test
+    void quarantineMovesOnlyOwnFilesAndLeavesEmptyNode() throws IOException {
+        directory.write("state", new byte[] {1});
+        Files.writeString(path.resolve("notes.txt"), "the operator's");
+        assertThatThrownBy(() -> directory.loadIdentity(1)).isInstanceOf(InvalidDiskException.class);
+
+        Path quarantine = directory.quarantine();
+
+        assertThat(quarantine.resolve("membership/state")).hasBinaryContent(new byte[] {1});
+        assertThat(path.resolve("notes.txt")).exists();
+        assertThat(directory.read("state")).isNull();
+        assertThat(directory.loadIdentity(1).runs()).isEmpty();
+    }
+
+    @Test
+    void detectsFilesThatAreOlderThanIdentity() throws IOException {
+        Identity identity = directory.loadIdentity(1).addRun(HOST_ID, new Progress(2, 11, 500));
+
+        assertThatThrownBy(() -> identity.addRun(HOST_ID, new Progress(3, 12, 499)))
+                .isInstanceOf(InvalidDiskException.class);
+        assertThatThrownBy(() -> identity.addRun(HOST_ID, new Progress(2, 12, 500)))
+                .isInstanceOf(InvalidDiskException.class);
+        assertThatThrownBy(() -> identity.addRun(new UUID(3, 4), new Progress(3, 12, 500)))
+                .isInstanceOf(InvalidDiskException.class);
+    }
+
+    @Test
+    void coversExactlyWhatEarlierRunsMadeDurable() throws IOException {
+        Identity identity = directory
+                .loadIdentity(1)
+                .addRun(HOST_ID, new Progress(1, 11, 0))
+                .addRun(HOST_ID, new Progress(2, 12, 500))
+                .addRun(HOST_ID, new Progress(3, 13, 900));
+
+        assertThat(identity.covers(Progress.NONE)).isTrue();
+        assertThat(identity.covers(new Progress(1, 11, 500))).isTrue();
+        assertThat(identity.covers(new Progress(3, 13, 5000)))
+                .as("the current run")
+                .isTrue();
+        assertThat(identity.covers(new Progress(1, 11, 501)))
+                .as("hidden by later writes")
+                .isFalse();
+        assertThat(identity.covers(new Progress(2, 99, 0)))
+                .as("a lost run with a reused incarnation")
+                .isFalse();
+        assertThat(identity.covers(new Progress(4, 14, 0))).isFalse();
+    }
+
+    @Test
+    void acceptsObservationOlderThanRetainedHistory() throws IOException {
+        Identity identity = directory.loadIdentity(1);
+        for (int run = 1; run <= Identity.MAX_RUN_COUNT + 1; run++) {
+            identity = identity.addRun(HOST_ID, new Progress(run, run, run));
+        }
+
+        assertThat(identity.runs()).hasSize(Identity.MAX_RUN_COUNT);
+        assertThat(identity.covers(new Progress(1, 1, 2))).isTrue();
+    }
+
+    @Test
+    void observationsOnlyRiseAndSurviveRestart() throws IOException {
+        Observations observations = directory.loadObservations();
+        observations.record(7, new Progress(2, 12, 100));
+        observations.record(7, new Progress(2, 12, 90));
+        observations.record(7, new Progress(1, 11, 500));
+        observations.save();
+
+        assertThat(directory.loadObservations().get(7)).isEqualTo(new Progress(2, 12, 100));
+    }
+}

@@ -1,0 +1,245 @@
+package io.rondo.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.membership.state.NodeState;
+import io.rondo.membership.state.Plan;
+import io.rondo.protocol.host.Network;
+import io.rondo.protocol.message.Ping;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.ring.Topology;
+import io.rondo.server.disk.InvalidDiskException;
+import io.rondo.server.disk.Progress;
+import io.rondo.server.peer.TestPeer.Delivery;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class TransportTest {
+    private static final UUID CLUSTER_ID = new UUID(1, 1);
+    private static final Progress FIRST_RUN = new Progress(1, 11, 0);
+    private static final Ping PING = new Ping(0, 1);
+
+    private TestPeer first;
+    private TestPeer second;
+    private ClusterState state;
+
+    @BeforeEach
+    void startPeers(@TempDir Path directory) throws IOException {
+        first = new TestPeer(directory.resolve("first"), 3);
+        second = new TestPeer(directory.resolve("second"), 2);
+        state = createState(CLUSTER_ID, createNode(1, first), createNode(2, second));
+    }
+
+    @AfterEach
+    void stopPeers() throws InterruptedException {
+        first.stop();
+        second.stop();
+    }
+
+    @Test
+    void eachLoopReachesItsCounterpartInBothDirections() {
+        joinBoth();
+        for (int loop = 0; loop < 3; loop++) {
+            first.send(loop, 2, List.of(PING));
+        }
+        await().until(() -> second.deliveries.size() == 3);
+        second.send(0, 1, List.of(PING));
+        second.send(1, 1, List.of(PING));
+        await().until(() -> first.deliveries.size() == 2);
+
+        assertThat(second.deliveries)
+                .containsExactlyInAnyOrder(
+                        new Delivery(1, 0, 0, Network.ROUTED, PING),
+                        new Delivery(1, 1, 1, Network.ROUTED, PING),
+                        new Delivery(1, 2, 0, Network.ROUTED, PING));
+        assertThat(first.deliveries)
+                .containsExactlyInAnyOrder(
+                        new Delivery(2, 0, 0, Network.ROUTED, PING), new Delivery(2, 1, 1, Network.ROUTED, PING));
+    }
+
+    @Test
+    void deliversBatchOfSeveralFramesQueuedBeforeConnecting() {
+        joinBoth();
+        List<Ping> pings =
+                IntStream.range(0, 50_000).mapToObj(index -> new Ping(0, index)).toList();
+
+        first.send(0, 2, pings);
+
+        await().until(() -> second.deliveries.size() == pings.size());
+        assertThat(second.deliveries.stream().map(Delivery::message).toList()).isEqualTo(pings);
+    }
+
+    @Test
+    void connectsOncePeerIsReadyAndReportsItsLoss() throws InterruptedException {
+        first.join(state, 1, FIRST_RUN);
+        assertRefused();
+
+        second.join(state, 2, FIRST_RUN);
+        await().until(() -> {
+            first.send(0, 2, List.of(PING));
+            return !second.deliveries.isEmpty();
+        });
+        first.unreachableNodeIds.clear();
+        second.stop();
+
+        await().until(() -> first.unreachableNodeIds.contains(2));
+    }
+
+    @Test
+    void refusesNodeOfAnotherCluster() {
+        first.join(createState(new UUID(2, 2), createNode(1, first), createNode(2, second)), 1, FIRST_RUN);
+        second.join(state, 2, FIRST_RUN);
+
+        assertRefused();
+    }
+
+    @Test
+    void refusesMessagesForPreviousNodeAtSameAddress() {
+        first.join(state, 1, FIRST_RUN);
+        second.join(createState(CLUSTER_ID, createNode(1, first), createNode(3, second)), 3, FIRST_RUN);
+
+        assertRefused();
+    }
+
+    @Test
+    void disconnectsAndRefusesRemovedNode() {
+        joinBoth();
+        first.send(0, 2, List.of(PING));
+        await().until(() -> second.deliveries.poll() != null);
+
+        second.setState(createState(CLUSTER_ID, createNode(2, second)));
+
+        await().until(() -> first.unreachableNodeIds.remove(2));
+        assertRefused();
+    }
+
+    @Test
+    void peerRemembersDurableOffsetFromFrames() {
+        joinBoth();
+        first.durableOffset.set(700);
+
+        first.send(1, 2, List.of(PING));
+
+        await().until(() -> second.observations.get(1).equals(new Progress(1, 11, 700)));
+    }
+
+    @Test
+    void rolledBackNodeLearnsItFromStartCheck() {
+        joinWithRestartedFirstNode(699);
+
+        first.runRollbackCheck(1);
+
+        assertThat(first.failure.getNow(null)).isInstanceOf(InvalidDiskException.class);
+    }
+
+    @Test
+    void intactNodePassesStartCheck() {
+        joinWithRestartedFirstNode(700);
+
+        first.runRollbackCheck(1);
+
+        assertThat(first.failure).isNotDone();
+    }
+
+    @Test
+    void rolledBackNodeExchangesNoMessageInEitherDirection() {
+        joinWithRestartedFirstNode(699);
+
+        assertRefused();
+        second.send(0, 1, List.of(PING));
+
+        await().until(() -> second.unreachableNodeIds.contains(1));
+        assertThat(first.deliveries).isEmpty();
+        assertThat(first.failure.getNow(null)).isInstanceOf(InvalidDiskException.class);
+        assertThat(second.observations.get(1)).isEqualTo(new Progress(1, 11, 700));
+    }
+
+    @Test
+    void controlMessagesNeedNoMembership() {
+        byte[] large = new byte[5 << 20];
+        new SplittableRandom(1).nextBytes(large);
+
+        first.sendControl(second.getAddress(), large);
+
+        await().until(() -> !second.controlMessages.isEmpty());
+        assertThat(second.controlMessages.remove()).isEqualTo(large);
+    }
+
+    @Test
+    void refusesFrameWithFlippedBit() {
+        ByteBuf frame = FrameCodec.finishFrame(FrameCodec.startFrame(8).writeLong(1));
+
+        assertThatThrownBy(() ->
+                        new EmbeddedChannel(new FrameCodec()).writeInbound(frame.setByte(FrameCodec.HEADER_BYTES, 1)))
+                .isInstanceOf(CorruptedFrameException.class);
+    }
+
+    @Test
+    void refusesUnknownMessageVersion() {
+        ByteBuf payload =
+                Handshake.createAnonymous(Handshake.Status.READY).encodeFrame().skipBytes(FrameCodec.HEADER_BYTES);
+        payload.setShort(payload.readerIndex() + Integer.BYTES + Short.BYTES, 999);
+
+        assertThatThrownBy(() -> Handshake.decode(payload)).hasMessageContaining("message version 999");
+        payload.release();
+    }
+
+    private void joinBoth() {
+        first.join(state, 1, FIRST_RUN);
+        second.join(state, 2, FIRST_RUN);
+    }
+
+    private void joinWithRestartedFirstNode(long recoveredOffset) {
+        second.observations.record(1, new Progress(1, 11, 700));
+        second.join(state, 2, FIRST_RUN);
+        first.join(state, 1, FIRST_RUN, new Progress(2, 12, recoveredOffset));
+    }
+
+    private void assertRefused() {
+        first.send(0, 2, List.of(PING));
+        await().until(() -> first.unreachableNodeIds.contains(2));
+        assertThat(second.deliveries).isEmpty();
+    }
+
+    private static Node createNode(int nodeId, TestPeer peer) {
+        return new Node(
+                nodeId, new UUID(0, nodeId), new NodeDescriptor(peer.getAddress(), 1, 1, "z"), NodeState.ACTIVE);
+    }
+
+    private static ClusterState createState(UUID clusterId, Node... nodes) {
+        Ranges ranges = new Ranges(2);
+        NodeSet replicas = NodeSet.of(Stream.of(nodes).mapToInt(Node::id).toArray());
+        Topology topology =
+                new Topology(1, ranges, Collections.nCopies(ranges.getCount(), Placement.createStable(1, replicas)));
+        return new ClusterState(
+                clusterId,
+                3,
+                4,
+                List.of(nodes),
+                List.of(),
+                topology,
+                new Plan(Collections.nCopies(ranges.getCount(), replicas), 0, 0));
+    }
+}
