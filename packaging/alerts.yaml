@@ -1,0 +1,62 @@
+# Prometheus alert rules. They expect the scrape job to be named "rondo".
+groups:
+  - name: rondo
+    rules:
+      - alert: RondoNodeDown
+        expr: up{job="rondo"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its ranges tolerate no further failure."
+      - alert: RondoNodeUnhealthy
+        expr: rondo_healthy == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not vote on all its ranges. Run 'rondo admin status'."
+      - alert: RondoRequestsFailing
+        expr: sum by (event) (rate(rondo_events_total{event=~"request_(unavailable|timed_out|overloaded)"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests end in {{ $labels.event }}."
+      - alert: RondoReplicasDiffer
+        expr: rondo_replica_differences_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The rows on {{ $labels.instance }} differ from another replica's. Its log names the token."
+      - alert: RondoWritesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(rondo_request_duration_seconds_bucket{kind="write"}[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of write latency is above 100 ms."
+      - alert: RondoFastPathShareLow
+        expr: sum(rate(rondo_transactions_total{path="fast"}[5m])) / sum(rate(rondo_transactions_total[5m])) < 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Under 80% of writes commit in one round trip. Look for hot partitions."
+      - alert: RondoReplicaLagging
+        expr: rondo_lagging_ranges > 0 and rondo_remaining_moves == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has been catching up for 30 minutes."
+      - alert: RondoRingChangeStalled
+        expr: max(rondo_remaining_moves) > 0 and max(changes(rondo_remaining_moves[30m])) == 0
+        labels: {severity: warning}
+        annotations:
+          summary: "No range has finished moving for 30 minutes. Run 'rondo admin status'."
+      - alert: RondoClockOffset
+        expr: abs(rondo_clock_offset_seconds) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."
+      - alert: RondoJournalSyncSlow
+        expr: rate(rondo_journal_sync_micros_total[5m]) / rate(rondo_journal_syncs_total[5m]) > 20000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A journal sync on {{ $labels.instance }} takes over 20 ms."
