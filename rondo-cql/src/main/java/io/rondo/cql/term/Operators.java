@@ -86,7 +86,7 @@ final class Operators {
             throw invalid("A value of type " + operand.type() + " cannot be negated");
         }
         byte[] minusOne = Numbers.convert(NativeType.INT, Values.ofInt(-1), type);
-        return operand.map(Numbers.promote(type, type), value -> Numbers.apply(type, value, '*', minusOne, false));
+        return operand.map(type, value -> Numbers.apply(type, value, '*', minusOne, false));
     }
 
     static Term selectField(Term target, String fieldName) {

@@ -21,7 +21,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ final class ConditionalResults {
 
     private final TableLayout layout;
     private final boolean spansTables;
+    private final boolean writesStaticRow;
     private final Result applied;
     private final Result notApplied;
 
@@ -47,6 +50,8 @@ final class ConditionalResults {
         spansTables = statements.stream()
                 .anyMatch(statement ->
                         statement.layout().table().id() != layout.table().id());
+        writesStaticRow = statements.stream()
+                .anyMatch(statement -> !statement.staticUpdates().isEmpty());
         List<ColumnSpec> appliedSpecs = List.of(layout.describe("[applied]", NativeType.BOOLEAN));
         applied = new Result.Rows(appliedSpecs, Collections.singletonList(new byte[][] {TRUE}), null);
         notApplied = new Result.Rows(appliedSpecs, Collections.singletonList(new byte[][] {FALSE}), null);
@@ -56,11 +61,11 @@ final class ConditionalResults {
         if (spansTables) {
             failureSpecs.add(layout.describe("[failed_statement]", NativeType.INT));
         }
-        columnIds = IntStream.concat(
-                        IntStream.of(Cell.EXACT_CLUSTERING),
-                        columns.stream()
-                                .filter(column -> !column.isPrimaryKey())
-                                .mapToInt(Column::id))
+        // As in Cassandra, a static column shows its value only if the request tests it or writes the static row.
+        Set<Column> subjects = getSubjects(statements).collect(Collectors.toSet());
+        Stream<Column> shown = columns.stream()
+                .filter(column -> column.kind() == Column.Kind.REGULAR || writesStaticRow || subjects.contains(column));
+        columnIds = IntStream.concat(IntStream.of(Cell.EXACT_CLUSTERING), shown.mapToInt(Column::id))
                 .sorted()
                 .toArray();
     }
@@ -114,7 +119,7 @@ final class ConditionalResults {
             byte[] nextKey = indexByKey.higherKey(key);
             if (!partition.isStaticRow(key)) {
                 views.add(new RowView(layout, partition, staticRow, key, StoredRow.decodeAll(values.get(index))));
-            } else if (nextKey == null || !partition.contains(nextKey)) {
+            } else if ((writesStaticRow || staticRow.isLive()) && (nextKey == null || !partition.contains(nextKey))) {
                 views.add(new RowView(layout, partition, staticRow, null, StoredRow.createEmpty()));
             }
         });
@@ -129,11 +134,15 @@ final class ConditionalResults {
             return table.columns();
         }
         Stream<Column> primaryKey = table.columns().stream().filter(column -> isBatch && column.isPrimaryKey());
-        Stream<Column> subjects = statements.stream()
+        return Stream.concat(primaryKey, getSubjects(statements)).distinct().toList();
+    }
+
+    /** The columns that conditions test; in each statement, regular before static ones. */
+    private static Stream<Column> getSubjects(List<WriteStatement> statements) {
+        return statements.stream()
                 .flatMap(statement -> statement.conditions().stream()
                         .sorted(Comparator.comparing(
                                 condition -> condition.subject().isStatic())))
                 .map(condition -> condition.subject().column());
-        return Stream.concat(primaryKey, subjects).distinct().toList();
     }
 }

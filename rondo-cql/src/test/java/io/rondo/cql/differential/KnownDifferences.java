@@ -37,7 +37,14 @@ final class KnownDifferences {
         if (areBothAnswered && cassandra.columns().contains("LegacyTimeUUIDType")) {
             return Optional.of("Cassandra reports an internal type");
         }
-        if (cassandra.isNotApplied() && INVALID_VALUE.matcher(rondo.message()).find()) {
+        if (rondo.error().isEmpty() && cassandra.message().matches("Multi-?column.*filter.*")) {
+            return Optional.of("Rondo filters by multi-column relations");
+        }
+        if (areBothAnswered && rondo.rows().isEmpty() && cql.matches(".*token.* AND token.* AND p0 (=|IN) .*")) {
+            return Optional.of("Cassandra wraps an empty token range around the ring when the key is also given");
+        }
+        if ((cassandra.isNotApplied() || (cassandra.error().isEmpty() && cql.contains("IN ()")))
+                && INVALID_VALUE.matcher(rondo.message()).find()) {
             return Optional.of("Rondo validates values before conditions");
         }
         if (cassandra.isNotApplied() && rondo.isNotApplied() && hasOnlyStaticConditions(cql)) {

@@ -44,14 +44,17 @@ final class SelectGenerator {
         boolean isAggregate = chooser.isChosen(15);
         boolean isGrouped = chooser.isChosen(isAggregate ? 50 : 3);
         List<ColumnSample> primaryKey = table.getPrimaryKey();
-        return "SELECT " + (chooser.isChosen(8) ? "JSON " : "") + generateSelectors(isAggregate) + " FROM "
+        String ordering = isAggregate || isGrouped ? "" : generateOrdering(isScan);
+        // With JSON, Cassandra breaks the ties of an ordering across partitions differently than without.
+        return "SELECT " + (chooser.isChosen(10) && ordering.isEmpty() ? "JSON " : "") + generateSelectors(isAggregate)
+                + " FROM "
                 + table.name()
                 + clauses.joinWhere(relations)
                 + (isGrouped
                         ? " GROUP BY "
                                 + TableSample.joinNames(primaryKey.subList(0, chooser.pickCount(1, primaryKey.size())))
                         : "")
-                + (isAggregate || isGrouped ? "" : generateOrdering(isScan))
+                + ordering
                 + generateLimit(" PER PARTITION LIMIT ", 10)
                 + generateLimit(" LIMIT ", 20)
                 + (chooser.isChosen(isFiltered || isScan ? 90 : 5) ? " ALLOW FILTERING" : "");

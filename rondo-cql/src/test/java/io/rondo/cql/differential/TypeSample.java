@@ -43,7 +43,7 @@ record TypeSample(String name, Kind kind, List<String> literals, List<TypeSample
             createScalar("boolean", Kind.SCALAR, "true", "false"),
             createScalar("inet", Kind.SCALAR, "'127.0.0.1'", "'192.0.2.1'", "'::1'", "'2001:db8::7'"),
             createScalar("date", Kind.SCALAR, "'1970-01-01'", "'1969-12-31'", "'2027-02-28'", "'2000-02-29'"),
-            createScalar("time", Kind.SCALAR, "'00:00:00'", "'23:59:59.999999999'", "'08:12:54.123'", "1000"),
+            createScalar("time", Kind.SCALAR, "'00:00:00'", "'23:59:59.999999999'", "'08:12:54.123'", "'00:00:01'"),
             createScalar(
                     "timestamp",
                     Kind.SCALAR,
