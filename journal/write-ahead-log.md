@@ -59,3 +59,11 @@ file system operation on the commit path.
 
 The simulator found that a release which overlapped a read never freed its segments on an idle node, in about one seed of
 10,000. The end of a read now triggers maintenance.
+
+## Restart time
+
+A flush is forced only when released segments reach four memtables, because smaller flushes mean more compaction. The price
+is a longer replay. One node with 4 loops was killed under writes, with 609 MB of segments. The replay took about 1 s of CPU
+on each loop, and the main thread, JVM start included, 1.9 s. It served after 7.7 s, at a load average of 43 with the node
+confined to 16 cores; an earlier run at a load average of 75 took 17 s. Neither shows the goal of 5 s, which needs a quiet
+machine. If it is missed there, lower `UNFLUSHED_MEMTABLES`.
