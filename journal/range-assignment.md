@@ -1,0 +1,43 @@
+# Assigning ranges to nodes, and telling drivers
+
+## Problem
+
+Ranges are fixed, so ownership is a table, not a consequence of tokens. The table must be balanced, change little, give each node few
+peers, and be expressible as tokens from which stock drivers compute the same replicas.
+
+## Planner
+
+Each node gets a quota, and a receiver takes consecutive ranges until it is full. The plan is stored in the cluster state. Recomputing it at
+every step would need no storage, but donors and receivers would pair up differently each time and fragment the runs; that was not built.
+
+| Step | Result |
+|---|---|
+| Fill vacancies, then transfer directly from surplus to deficit | Minimal with one replica per zone. A property test found a ring with 7 nodes where one got 780 ranges against a quota of 1,170: every range of the donors already had a replica in its zone. |
+| Add a relay through a third node | Balanced that ring, but copied 1,560 ranges where the receiver gained 1,170. With 4 zones and 3 replicas, 53 of 61 removals copied over 1.2x the lower bound (worst 1.84x). |
+| Tolerate 4.5% from the quota unless each zone has one replica | 15 of 34 such removals over 1.2x (worst 1.82x). With one zone: from 7 of 55 to 0 of 36. Kept. |
+
+The remaining excess is the price of few peers. When a node always shares its ranges with the same two others, those two cannot inherit
+them, and must take other ranges from third nodes. Three zones with three replicas never pay it.
+
+Wrong guess: giving the remainder of a quota to the nodes that have the most. A replacement then got one range fewer than the node that
+it replaced, and a bystander received that range. Remainders now go to nodes that receive ranges anyway.
+
+Wrong guess: at most 60 peers for one node joining 300. It has 80, because exact balance takes one range from each of 40 donors. Joining
+one node in each zone leaves 2, since the zones' plans coincide.
+
+## Tokens
+
+A token per replica and range would be 12,288 tokens. One per replica and run is 3 for a new three-node cluster, and then every key has the
+same first replica, to which a driver that keeps ring order sends everything. So runs are also cut at 16 fixed points, with a varying order:
+48 tokens on 3 nodes, 345 on 300.
+
+Donors give away the start of a run and keep the range at which their token lies, and a token is offset by its node ID so that the newer node
+comes first. A driver that reads only the new nodes' tokens therefore still routes exactly, which a test checks against the Java
+driver's replication strategy over four successive joins.
+
+## Stalls at the start of the joint phase
+
+A join of 3 nodes to 3 under load had no errors, but the hottest tokens stalled for 300 to 490 ms on a busy machine. A simulation without
+faults showed stalls of exactly one timeout. The trace showed `NOT_READY` refusals: a replica votes only once a majority of each shard holds its
+restart notice, and the new shard's handshake began with the joint phase. Running it during the copy took p99.9 over 12 seeds from
+11-54 ms to 4-9 ms (3.3 ms with no move).
