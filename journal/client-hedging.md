@@ -24,3 +24,16 @@ while a status query loses the rows, may abort the write and is stored for good.
 The first version took `applied` from the driver's `wasApplied()`, which is true for any result without an `[applied]`
 column. For a `BEGIN TRANSACTION` with a false `IF` it said true when answered directly, and false when resolved by status.
 Such a write is now always followed by a status query.
+
+## Hedges made an overload worse
+
+The moving mean learns only from answers. On a cold cluster with starved CPUs nothing was answered within 15 ms, so each
+of a preload's 256 batches went to all three nodes. The copies conflicted, replicas recovered each other's transactions,
+and goodput stayed at zero for three minutes: 16,000 transactions on a node caused 590,000 recoveries.
+
+Raising the delay with each hedge was rejected on paper, because a paused node causes hundreds of hedges at once. What tells
+the two cases apart is whether another node is answering. Hedges from a silent node to an answering one are now free, and
+all others come from a token bucket of 50 a second. The bucket also covers callers that are all waiting for the paused node.
+
+A test under CPU starvation then showed that an attempt sent just before the deadline turned a run of definite refusals
+into an unknown outcome. No attempt now starts in the last quarter of the timeout.

@@ -10,9 +10,10 @@ import io.netty.util.Timeout;
 import io.netty.util.Timer;
 import io.netty.util.TimerTask;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Sends one statement that is safe to repeat until a node answers, the error is permanent or the timeout expires.
  *
  * <p>Attempts go out in rounds over the selected nodes. The next node is tried as soon as an attempt fails, or when the
- * hedge delay passes without an answer. Rounds are separated by exponential backoff. A node has at most one attempt in
+ * hedge delay passes without an answer and the {@link HedgeLimiter} agrees.
+ * Rounds are separated by exponential backoff. A node has at most one attempt in
  * flight.
  */
 final class HedgedRequest {
@@ -31,16 +33,25 @@ final class HedgedRequest {
 
     /** The state that all requests of one client share. */
     record Context(
-            CqlSession session, NodeSelector nodeSelector, HedgeDelay hedgeDelay, Timer timer, Duration timeout) {}
+            CqlSession session,
+            NodeSelector nodeSelector,
+            HedgeDelay hedgeDelay,
+            HedgeLimiter hedgeLimiter,
+            Timer timer,
+            Duration timeout) {}
 
     private final Context context;
     private final Statement<?> statement;
     private final long deadlineNanos;
+    /** An attempt that is in flight at the deadline makes the outcome unknown, so the last one leaves well before it. */
+    private final long lastAttemptDeadlineNanos;
+
     private final CompletableFuture<AsyncResultSet> result = new CompletableFuture<>();
 
     // Guarded by this. The lock is never held while calling the driver or completing the result.
     private final List<Node> pendingNodes = new ArrayList<>(3);
-    private Iterator<Node> round;
+    private final Queue<Node> round;
+    private long lastSendNanos;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private @Nullable Timeout nextAttempt;
     private @Nullable Throwable lastError;
@@ -52,7 +63,8 @@ final class HedgedRequest {
         // Otherwise the driver retries by itself and reports an unanswered attempt like one that was never sent.
         this.statement = statement.setIdempotent(false);
         this.deadlineNanos = System.nanoTime() + context.timeout().toNanos();
-        this.round = context.nodeSelector().selectNodes(statement).iterator();
+        this.lastAttemptDeadlineNanos = deadlineNanos - context.timeout().toNanos() / 4;
+        this.round = new ArrayDeque<>(context.nodeSelector().selectNodes(statement));
     }
 
     CompletableFuture<AsyncResultSet> start() {
@@ -67,16 +79,16 @@ final class HedgedRequest {
 
     private void sendNextAttempt() {
         long startNanos = System.nanoTime();
-        if (startNanos - deadlineNanos >= 0) {
+        if (isExpired(startNanos)) {
             fail(getTimeoutError());
             return;
         }
         try {
-            Node node = claimNextNode();
+            Node node = claimNextNode(startNanos);
             if (node != null) {
                 context.session().executeAsync(statement.setNode(node)).whenComplete((resultSet, error) -> {
                     if (error == null) {
-                        handleResult(node, resultSet, System.nanoTime() - startNanos);
+                        handleResult(node, resultSet, startNanos);
                     } else {
                         handleError(node, Errors.unwrap(error));
                     }
@@ -87,20 +99,33 @@ final class HedgedRequest {
         }
     }
 
-    /** Schedules the following attempt and returns the node for this one, or null at the end of a round. */
-    private synchronized @Nullable Node claimNextNode() {
+    private synchronized boolean isExpired(long nowNanos) {
+        return nowNanos - (pendingNodes.isEmpty() ? lastAttemptDeadlineNanos : deadlineNanos) >= 0;
+    }
+
+    /** Schedules the following attempt and returns the node for this one, or null if none may be sent yet. */
+    private synchronized @Nullable Node claimNextNode(long nowNanos) {
         if (finished) {
             return null;
         }
-        while (round.hasNext()) {
-            Node node = round.next();
-            if (!pendingNodes.contains(node)) {
-                scheduleNextAttempt(context.hedgeDelay().getDelayNanos());
-                pendingNodes.add(node);
-                return node;
-            }
+        if (nowNanos - lastAttemptDeadlineNanos >= 0) {
+            scheduleNextAttempt(deadlineNanos - nowNanos);
+            return null;
         }
-        round = context.nodeSelector().selectNodes(statement).iterator();
+        round.removeAll(pendingNodes);
+        Node node = round.peek();
+        if (node != null) {
+            scheduleNextAttempt(context.hedgeDelay().getDelayNanos());
+            if (!pendingNodes.isEmpty()
+                    && !context.hedgeLimiter()
+                            .tryAcquire(pendingNodes.get(pendingNodes.size() - 1), lastSendNanos, node, nowNanos)) {
+                return null;
+            }
+            lastSendNanos = nowNanos;
+            pendingNodes.add(round.remove());
+            return node;
+        }
+        round.addAll(context.nodeSelector().selectNodes(statement));
         scheduleNextAttempt(ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos));
         backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
         return null;
@@ -118,7 +143,9 @@ final class HedgedRequest {
         }
     }
 
-    private void handleResult(Node node, AsyncResultSet resultSet, long latencyNanos) {
+    private void handleResult(Node node, AsyncResultSet resultSet, long sendNanos) {
+        long nowNanos = System.nanoTime();
+        context.hedgeLimiter().recordAnswer(node, nowNanos);
         context.nodeSelector().clearSuspicion(node);
         synchronized (this) {
             if (!finish()) {
@@ -129,7 +156,7 @@ final class HedgedRequest {
                 context.nodeSelector().suspectNode(pendingNodes.get(index));
             }
         }
-        context.hedgeDelay().recordLatency(latencyNanos);
+        context.hedgeDelay().recordLatency(nowNanos - sendNanos);
         result.complete(resultSet);
     }
 

@@ -78,8 +78,8 @@ final class NodeSelector {
         }
     }
 
-    void forgetRemovedNodes() {
-        probeTimesNanos.keySet().retainAll(session.getMetadata().getNodes().values());
+    void retainNodes(Collection<Node> nodes) {
+        probeTimesNanos.keySet().retainAll(nodes);
     }
 
     private Set<Node> findReplicas(Metadata metadata, Statement<?> statement) {

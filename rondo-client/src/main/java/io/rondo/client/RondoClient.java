@@ -9,6 +9,7 @@ import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
+import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.metadata.token.Token;
 import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
 import com.datastax.oss.driver.internal.core.util.concurrent.BlockingOperation;
@@ -19,6 +20,7 @@ import io.netty.util.Timer;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +47,12 @@ public final class RondoClient implements AutoCloseable {
         Timer timer = new HashedWheelTimer(
                 new DefaultThreadFactory("rondo-client-timer", true), TIMER_TICK_MILLIS, TimeUnit.MILLISECONDS);
         this.context = new HedgedRequest.Context(
-                session, new NodeSelector(session), new HedgeDelay(options.minHedgeDelay()), timer, options.timeout());
+                session,
+                new NodeSelector(session),
+                new HedgeDelay(options.minHedgeDelay()),
+                new HedgeLimiter(System.nanoTime()),
+                timer,
+                options.timeout());
         this.clock = clock;
         this.requestIds = new RequestIds(clock::getTimeMillis);
     }
@@ -184,7 +191,9 @@ public final class RondoClient implements AutoCloseable {
     }
 
     private void runMaintenance() {
-        context.nodeSelector().forgetRemovedNodes();
+        Collection<Node> nodes = context.session().getMetadata().getNodes().values();
+        context.nodeSelector().retainNodes(nodes);
+        context.hedgeLimiter().retainNodes(nodes);
         // If no node answers, the previous offset stays in use until the next run.
         clock.synchronize();
         scheduleMaintenance();
