@@ -1,7 +1,6 @@
 package io.rondo.cli.bench;
 
 import com.datastax.oss.driver.api.core.DriverException;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.rondo.cli.CommandException;
 import io.rondo.workload.load.BenchListener;
@@ -10,6 +9,7 @@ import io.rondo.workload.load.LoadOptions;
 import io.rondo.workload.load.Workload;
 import io.rondo.workload.report.BenchReport;
 import io.rondo.workload.report.ReportFormatter;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -44,7 +44,7 @@ public final class BenchCommand implements Callable<Integer> {
     private boolean json;
 
     @Override
-    public Integer call() throws JsonProcessingException {
+    public Integer call() throws IOException {
         BenchReport report = runBenchmark(createBenchmark());
         spec.commandLine()
                 .getOut()
@@ -58,7 +58,7 @@ public final class BenchCommand implements Callable<Integer> {
         return report.isCorrect() && !allFailed ? 0 : 1;
     }
 
-    private Benchmark createBenchmark() {
+    private Benchmark createBenchmark() throws IOException {
         for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
             String name = option.longestName();
             if (WorkloadArguments.SPECIFIC_OPTIONS.contains(name)

@@ -1,13 +1,16 @@
 package io.rondo.cli.bench;
 
+import io.rondo.cli.LoginOptions;
 import io.rondo.workload.load.ConnectionOptions;
 import io.rondo.workload.load.ConnectionOptions.ClientMode;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code bench} that say how to reach the cluster. */
@@ -59,7 +62,10 @@ final class ConnectionArguments {
             description = "Read server CPU time from these local processes, not from the nodes' metrics.")
     private List<Long> serverPids = new ArrayList<>();
 
-    ConnectionOptions toOptions(boolean workloadNeedsRequestIds) {
+    @Mixin
+    private LoginOptions login;
+
+    ConnectionOptions toOptions(boolean workloadNeedsRequestIds) throws IOException {
         ClientMode driverMode = requestIds || workloadNeedsRequestIds ? ClientMode.REQUEST_IDS : ClientMode.DRIVER;
         return new ConnectionOptions(
                 hosts.stream().map(host -> new InetSocketAddress(host, port)).toList(),
@@ -68,6 +74,7 @@ final class ConnectionArguments {
                 nonReplicaRouting,
                 rondoClient ? ClientMode.RONDO_CLIENT : driverMode,
                 Duration.ofMillis(timeoutMillis),
-                serverPids);
+                serverPids,
+                login.createConfigurer());
     }
 }

@@ -53,7 +53,8 @@ public final class Connection implements AutoCloseable {
                 .withInt(DefaultDriverOption.SESSION_LEAK_THRESHOLD, 0)
                 .withBoolean(DefaultDriverOption.REQUEST_LOG_WARNINGS, false)
                 .build();
-        return CqlSession.builder()
+        return options.sessionConfigurer()
+                .apply(CqlSession.builder())
                 .addContactPoints(options.contactPoints())
                 .withLocalDatacenter(options.datacenter())
                 .withConfigLoader(config)

@@ -1,10 +1,12 @@
 package io.rondo.workload.load;
 
+import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * How the generator reaches the cluster.
@@ -13,6 +15,7 @@ import java.util.Set;
  * @param nonReplicaRouting whether each request goes to a node that is not a replica of its partition
  * @param requestTimeout the driver's timeout for one request
  * @param serverPids local server processes whose CPU time is read; empty to read the nodes' metrics instead
+ * @param sessionConfigurer adds settings such as TLS and login to each session
  */
 public record ConnectionOptions(
         List<InetSocketAddress> contactPoints,
@@ -21,7 +24,8 @@ public record ConnectionOptions(
         boolean nonReplicaRouting,
         ClientMode clientMode,
         Duration requestTimeout,
-        List<Long> serverPids) {
+        List<Long> serverPids,
+        UnaryOperator<CqlSessionBuilder> sessionConfigurer) {
     public static final int DEFAULT_PORT = 9042;
 
     /** The layer that sends requests. */
@@ -57,11 +61,19 @@ public record ConnectionOptions(
                 false,
                 ClientMode.DRIVER,
                 Duration.ofSeconds(2),
-                List.of());
+                List.of(),
+                UnaryOperator.identity());
     }
 
     public ConnectionOptions withClientMode(ClientMode mode) {
         return new ConnectionOptions(
-                contactPoints, datacenter, coordinators, nonReplicaRouting, mode, requestTimeout, serverPids);
+                contactPoints,
+                datacenter,
+                coordinators,
+                nonReplicaRouting,
+                mode,
+                requestTimeout,
+                serverPids,
+                sessionConfigurer);
     }
 }
