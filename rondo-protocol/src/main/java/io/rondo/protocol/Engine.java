@@ -64,7 +64,6 @@ import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
-import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.scrub.Scrubber;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -79,7 +78,6 @@ import java.util.List;
  */
 public final class Engine implements Database {
     private static final int MAX_PARKED_MESSAGES = 16_384;
-    private static final int TICKS_PER_BARRIER_INTERVAL = 50;
 
     /** A message that names an epoch which this engine does not know yet. */
     private record Parked(Address sender, Message message) {}
@@ -102,12 +100,10 @@ public final class Engine implements Database {
     private final Completion completion;
     private final CatchUpSource catchUpSource;
     private final CatchUp catchUp;
-    private final Checkpointer checkpointer;
+    private final Maintenance maintenance;
     private final Scrubber scrubber;
     private final StorageGuard storageGuard;
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
-    private Scheduler.Timer tick = Scheduler.Timer.NONE;
-    private boolean isIdle = true;
 
     public Engine(Host host, Settings settings, Topology topology) {
         context = new Context(host, settings, topology, this::dispatch);
@@ -129,9 +125,12 @@ public final class Engine implements Database {
         completion = new Completion(context, state, learner, watermarks, resolver);
         catchUpSource = new CatchUpSource(context, state, decisions);
         catchUp = new CatchUp(context, state, learner, watermarks);
-        checkpointer = new Checkpointer(context, state, catchUpSource);
+
         scrubber = new Scrubber(context, state);
         storageGuard = new StorageGuard(context);
+        Checkpointer checkpointer = new Checkpointer(context, state, catchUpSource);
+        maintenance =
+                new Maintenance(context, state, barriers, completion, watermarks, catchUp, checkpointer, storageGuard);
     }
 
     /** Replays the journal and starts the restart handshake. */
@@ -165,8 +164,8 @@ public final class Engine implements Database {
         if (message instanceof Message.Reply) {
             context.getPeers().onReply(senderNodeId);
         }
-        if (isIdle && !(message instanceof Ping || message instanceof Pong || message instanceof Scrub)) {
-            scheduleTick(false);
+        if (!(message instanceof Ping || message instanceof Pong || message instanceof Scrub)) {
+            maintenance.wake();
         }
         if (!storageGuard.shouldIgnore(message)) {
             dispatch(new Address(senderNodeId, senderLoopIndex), message);
@@ -194,9 +193,7 @@ public final class Engine implements Database {
 
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
-        if (isIdle) {
-            scheduleTick(false);
-        }
+        maintenance.wake();
         batcher.submit(command, callback);
     }
 
@@ -369,28 +366,6 @@ public final class Engine implements Database {
             }
         }
         handshake.start();
-        scheduleTick(false);
-    }
-
-    private void scheduleTick(boolean hasNoWork) {
-        long intervalMicros = context.getSettings().barrierIntervalMicros();
-        isIdle = hasNoWork;
-        tick.cancel();
-        tick = context.getScheduler()
-                .schedule(
-                        hasNoWork ? intervalMicros : intervalMicros / TICKS_PER_BARRIER_INTERVAL, this::runMaintenance);
-    }
-
-    private void runMaintenance() {
-        long nowMicros = context.getNowMicros();
-        storageGuard.update(nowMicros);
-        boolean hasWork = completion.retry();
-        hasWork |= catchUp.startSessions();
-        for (RangeState range : state.getRanges()) {
-            hasWork |= barriers.startIfDue(range, nowMicros);
-            watermarks.remindIfDue(range, nowMicros);
-        }
-        checkpointer.checkpointIfDue(!hasWork);
-        scheduleTick(!hasWork);
+        maintenance.wake();
     }
 }

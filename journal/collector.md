@@ -1,0 +1,31 @@
+# The garbage collector
+
+## Problem
+
+A node keeps two or three seconds of transactions in memory, about 150 MB at peak, and allocates about 3.6 KB per
+operation. With the JVM's default, G1, each young collection copied that state and paused for 15 to 25 ms, every three
+seconds. That alone is above the p99 that we aim for.
+
+## Options
+
+One run each of the main job on the `baseline` commit: 3 nodes of 4 cores, 100,000 players, 1,024 requests in flight,
+15 s of warm-up. That is too short for the JIT compiler, so compare the rows only with each other. The last column is from
+5 s at 20,000 operations a second, in which G1 rarely collects.
+
+| Collector | ops/s | CPU µs/op | CAS p99 at 20,000/s (ms) |
+|---|---|---|---|
+| G1, growing heap | 151,000 | 73 | 3.4 |
+| G1, 4 GB touched, huge pages | 151,000 | 71 | 2.9 |
+| ZGC, 4 GB touched | 153,000 | 71 | 2.5 |
+| Shenandoah, 4 GB touched, huge pages | 166,000 | 67 | 3.4 |
+| Shenandoah, generational | 164,000 | 69 | 3.5 |
+
+A wrong guess: a pointer chase showed 170 to 200 ns per cache miss on these virtual machines, so a young generation that
+fits the cache looked promising. Serial with 48 MB did 96,000 operations a second on 3 nodes of 2 cores, against 124,000
+for ZGC, and paused for 3 to 5 ms six times a second.
+
+## Choice
+
+ZGC was the default for a few commits. Its heap is shared memory, which gets no huge pages on a stock kernel, and touching
+2 GB took over 10 s on a virtual machine. A restart has to be faster than that, and an untouched heap moved the page faults
+into requests. Shenandoah uses anonymous huge pages and compressed pointers. Its cost: Oracle's own JDK builds lack it.

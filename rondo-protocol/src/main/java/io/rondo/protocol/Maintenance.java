@@ -1,0 +1,91 @@
+package io.rondo.protocol;
+
+import io.rondo.protocol.barrier.BarrierRounds;
+import io.rondo.protocol.barrier.Checkpointer;
+import io.rondo.protocol.barrier.Completion;
+import io.rondo.protocol.barrier.Watermarks;
+import io.rondo.protocol.catchup.CatchUp;
+import io.rondo.protocol.replica.StorageGuard;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import java.util.List;
+
+/**
+ * The periodic work of an engine. Each tick visits a tenth of the ranges, because their state is rarely in the processor's
+ * cache and a visit to all would delay requests by milliseconds. Without work, it ticks once per barrier interval.
+ */
+final class Maintenance {
+    private static final int TICKS_PER_BARRIER_INTERVAL = 100;
+    private static final int TICKS_PER_PASS = 10;
+
+    private final Context context;
+    private final ReplicaState state;
+    private final BarrierRounds barriers;
+    private final Completion completion;
+    private final Watermarks watermarks;
+    private final CatchUp catchUp;
+    private final Checkpointer checkpointer;
+    private final StorageGuard storageGuard;
+    private Scheduler.Timer timer = Scheduler.Timer.NONE;
+    private int tickIndex;
+    /** The ticks that must still pass without work before the engine is idle. */
+    private int activeTickCount;
+
+    Maintenance(
+            Context context,
+            ReplicaState state,
+            BarrierRounds barriers,
+            Completion completion,
+            Watermarks watermarks,
+            CatchUp catchUp,
+            Checkpointer checkpointer,
+            StorageGuard storageGuard) {
+        this.context = context;
+        this.state = state;
+        this.barriers = barriers;
+        this.completion = completion;
+        this.watermarks = watermarks;
+        this.catchUp = catchUp;
+        this.checkpointer = checkpointer;
+        this.storageGuard = storageGuard;
+    }
+
+    /** Notes an input that may have created work. */
+    void wake() {
+        if (activeTickCount == 0) {
+            activeTickCount = TICKS_PER_PASS;
+            timer.cancel();
+            scheduleTick();
+        }
+    }
+
+    private void runTick() {
+        long nowMicros = context.getNowMicros();
+        storageGuard.update(nowMicros);
+        boolean hasWork = completion.retry();
+        boolean needsCatchUp = false;
+        List<RangeState> ranges = state.getRanges();
+        int stride = activeTickCount == 0 ? 1 : TICKS_PER_PASS;
+        tickIndex = (tickIndex + 1) % stride;
+        for (int index = tickIndex; index < ranges.size(); index += stride) {
+            RangeState range = ranges.get(index);
+            hasWork |= barriers.startIfDue(range, nowMicros);
+            watermarks.remindIfDue(range, nowMicros);
+            needsCatchUp |= !range.isCurrent();
+        }
+        hasWork |= needsCatchUp && catchUp.startSessions();
+        activeTickCount = hasWork ? TICKS_PER_PASS : Math.max(0, activeTickCount - 1);
+        checkpointer.checkpointIfDue(activeTickCount == 0);
+        scheduleTick();
+    }
+
+    private void scheduleTick() {
+        long intervalMicros = context.getSettings().barrierIntervalMicros();
+        timer = context.getScheduler()
+                .schedule(
+                        activeTickCount == 0 ? intervalMicros : intervalMicros / TICKS_PER_BARRIER_INTERVAL,
+                        this::runTick);
+    }
+}
