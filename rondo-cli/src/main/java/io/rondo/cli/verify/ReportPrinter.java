@@ -1,6 +1,6 @@
 package io.rondo.cli.verify;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
+import io.rondo.server.format.Json;
 import io.rondo.verify.check.Promise;
 import io.rondo.verify.check.Report;
 import io.rondo.verify.check.Violation;
@@ -13,8 +13,6 @@ import java.util.function.Function;
 
 /** Prints each report as it arrives, and a summary. Thread-safe. */
 final class ReportPrinter {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
-
     private final PrintWriter out;
     private final boolean json;
     private final List<Report> reports = new ArrayList<>();
@@ -28,7 +26,7 @@ final class ReportPrinter {
     synchronized void printReport(Report report, Path evidence) {
         reports.add(report);
         if (json) {
-            out.println(MAPPER.valueToTree(report).withObject("").put("evidence", evidence.toString()));
+            out.println(Json.MAPPER.valueToTree(report).withObject("").put("evidence", evidence.toString()));
         } else {
             out.printf(
                     "%s %s seed %d: %d faults, %d requests, %d unserved, attempts %s%n",

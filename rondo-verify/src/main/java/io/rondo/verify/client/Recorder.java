@@ -41,19 +41,23 @@ public final class Recorder {
     /** Creates a new keyspace with the workloads' tables and initial rows. */
     public Recorder(Connection connection, Timeline timeline, List<WorkloadType> workloadTypes, SplittableRandom random)
             throws IOException, InterruptedException {
+        // Otherwise the driver spends a second on its copy of the schema after each table.
+        connection.getSession().setSchemaMetadataEnabled(false);
         Keyspace keyspace = new Keyspace(connection.getSession(), "verify_" + System.currentTimeMillis());
         this.context = new RecordedRequest.Context(connection, keyspace, timeline);
         this.random = random;
         workloads = workloadTypes.stream()
                 .map(type -> type.createWorkload(keyspace))
                 .toList();
+        connection.getSession().setSchemaMetadataEnabled(null);
+        connection.getSession().refreshSchema();
         List<Supplier<Result>> attempts = new ArrayList<>();
         for (Workload workload : workloads) {
             workload.createSetupCalls()
                     .forEach(call -> attempts.add(
                             createDelivery(addRequest(call, Request.Phase.SETUP, true))::sendToRandomNode));
         }
-        retryUntilFinal(attempts);
+        retryUntilFinal(attempts, timeline.getMicros() + RETRY_TIMEOUT_MICROS);
     }
 
     /**
@@ -85,6 +89,7 @@ public final class Recorder {
      * others, and then reads every partition through every node.
      */
     public void auditCluster() throws IOException, InterruptedException {
+        long deadlineMicros = context.timeline().getMicros() + RETRY_TIMEOUT_MICROS;
         List<Supplier<Result>> resolutions = new ArrayList<>();
         List<Supplier<Result>> repetitions = new ArrayList<>();
         for (RecordedRequest request : requests) {
@@ -97,8 +102,8 @@ public final class Recorder {
                 repetitions.add(random.nextBoolean() ? delivery::queryStatus : delivery::sendToRandomNode);
             }
         }
-        retryUntilFinal(resolutions);
-        retryUntilFinal(repetitions);
+        retryUntilFinal(resolutions, deadlineMicros);
+        retryUntilFinal(repetitions, deadlineMicros);
 
         List<Supplier<Result>> reads = new ArrayList<>();
         for (int node : context.connection().getMembers()) {
@@ -109,7 +114,7 @@ public final class Recorder {
                 }
             }
         }
-        retryUntilFinal(reads);
+        retryUntilFinal(reads, deadlineMicros);
     }
 
     /** The requests that have been attempted. */
@@ -141,10 +146,10 @@ public final class Recorder {
     }
 
     /**
-     * Repeats each of {@code attempts} until it has a final result. Once one has timed out, the others are skipped, so that a
+     * Repeats each of {@code attempts} until it has a final result. Once one has failed after the deadline, the others are skipped, so that a
      * stalled cluster does not stall the run.
      */
-    private void retryUntilFinal(List<Supplier<Result>> attempts) throws IOException, InterruptedException {
+    private void retryUntilFinal(List<Supplier<Result>> attempts, long deadlineMicros) throws IOException, InterruptedException {
         Semaphore permits = new Semaphore(MAX_AUDITS_IN_FLIGHT);
         AtomicBoolean expired = new AtomicBoolean();
         List<Future<?>> tasks = new ArrayList<>();
@@ -152,7 +157,6 @@ public final class Recorder {
             for (int index = 0; index < attempts.size() && !expired.get(); index++) {
                 Supplier<Result> attempt = attempts.get(index);
                 tasks.add(Tasks.submitWithPermit(clients, permits, () -> {
-                    long deadlineMicros = context.timeline().getMicros() + RETRY_TIMEOUT_MICROS;
                     while (!attempt.get().isFinal()) {
                         if (context.timeline().getMicros() > deadlineMicros) {
                             expired.set(true);

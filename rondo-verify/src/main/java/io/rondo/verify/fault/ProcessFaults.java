@@ -1,5 +1,7 @@
 package io.rondo.verify.fault;
 
+import java.time.Duration;
+
 import io.rondo.verify.history.Fault;
 import java.io.IOException;
 import java.util.HashSet;
@@ -53,9 +55,10 @@ public final class ProcessFaults {
 
     public static void killAllNodes(FaultInjector injector, RandomGenerator random)
             throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
         killNodes(injector, injector.reserveNodes(Integer.MAX_VALUE, _ -> true, random), 0);
-        // Drivers reconnect with exponential backoff, and the next fault should meet their load.
-        Thread.sleep(LONG_HOLD_MILLIS / 2);
+        // A driver's exponential backoff keeps it away for up to the length of the outage again.
+        Thread.sleep(Duration.ofNanos(System.nanoTime() - startNanos).plusMillis(LONG_HOLD_MILLIS / 2));
     }
 
     /** Kills a node again and again while it replays its journal, announces its restart and catches up. */
