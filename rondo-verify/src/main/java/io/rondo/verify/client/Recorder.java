@@ -149,7 +149,8 @@ public final class Recorder {
      * Repeats each of {@code attempts} until it has a final result. Once one has failed after the deadline, the others are skipped, so that a
      * stalled cluster does not stall the run.
      */
-    private void retryUntilFinal(List<Supplier<Result>> attempts, long deadlineMicros) throws IOException, InterruptedException {
+    private void retryUntilFinal(List<Supplier<Result>> attempts, long deadlineMicros)
+            throws IOException, InterruptedException {
         Semaphore permits = new Semaphore(MAX_AUDITS_IN_FLIGHT);
         AtomicBoolean expired = new AtomicBoolean();
         List<Future<?>> tasks = new ArrayList<>();

@@ -1,9 +1,8 @@
 package io.rondo.verify.fault;
 
-import java.time.Duration;
-
 import io.rondo.verify.history.Fault;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
