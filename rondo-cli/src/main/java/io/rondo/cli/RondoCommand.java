@@ -3,6 +3,7 @@ package io.rondo.cli;
 import io.rondo.cli.admin.AdminCommand;
 import io.rondo.cli.bench.BenchCommand;
 import io.rondo.cli.cluster.ClusterCommand;
+import io.rondo.cli.shell.ShellCommand;
 import io.rondo.cli.verify.VerifyCommand;
 import io.rondo.server.config.ConfigException;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             VerifyCommand.class,
             SimulateCommand.class,
             DemoCommand.class,
+            ShellCommand.class,
             NodeCommand.class,
             ClusterCommand.class,
             AdminCommand.class,

@@ -13,6 +13,10 @@ statement
     | schemaStatement | roleStatement | unsupported
     ;
 
+// Only the shell starts at these two rules.
+wholeExpression : expression EOF ;
+copy : COPY name ('(' identifiers ')')? (FROM | TO) STRING (WITH properties)? ';'* EOF ;
+
 use : USE identifier ;
 truncate : TRUNCATE tableWord? name ;
 
@@ -126,7 +130,7 @@ tableElement
     ;
 tableOption : CLUSTERING ORDER BY '(' orderings ')' | COMPACT STORAGE | property ;
 properties : property (AND property)* ;
-property : identifier '=' expression ;
+property : (identifier | NULL) '=' expression ;
 
 alteration
     : ADD ifNotExists? (definition (',' definition)* | '(' definition (',' definition)* ')')  # addAlteration
@@ -161,7 +165,7 @@ resource : ALL KEYSPACES | KEYSPACE identifier | tableWord? name ;
 name : (keyspace=identifier '.')? object=identifier ;
 identifiers : identifier (',' identifier)* ;
 identifier
-    : IDENTIFIER | QUOTED_IDENTIFIER | NUMERIC_TYPE
+    : IDENTIFIER | QUOTED_IDENTIFIER | NUMERIC_TYPE | COPY
     | AGGREGATE | AGGREGATES | ALL | ANN | AS | BETWEEN | CAST | CLUSTER | CLUSTERING | COMMIT | COMPACT | CONTAINS
     | COUNTER | CUSTOM | DEFAULT | DISTINCT | END | EXISTS | FILTERING | FUNCTION | FUNCTIONS | GROUP | INTERNALS
     | JSON | KEY | KEYSPACES | LET | LIKE | LIST | NOSUPERUSER | ONLY | PARTITION | PASSWORD | PER | PERMISSION
@@ -194,6 +198,7 @@ COLUMNFAMILY : 'columnfamily' ;
 COMMIT : 'commit' ;
 COMPACT : 'compact' ;
 CONTAINS : 'contains' ;
+COPY : 'copy' ;
 COUNTER : 'counter' ;
 CREATE : 'create' ;
 CUSTOM : 'custom' ;

@@ -52,7 +52,7 @@ final class SchemaStatementBuilder {
     static Map<String, Expression> buildOptions(List<CqlParser.PropertyContext> properties) {
         Map<String, Expression> options = new LinkedHashMap<>();
         for (CqlParser.PropertyContext property : properties) {
-            String name = readIdentifier(property.identifier());
+            String name = property.identifier() == null ? "null" : readIdentifier(property.identifier());
             if (options.put(name, ExpressionBuilder.build(property.expression())) != null) {
                 throw StatementParser.createError(property.start, "property '" + name + "' is given twice");
             }

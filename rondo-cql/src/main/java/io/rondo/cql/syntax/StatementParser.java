@@ -41,6 +41,20 @@ public final class StatementParser {
 
     /** Parses {@code text}, or throws a {@link CqlException} that gives the position of the first error. */
     public static ParsedStatement parse(String text) {
+        CqlParser parser = createParser(text);
+        Statement statement = StatementBuilder.build(parser.root().statement());
+        if (parser.markerCount > MAX_MARKER_COUNT) {
+            throw CqlException.invalid(
+                    "The statement has " + parser.markerCount + " bind markers; the limit is " + MAX_MARKER_COUNT);
+        }
+        return new ParsedStatement(statement, parser.markerCount);
+    }
+
+    public static Expression parseExpression(String text) {
+        return ExpressionBuilder.build(createParser(text).wholeExpression().expression());
+    }
+
+    static CqlParser createParser(String text) {
         if (text.length() > MAX_STATEMENT_LENGTH) {
             throw CqlException.invalid(
                     "The statement has " + text.length() + " characters; the limit is " + MAX_STATEMENT_LENGTH);
@@ -48,12 +62,7 @@ public final class StatementParser {
         CqlParser parser = new CqlParser(readTokens(text));
         parser.removeErrorListeners();
         parser.addErrorListener(ERROR_LISTENER);
-        Statement statement = StatementBuilder.build(parser.root().statement());
-        if (parser.markerCount > MAX_MARKER_COUNT) {
-            throw CqlException.invalid(
-                    "The statement has " + parser.markerCount + " bind markers; the limit is " + MAX_MARKER_COUNT);
-        }
-        return new ParsedStatement(statement, parser.markerCount);
+        return parser;
     }
 
     static CqlException createError(Token token, String message) {

@@ -1,0 +1,89 @@
+package io.rondo.cli.shell;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.ResultSet;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import io.rondo.cli.CommandException;
+import io.rondo.cql.syntax.CopyStatement;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVPrinter;
+
+/** {@code COPY TO}. The file appears only once it is complete. */
+final class CsvExport {
+    private static final Pattern FORMULA = Pattern.compile("\\s*[-+=@]");
+
+    private final CqlSession session;
+    private final CopyOptions options;
+    private final CopyTarget target;
+    private final Path file;
+    private final PrintWriter messages;
+    private long formulaCount;
+
+    CsvExport(CqlSession session, CopyStatement statement, PrintWriter messages) {
+        this.session = session;
+        this.messages = messages;
+        options = CopyOptions.parse(statement);
+        target = CopyTarget.resolve(session, statement);
+        file = Path.of(statement.file()).toAbsolutePath();
+    }
+
+    void run() throws IOException {
+        if (Files.exists(file) && !(options.overwrites() && Files.isRegularFile(file))) {
+            throw new CommandException(file + " exists; WITH OVERWRITE = true replaces a regular file");
+        }
+        Path partialFile = Files.createTempFile(file.getParent(), "copy-", ".partial");
+        try {
+            CopyProgress progress = new CopyProgress("Exported", messages);
+            try (CSVPrinter printer = options.format().print(partialFile, options.encoding())) {
+                writeRows(printer, progress);
+            }
+            Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+            progress.report();
+        } catch (CharacterCodingException e) {
+            throw new CommandException(
+                    "the table has text that the encoding " + options.encoding() + " cannot represent", e);
+        } finally {
+            Files.deleteIfExists(partialFile);
+        }
+        if (formulaCount > 0 && !options.escapesFormulas()) {
+            messages.println("Warning: a spreadsheet would run " + formulaCount
+                    + " text values as formulas; for one, export WITH SPREADSHEET = true");
+        }
+    }
+
+    private void writeRows(CSVPrinter printer, CopyProgress progress) throws IOException {
+        if (options.hasHeader()) {
+            printer.printRecord(target.columns().stream()
+                    .map(column -> escapeFormula(column.getName().asInternal()))
+                    .toList());
+        }
+        ResultSet rows = session.execute(SimpleStatement.newInstance(
+                        "SELECT " + CopyTarget.formatNames(target.columns()) + " FROM " + target.formatTableName())
+                .setIdempotent(true));
+        List<CellText> cells = CellText.forColumns(rows.getColumnDefinitions());
+        for (Row row : rows) {
+            for (int index = 0; index < cells.size(); index++) {
+                String text = cells.get(index).format(row, index);
+                printer.print(text != null && cells.get(index).isText() ? escapeFormula(text) : text);
+            }
+            printer.println();
+            progress.addRow();
+        }
+    }
+
+    private String escapeFormula(String text) {
+        if (!FORMULA.matcher(text).lookingAt()) {
+            return text;
+        }
+        formulaCount++;
+        return options.escapesFormulas() ? "'" + text : text;
+    }
+}

@@ -1,0 +1,185 @@
+package io.rondo.cli.shell;
+
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
+import io.rondo.cli.CommandException;
+import io.rondo.cql.CqlException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the rows of a CSV file as serialized values. Every error is a {@link CommandException} that names the line. */
+final class CsvRows implements AutoCloseable {
+    private static final char BYTE_ORDER_MARK = '\uFEFF';
+    private static final String LAYOUT_HINT = "see the options HEADER, DELIMITER, SKIPROWS and ENCODING";
+
+    private final Path file;
+    private final CopyOptions options;
+    private final CopyTarget target;
+    private final BufferedReader reader;
+    private final CSVParser parser;
+    private final Iterator<CSVRecord> records;
+    private final List<ColumnMetadata> columns = new ArrayList<>();
+    private final List<CellText> cells = new ArrayList<>();
+
+    /** The field that holds each column. Other fields have no heading, and must be empty. */
+    private final List<Integer> fieldIndexes = new ArrayList<>();
+
+    private long lineNumber = 1;
+
+    CsvRows(Path file, CopyOptions options, CopyTarget target) throws IOException {
+        this.file = file;
+        this.options = options;
+        this.target = target;
+        reader = Files.newBufferedReader(file, options.encoding());
+        parser = options.format().parse(reader);
+        records = parser.iterator();
+    }
+
+    /** Reads up to the first row, and returns the columns in the order of each row's values. */
+    List<ColumnMetadata> readHeader() {
+        skipPreamble();
+        if (options.hasHeader()) {
+            CSVRecord header = readRecord();
+            if (header == null) {
+                throw createError("the file has no header");
+            }
+            for (int index = 0; index < header.size(); index++) {
+                if (!isEmpty(header.get(index))) {
+                    addColumn(findColumn(header.get(index)), index);
+                }
+            }
+        } else {
+            target.columns().forEach(column -> addColumn(column, columns.size()));
+        }
+        if (!columns.containsAll(target.table().getPrimaryKey())) {
+            throw createError("the columns must include the primary key ("
+                    + CopyTarget.formatNames(target.table().getPrimaryKey()) + ")");
+        }
+        return columns;
+    }
+
+    /** The next row, or null at the end of the file. */
+    @Nullable
+    List<@Nullable ByteBuffer> readRow() {
+        CSVRecord record = readRecord();
+        if (record == null) {
+            return null;
+        }
+        if (record.size() <= fieldIndexes.getLast() || (record.size() > columns.size() && hasUnexpectedField(record))) {
+            throw createError("expected " + (fieldIndexes.getLast() + 1) + " fields, but found " + record.size() + "; "
+                    + LAYOUT_HINT);
+        }
+        if (IntStream.range(0, columns.size())
+                .allMatch(index -> isHeading(record.get(fieldIndexes.get(index)), columns.get(index)))) {
+            throw createError("this row is a header; remove it, or see the option HEADER");
+        }
+        List<@Nullable ByteBuffer> values = new ArrayList<>(columns.size());
+        for (int index = 0; index < columns.size(); index++) {
+            try {
+                values.add(cells.get(index).parse(record.get(fieldIndexes.get(index))));
+            } catch (CqlException e) {
+                throw createError("column " + columns.get(index).getName() + ": " + e.getMessage());
+            }
+        }
+        return values;
+    }
+
+    /** The line on which the last record read starts. */
+    long getLineNumber() {
+        return lineNumber;
+    }
+
+    CommandException createError(String message) {
+        return new CommandException(file + ", line " + lineNumber + ": " + message);
+    }
+
+    @Override
+    public void close() throws IOException {
+        parser.close();
+    }
+
+    private void skipPreamble() {
+        try {
+            reader.mark(1);
+            if (reader.read() != BYTE_ORDER_MARK) {
+                reader.reset();
+            }
+            int skippedCount = 0;
+            while (skippedCount < options.skippedLineCount() && reader.readLine() != null) {
+                skippedCount++;
+            }
+        } catch (IOException e) {
+            throw createReadError(e);
+        }
+    }
+
+    private @Nullable CSVRecord readRecord() {
+        try {
+            while (true) {
+                lineNumber = options.skippedLineCount() + parser.getCurrentLineNumber() + 1;
+                if (!records.hasNext()) {
+                    return null;
+                }
+                CSVRecord record = records.next();
+                if (!record.stream().allMatch(CsvRows::isEmpty)) {
+                    return record;
+                }
+            }
+        } catch (UncheckedIOException e) {
+            throw createReadError(requireNonNull(e.getCause()));
+        }
+    }
+
+    private CommandException createReadError(IOException cause) {
+        return cause instanceof CharacterCodingException
+                ? new CommandException(file + " is not " + options.encoding()
+                        + " text; name its encoding, as in WITH ENCODING = 'windows-1252' or 'UTF-16'")
+                : createError(cause.getMessage() + "; " + LAYOUT_HINT);
+    }
+
+    private ColumnMetadata findColumn(String heading) {
+        return Stream.concat(
+                        target.columns().stream()
+                                .filter(column -> column.getName().asInternal().equals(heading)),
+                        target.columns().stream().filter(column -> isHeading(heading, column)))
+                .findFirst()
+                .orElseThrow(() -> createError("the heading '%.100s' is none of the columns (%s); %s"
+                        .formatted(heading, CopyTarget.formatNames(target.columns()), LAYOUT_HINT)));
+    }
+
+    private void addColumn(ColumnMetadata column, int fieldIndex) {
+        if (columns.contains(column)) {
+            throw createError("column " + column.getName() + " occurs twice");
+        }
+        columns.add(column);
+        cells.add(new CellText(column.getType()));
+        fieldIndexes.add(fieldIndex);
+    }
+
+    private boolean hasUnexpectedField(CSVRecord record) {
+        return IntStream.range(0, record.size())
+                .anyMatch(index -> !fieldIndexes.contains(index) && !isEmpty(record.get(index)));
+    }
+
+    private static boolean isHeading(@Nullable String field, ColumnMetadata column) {
+        return field != null && field.strip().equalsIgnoreCase(column.getName().asInternal());
+    }
+
+    private static boolean isEmpty(@Nullable String field) {
+        return field == null || field.isBlank();
+    }
+}

@@ -1,0 +1,172 @@
+package io.rondo.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import io.rondo.cli.TestCluster.CommandResult;
+import io.rondo.cli.shell.SchemaCompleter;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jline.reader.Candidate;
+import org.jline.reader.impl.DefaultParser;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShellIT {
+    @TempDir
+    static Path directory;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = new TestCluster(directory.resolve("cluster"));
+        cluster.start("--nodes 3");
+        TestCluster.runSuccessfully("shell", "--host", cluster.getHost(1), "-e", """
+                CREATE KEYSPACE shop WITH replication = {'class': 'NetworkTopologyStrategy'};
+                USE shop;
+                CREATE TABLE people (id int PRIMARY KEY, name text, born date)""");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void removePeople() {
+        run("TRUNCATE people");
+    }
+
+    @Test
+    void printsTablesAndJson() {
+        String select = "SELECT id, name, born FROM people WHERE id = 1;";
+        assertThat(run("INSERT INTO people (id, name) VALUES (1, 'a;\n\u001b[2J'); " + select))
+                .isEqualTo("""
+                id  name         born
+                1   a;\\n\\x1b[2J  null
+
+                (1 row)
+                """);
+        assertThat(runShell("--json", "-e", select).output())
+                .isEqualTo("{\"id\":1,\"name\":\"a;\\n\\u001B[2J\",\"born\":null}\n");
+    }
+
+    @Test
+    void scriptStopsAtTheFirstError() throws IOException {
+        Path script = write(
+                "\uFEFFINSERT INTO people (id) VALUES (1);\r\nSELECT nothing FROM people;\r\nINSERT INTO people (id) VALUES (2);\r\n");
+        CommandResult result = runShell("-f", script.toString());
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.output()).contains("statement at line 2: Undefined column name nothing");
+        assertThat(run("SELECT id FROM people")).contains("(1 row)");
+    }
+
+    @Test
+    void exportAndImportPreserveEveryValue() throws IOException {
+        String definition = """
+                (k text, c int, s text STATIC, "Note" text, b blob, d decimal, f double, t timestamp, day date, h time, span duration,
+                 u uuid, ip inet, ok boolean, m map<text, frozen<list<int>>>, a address, p tuple<int, timestamp>, PRIMARY KEY (k, c));""";
+        run("CREATE TYPE address (\"Street\" text, number int); CREATE TABLE source " + definition
+                + "CREATE TABLE copy " + definition + """
+                INSERT INTO source (k, c, s, "Note", b, d, f, t, day, h, span, u, ip, ok, m, a, p) VALUES (
+                  'é,"x"\r\n', 1, ' padded ', '', 0x00ff, 1.50, NaN, '1969-07-20 20:17:40.123', '1900-02-28', '08:12:54.123456789', 1mo2d3h,
+                  123e4567-e89b-12d3-a456-426614174000, '::1', true, {'it''s': [1, 2]}, {"Street": 'a,b'}, (null, 5));
+                INSERT INTO source (k, c, "Note", b) VALUES ('formula', 2, '=1+1', 0x);
+                INSERT INTO source (k, s) VALUES ('static only', 'x');""");
+        Path file = directory.resolve("source.csv");
+        assertThat(run("COPY source TO '" + file + "'")).contains("Exported 3 rows", "1 text values as formulas");
+        assertThat(run("COPY copy FROM '" + file + "'")).contains("Imported 3 rows");
+        assertThat(run("SELECT JSON * FROM copy")).contains("(3 rows)").isEqualTo(run("SELECT JSON * FROM source"));
+
+        assertThat(runShell("-e", "COPY source TO '" + file + "'").output()).contains("exists");
+        run("COPY source (\"Note\") TO '" + file + "' WITH OVERWRITE = true AND SPREADSHEET = true");
+        assertThat(Files.readString(file)).contains("\"'=1+1\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,name,born\n1,Zoë,2001-02-03\n",
+                "\uFEFF Born ,ID,name,,\r\n\r\n 2001-02-03 , 1,\"Zoë\",,\r\n,,,,\r\n",
+                "id,name,born\n1,first,\n1,second,\n1,Zoë,2001-02-03"
+            })
+    void importsFilesAsPeopleSaveThem(String text) throws IOException {
+        run("COPY people FROM '" + write(text) + "'");
+        assertThat(run("SELECT id, name, born FROM people")).contains("1   Zoë   2001-02-03", "(1 row)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            id,name,born/1,a,/x,b,          | line 3: column id: Cannot parse 'x'
+            id,name,born/1,a,/2,b,45293     | line 3: column born: the number 45293 is ambiguous
+            id,name,born/1,a,/,b,           | line 3: the primary key column id is empty
+            id,name,born/1,a,/2,b,,c        | line 3: expected 3 fields, but found 4
+            id,name,born/1,a,/2,"b,         | line 3:
+            id;name;born/1;a;               | DELIMITER
+            name/a                          | must include the primary key (id)
+            """)
+    void badFileImportsNothing(String text, String expected) throws IOException {
+        CommandResult result = runShell("-e", "COPY people FROM '" + write(text.replace('/', '\n')) + "'");
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.output()).contains(expected);
+        assertThat(run("SELECT id FROM people")).contains("(0 rows)");
+    }
+
+    @Test
+    void optionsDescribeOtherLayouts() throws IOException {
+        String copy = "COPY people (name, id, born) FROM '"
+                + Files.writeString(directory.resolve("latin.csv"), "Report\nZoë;1;N/A\n", StandardCharsets.ISO_8859_1)
+                + "'";
+        assertThat(runShell("-e", copy).output()).contains("is not UTF-8 text");
+        run(
+                copy
+                        + " WITH HEADER = false AND SKIPROWS = 1 AND DELIMITER = ';' AND NULL = 'N/A' AND ENCODING = 'ISO-8859-1'");
+        assertThat(run("SELECT id, name, born FROM people")).contains("1   Zoë   null");
+    }
+
+    @Test
+    void completesNamesAndKeywords() {
+        try (CqlSession session =
+                cluster.createSessionBuilder(1).withKeyspace("shop").build()) {
+            assertThat(complete(session, "SELECT * FROM pe"))
+                    .contains("people", "shop.people")
+                    .doesNotContain("WHERE");
+            assertThat(complete(session, "SELECT * FROM people WHERE (b")).contains("born", "LIMIT");
+            assertThat(complete(session, "USE s")).containsExactly("shop");
+        }
+    }
+
+    private static List<String> complete(CqlSession session, String line) {
+        List<Candidate> candidates = new ArrayList<>();
+        new SchemaCompleter(session).complete(null, new DefaultParser().parse(line, line.length()), candidates);
+        return candidates.stream().map(Candidate::value).toList();
+    }
+
+    private static Path write(String text) throws IOException {
+        return Files.writeString(directory.resolve("input"), text);
+    }
+
+    private static CommandResult runShell(String... arguments) {
+        return TestCluster.runRondo(
+                Stream.concat(Stream.of("shell", "--host", cluster.getHost(2), "-k", "shop"), Stream.of(arguments))
+                        .toArray(String[]::new));
+    }
+
+    private static String run(String statements) {
+        CommandResult result = runShell("-e", statements);
+        assertThat(result.exitCode()).as(result.output()).isZero();
+        return result.output();
+    }
+}
