@@ -37,3 +37,17 @@ all others come from a token bucket of 50 a second. The bucket also covers calle
 
 A test under CPU starvation then showed that an attempt sent just before the deadline turned a run of definite refusals
 into an unknown outcome. No attempt now starts in the last quarter of the timeout.
+
+## Measurements
+
+Three local nodes with two event loops each, `bench --players 20000 --rate 6000 --rondo-client`, one node failed after 3 of
+8 s. The machine had a load average of 43 to 59 on 32 vCPUs. No run had an error or a wrong answer.
+
+| Fault | CPUs, shared with other work | Slowest request in the second of the fault, ms | In the run, ms |
+|---|---|---|---|
+| SIGSTOP | 16 | 32 | 45 |
+| SIGKILL | 16 | 932 | 983 |
+| SIGKILL | 32 | 48 | 48 |
+| SIGKILL | 32 | 23 | 23 |
+
+In the slow run, latency had already reached 348 ms in the second before the kill, which points to CPU starvation. That was not confirmed.
