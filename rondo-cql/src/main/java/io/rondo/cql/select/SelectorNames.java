@@ -20,7 +20,7 @@ public final class SelectorNames {
             case Expression.Marker _ -> "?";
             case Expression.Literal literal ->
                 switch (literal.kind()) {
-                    case STRING -> "'" + literal.text().replace("'", "''") + "'";
+                    case STRING -> "'" + literal.text() + "'";
                     case BLOB -> "0x" + literal.text();
                     default -> literal.text();
                 };

@@ -79,8 +79,13 @@ public final class Conversions {
 
     /** A date, timestamp or bigint. */
     static byte[] fromUnixMillis(DataType type, long millis) {
-        return type == DATE
-                ? Literals.toDate(Math.clamp(millis / MILLIS_PER_DAY, Integer.MIN_VALUE, Integer.MAX_VALUE))
-                : Values.ofLong(millis);
+        if (type != DATE) {
+            return Values.ofLong(millis);
+        }
+        long epochDay = millis / MILLIS_PER_DAY;
+        if (epochDay != (int) epochDay) {
+            throw invalid("The timestamp " + millis + " is out of range and cannot be cast to date");
+        }
+        return Literals.toDate(epochDay);
     }
 }

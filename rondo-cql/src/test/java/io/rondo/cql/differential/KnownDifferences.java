@@ -32,29 +32,33 @@ final class KnownDifferences {
             return Optional.of("Rondo has a function overload that Cassandra lacks");
         }
         if (cassandra.error().isEmpty() && rondo.message().contains("cannot be cast")) {
-            return Optional.of("Cassandra casts by reinterpreting bytes");
+            return Optional.of("Cassandra casts by reinterpreting or truncating bytes");
         }
         if (areBothAnswered && cassandra.columns().contains("LegacyTimeUUIDType")) {
             return Optional.of("Cassandra reports an internal type");
         }
-        if (rondo.error().isEmpty() && cassandra.message().matches("Multi-?column.*filter.*")) {
-            return Optional.of("Rondo filters by multi-column relations");
+        if (rondo.error().isEmpty()
+                && cassandra.message().matches("Multi-?column.*filter.*|.*non-collection column c\\d")) {
+            return Optional.of("Rondo accepts a filter on clustering columns that Cassandra refuses");
         }
-        if (areBothAnswered && rondo.rows().isEmpty() && cql.matches(".*token.* AND token.* AND p0 (=|IN) .*")) {
-            return Optional.of("Cassandra wraps an empty token range around the ring when the key is also given");
+        if (areBothAnswered
+                && cql.matches(".*WHERE (token.* AND token.*|token\\S* <= -9223372036854775808.*) AND p0 (=|IN) .*")) {
+            return Optional.of("Cassandra gives token bounds another meaning when the key is also given");
         }
-        if ((cassandra.isNotApplied() || (cassandra.error().isEmpty() && cql.contains("IN ()")))
-                && INVALID_VALUE.matcher(rondo.message()).find()) {
+        if (!statement.isSelect()
+                && cassandra.error().isEmpty()
+                && cql.contains("IN ()")
+                && rondo.message().matches("A TTL must be.*|The statement must restrict every.*")) {
+            return Optional.of("Rondo validates a write that selects no row");
+        }
+        if (cassandra.error().equals("SyntaxError") && rondo.error().startsWith("Invalid") && cql.contains("] IN (")) {
+            return Optional.of("of two errors, each server reports another");
+        }
+        if (cassandra.isNotApplied() && INVALID_VALUE.matcher(rondo.message()).find()) {
             return Optional.of("Rondo validates values before conditions");
         }
         if (cassandra.isNotApplied() && rondo.isNotApplied() && hasOnlyStaticConditions(cql)) {
             return Optional.of("a failed static condition shows no other row");
-        }
-        if (cql.contains("[")
-                && cassandra.message().contains("list")
-                && cassandra.error().startsWith("Invalid")
-                && rondo.isNotApplied()) {
-            return Optional.of("Rondo tests conditions before list indexes");
         }
         return Optional.empty();
     }

@@ -15,6 +15,9 @@ final class WriteGenerator {
     private final Chooser chooser;
     private final ClauseGenerator clauses;
 
+    /** Whether the current candidate removes list elements, or addresses them by index. */
+    private boolean readsList;
+
     WriteGenerator(TableSample table, Chooser chooser) {
         this.table = table;
         this.chooser = chooser;
@@ -22,6 +25,18 @@ final class WriteGenerator {
     }
 
     String generate() {
+        while (true) {
+            readsList = false;
+            String cql = generateCandidate();
+            // In a conditional request, Cassandra takes the lists of a row that no condition tests to be empty.
+            boolean mayReadUntestedRow = cql.startsWith("BEGIN") ? cql.contains(" IF ") : cql.matches(".* IF s\\d.*");
+            if (!readsList || !mayReadUntestedRow) {
+                return cql;
+            }
+        }
+    }
+
+    private String generateCandidate() {
         if (chooser.isChosen(10)
                 && !table.hasCounters()
                 && !table.clusteringKey().isEmpty()) {
@@ -126,6 +141,7 @@ final class WriteGenerator {
             if (chooser.isChosen(65)) {
                 return name + " = " + name + " + " + clauses.generateValue(type);
             }
+            readsList |= type.kind() == TypeSample.Kind.LIST;
             return name + " = " + name + " - "
                     + (type.kind() == TypeSample.Kind.MAP
                             ? GeneratedStatement.markValue(
@@ -137,9 +153,9 @@ final class WriteGenerator {
     }
 
     private ClauseGenerator.Part generateTarget(ColumnSample column) {
-        return chooser.isChosen(column.type().isMultiCell() ? 45 : 3)
-                ? clauses.generatePart(column)
-                : new ClauseGenerator.Part(column.name(), column.type());
+        boolean isPart = chooser.isChosen(column.type().isMultiCell() ? 45 : 3);
+        readsList |= isPart && column.type().kind() == TypeSample.Kind.LIST;
+        return isPart ? clauses.generatePart(column) : new ClauseGenerator.Part(column.name(), column.type());
     }
 
     private String generateCondition(boolean isConditional, boolean prefersStatic) {
