@@ -323,13 +323,15 @@ public final class Engine implements Database {
         resolver.onDecision(decision);
     }
 
-    /** The watermark goes along, in case what the sender lacks has been evicted. */
+    /** The watermark goes along if what the sender lacks may have been evicted. */
     private void onFetch(Address sender, Fetch fetch) {
         RangeState range = state.findRangeOfToken(fetch.token());
         if (range != null) {
             decisions.onFetch(sender, range, fetch);
             resolver.onFetch(sender, fetch);
-            watermarks.reportTo(sender.nodeId(), range, false);
+            if (fetch.reachesBelow(range.getWatermarkMicros())) {
+                watermarks.reportTo(sender.nodeId(), range, false);
+            }
         }
     }
 

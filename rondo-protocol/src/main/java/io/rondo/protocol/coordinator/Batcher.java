@@ -8,6 +8,7 @@ import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -25,6 +26,9 @@ public final class Batcher {
     private static final int MAX_BATCH_EXTRA_TOKENS = 256;
     /** Bounds the replica's memory while barriers cannot pass. */
     private static final int MAX_TXNS_IN_MEMORY = 1 << 20;
+
+    /** A token with this many overdue transactions accepts no more, which could only time out and lengthen its backlog. */
+    private static final int MAX_OVERDUE_TXNS = 32;
 
     private final Context context;
     private final ReplicaState state;
@@ -45,7 +49,8 @@ public final class Batcher {
         int usedCount = requestCount + (queue == null ? 0 : queue.waiting.size() / 3);
         if (usedCount >= context.getSettings().maxRequests()
                 || state.getTxnCount() >= MAX_TXNS_IN_MEMORY
-                || context.getHost().rowStore().isBacklogged()) {
+                || context.getHost().rowStore().isBacklogged()
+                || hasStalledToken(command)) {
             context.fail(callback, Failure.OVERLOADED);
             return;
         }
@@ -56,6 +61,18 @@ public final class Batcher {
         requestCount++;
         queue.waiting.add(new Request(command, callback, context.getNowMicros()));
         queue.scheduleFlush();
+    }
+
+    private boolean hasStalledToken(Command command) {
+        for (long token : command.getTokens()) {
+            TokenState tokenState = state.findToken(token);
+            if (tokenState != null
+                    && tokenState.getRange().isCurrent()
+                    && tokenState.countOverdue() >= MAX_OVERDUE_TXNS) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void fail(Request request, Failure failure) {

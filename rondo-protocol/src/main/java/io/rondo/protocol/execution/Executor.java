@@ -29,6 +29,13 @@ import org.jspecify.annotations.Nullable;
  * transaction then executes too, so that a chain of conflicting transactions costs no round trip per link.
  */
 public final class Executor {
+    private enum Role {
+        COORDINATOR,
+        SUBSTITUTE,
+        /** A replica that executes on its own rows, and sends nothing. */
+        REPLICA
+    }
+
     private final Context context;
     private final ReplicaState state;
     private final RowSource rowSource;
@@ -48,7 +55,7 @@ public final class Executor {
      * @return for each token, the node that should send its rows with its vote, or 0
      */
     public long[] prepare(TxnId id, Program program, Shards[] shards) {
-        Execution execution = new Execution(id, program, true);
+        Execution execution = new Execution(id, program, Role.COORDINATOR);
         executions.put(id, execution);
         long[] tokens = program.getTokens();
         long[] readerNodeIds = new long[tokens.length];
@@ -71,13 +78,21 @@ public final class Executor {
         if (execution != null) {
             execution.start(commit);
         } else if (commit.tokens().length == 1 && rowSource.findReadableRange(commit.tokens()[0]) != null) {
-            execute(commit, false);
+            execute(commit, Role.REPLICA);
         }
     }
 
-    /** Executes {@code commit} in place of a coordinator that has not sent the outcome. */
+    /**
+     * Executes {@code commit} in place of a coordinator that has not sent the outcome. The caller sets the pace: each
+     * further call requests the missing rows again.
+     */
     public void execute(Commit commit) {
-        execute(commit, true);
+        Execution execution = executions.get(commit.id());
+        if (execution == null) {
+            execute(commit, Role.SUBSTITUTE);
+        } else if (execution.role == Role.SUBSTITUTE) {
+            execution.requestMissingRows();
+        }
     }
 
     public void onRows(Rows message) {
@@ -99,12 +114,12 @@ public final class Executor {
         }
     }
 
-    private void execute(Commit commit, boolean shouldBroadcast) {
+    private void execute(Commit commit, Role role) {
         TxnState txn = state.findTxn(commit.id());
         if (txn != null && !txn.hasOutcome() && !executions.containsKey(commit.id())) {
             Program program =
                     Program.decode(commit.definition(), context.getHost().commandDecoder());
-            Execution execution = new Execution(commit.id(), program, shouldBroadcast);
+            Execution execution = new Execution(commit.id(), program, role);
             executions.put(commit.id(), execution);
             execution.start(commit);
         }
@@ -121,7 +136,7 @@ public final class Executor {
     private final class Execution {
         final TxnId id;
         final Program program;
-        final boolean shouldBroadcast;
+        final Role role;
         /** Before the commit, early rows that may prove outdated; after it, exact rows. */
         final @Nullable TokenRows[] inputs;
 
@@ -132,15 +147,15 @@ public final class Executor {
         Commit commit;
 
         Scheduler.Timer retry = Scheduler.Timer.NONE;
-        long deadlineMicros;
+
         int missingCount;
         int retryCount;
         boolean isFinished;
 
-        Execution(TxnId id, Program program, boolean shouldBroadcast) {
+        Execution(TxnId id, Program program, Role role) {
             this.id = id;
             this.program = program;
-            this.shouldBroadcast = shouldBroadcast;
+            this.role = role;
             this.inputs = new TokenRows[program.getTokens().length];
             this.isReadingLocally = new boolean[inputs.length];
             this.triedMasks = new int[inputs.length];
@@ -162,7 +177,6 @@ public final class Executor {
                 context.count(Event.ROWS_READ_EARLY);
                 finish(decision);
             } else {
-                deadlineMicros = context.createDeadlineMicros();
                 requestMissingRows();
             }
         }
@@ -200,24 +214,25 @@ public final class Executor {
             return true;
         }
 
-        private void requestMissingRows() {
-            if (context.getNowMicros() >= deadlineMicros) {
-                cancel(id);
-                return;
-            }
+        /** The proposal cancels a coordinator's execution. Any other ends a request timeout after its last request. */
+        void requestMissingRows() {
             for (int index = 0; index < inputs.length && !isFinished; index++) {
                 if (inputs[index] == null) {
                     requestRows(requireNonNull(commit), index);
                 }
             }
-            if (!isFinished) {
+            retry.cancel();
+            if (!isFinished && role != Role.COORDINATOR) {
+                retry = context.getScheduler().schedule(context.getSettings().requestTimeoutMicros(), () -> cancel(id));
+            } else if (!isFinished) {
                 long timeoutMicros = context.getPeers()
                         .getTimeoutMicros(context.getRing().getShards(program.getTokens(), id.getEpoch()));
                 retry = context.getScheduler()
                         .schedule(
-                                context.getPeers().getBackoffMicros(timeoutMicros, retryCount++ / 2),
+                                context.getPeers().getBackoffMicros(timeoutMicros, retryCount / 2),
                                 this::requestMissingRows);
             }
+            retryCount++;
         }
 
         /** Reads locally if possible. Once that has taken a timeout, other replicas are asked too, in turn. */
@@ -225,14 +240,17 @@ public final class Executor {
             long token = program.getTokens()[index];
             ReadRows request = new ReadRows(
                     id, decision.micros(), token, decision.dependencies().get(index), program.getSpans(index));
-            if (!isReadingLocally[index] && rowSource.findReadableRange(token) != null) {
+            boolean isReadable = rowSource.findReadableRange(token) != null;
+            if (isReadable && !isReadingLocally[index]) {
                 isReadingLocally[index] = true;
                 rowSource.readExactly(request, rows -> {
+                    isReadingLocally[index] = false;
                     if (rows != null) {
                         offerRows(rows, true);
                     }
                 });
-            } else if (shouldBroadcast) {
+            }
+            if (role != Role.REPLICA && inputs[index] == null && (!isReadable || retryCount > 0)) {
                 Shards shards = context.getRing().getShards(context.getRing().getRange(token));
                 if (selectReader(token, shards, triedMasks[index]) == 0) {
                     triedMasks[index] = 0;
@@ -259,7 +277,7 @@ public final class Executor {
                 return;
             }
             context.deliverLocally(outcome);
-            if (shouldBroadcast) {
+            if (role != Role.REPLICA) {
                 context.broadcast(outcome);
             }
         }

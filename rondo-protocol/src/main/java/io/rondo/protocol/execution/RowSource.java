@@ -17,16 +17,21 @@ import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenRows;
 import io.rondo.protocol.txn.TxnId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the input of a transaction from this engine's rows, for an execution here or elsewhere. */
 public final class RowSource {
+    private record RemoteRead(Address sender, TxnId id, long token) {}
+
     private final Context context;
     private final ReplicaState state;
     private final Waits waits;
     private final DecisionSource decisions;
+    private final Set<RemoteRead> remoteReads = new HashSet<>();
 
     public RowSource(Context context, ReplicaState state, Waits waits, DecisionSource decisions) {
         this.context = context;
@@ -67,8 +72,14 @@ public final class RowSource {
         }
     }
 
+    /** A repeated request joins the one that still waits for its dependencies. */
     public void onReadRows(Address sender, ReadRows request) {
+        RemoteRead read = new RemoteRead(sender, request.id(), request.token());
+        if (!remoteReads.add(read)) {
+            return;
+        }
         readExactly(request, rows -> {
+            remoteReads.remove(read);
             if (rows != null) {
                 sendRows(sender, request.id(), rows, true);
             } else {

@@ -14,6 +14,12 @@ public record Fetch(long token, List<TxnId> ids, Timestamp after, Timestamp thro
         return new long[] {token};
     }
 
+    /** Whether the request concerns anything below {@code micros}. */
+    public boolean reachesBelow(long micros) {
+        return (through.isAfter(after) && after.micros() < micros)
+                || ids.stream().anyMatch(id -> id.micros() < micros);
+    }
+
     @Override
     public void writeTo(ByteBuf buffer) {
         buffer.writeLong(token);

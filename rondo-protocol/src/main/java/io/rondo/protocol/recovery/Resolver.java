@@ -28,6 +28,8 @@ import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,13 +41,25 @@ import org.jspecify.annotations.Nullable;
  * Unblocks waiters. It first asks the replicas for a decision, which disturbs nobody. It recovers the transaction once the
  * coordinator is suspected or has had ample time, staggered by rank and with random backoff. It acts only when called, so
  * a transaction that nobody waits for costs nothing.
+ *
+ * <p>Its traffic does not grow with a backlog: requests pass through an {@link AttemptWindow}, and of the committed
+ * transactions on a token only the lowest is executed, whose outcome then starts the next.
  */
 public final class Resolver implements Waits.Unblocker {
     private static final int TIMEOUTS_BEFORE_PREEMPTING = 6;
     private static final int TIMEOUTS_PER_RECOVERY = 3;
 
-    private static final class Resolution {
-        final long startMicros;
+    private final class Resolution {
+        final TxnId id;
+        final long startMicros = context.getNowMicros();
+        final AttemptWindow.Task task;
+
+        /** The tokens on which the transaction has become the lowest, each of which restarted the backoff once. */
+        final LongSet advancedTokens = new LongArraySet(0);
+
+        /** The token on which it was last awaited. */
+        long token;
+
         long lastCallMicros;
         long nextFetchMicros;
         long nextRecoveryMicros;
@@ -53,6 +67,9 @@ public final class Resolver implements Waits.Unblocker {
         int fetchCount;
         int recoveryCount;
         boolean hasSeenNoRecord;
+        boolean isCoordinatorWaiting;
+        boolean isCommitted;
+        boolean hasWholeOutcome;
 
         @Nullable
         Definition definition;
@@ -62,8 +79,14 @@ public final class Resolver implements Waits.Unblocker {
 
         Scheduler.Timer expiry = Scheduler.Timer.NONE;
 
-        Resolution(long startMicros) {
-            this.startMicros = startMicros;
+        Resolution(TxnId id, long token) {
+            this.id = id;
+            this.token = token;
+            this.task = window.createTask(id.micros(), () -> makeAttempt(this));
+        }
+
+        Shards getShards() {
+            return context.getRing().getShards(context.getRing().getRange(token));
         }
     }
 
@@ -73,6 +96,7 @@ public final class Resolver implements Waits.Unblocker {
     private final Watermarks watermarks;
     private final OutcomeReplicator replicator;
     private final Consumer<Commit> executor;
+    private final AttemptWindow window;
     private final Map<TxnId, Resolution> resolutions = new HashMap<>();
     private final Long2ObjectMap<Timestamp> recentlyFetchedFrontiers = new Long2ObjectOpenHashMap<>();
 
@@ -89,6 +113,8 @@ public final class Resolver implements Waits.Unblocker {
         this.watermarks = watermarks;
         this.replicator = replicator;
         this.executor = executor;
+        this.window = new AttemptWindow(
+                context.getScheduler(), 4 * context.getSettings().minRetryMicros());
     }
 
     @Override
@@ -98,31 +124,35 @@ public final class Resolver implements Waits.Unblocker {
         if (txn != null && entry != null && (entry.isApplied() || entry.getOutcome() != null)) {
             // The learner is already waiting for the predecessor, if anything.
             if (entry.isApplied() && txn.getUnreplicatedOutcome() != null) {
-                replicator.replicate(txn.getUnreplicatedOutcome());
+                Resolution resolution = track(id, token);
+                resolution.isCommitted = true;
+                resolution.hasWholeOutcome = true;
+                requestIfDue(resolution);
             }
             return;
         }
-        Shards shards = context.getRing().getShards(context.getRing().getRange(token));
-        Resolution resolution = fetchDecision(id, token, shards);
-        if (txn != null && txn.getCommit() != null) {
-            executor.accept(txn.getCommit());
-        } else if ((txn == null || !txn.isDecided())
-                && context.getNowMicros() - resolution.startMicros >= getRecoveryDelayMicros(id, shards)) {
-            recoverIfDue(id, token, resolution);
+        Resolution resolution = track(id, token);
+        resolution.isCommitted |= txn != null && txn.isCommitted();
+        if (!isDue(resolution)) {
+            return;
+        }
+        Entry lowest =
+                entry != null && resolution.isCommitted ? entry.getTokenState().findLowestCommitted() : null;
+        if (lowest == null || lowest.equals(entry)) {
+            resolution.task.request();
+        } else {
+            postponeFetch(resolution);
+            resolveTransaction(lowest.getTxn().getId(), token);
         }
     }
 
     /** Helps the coordinator of {@code definition}, whose own ballot can no longer succeed or whose outcome is overdue. */
     public void resolveOwn(Definition definition, boolean isCommitted) {
-        long token = definition.tokens()[0];
-        Resolution resolution = fetchDecision(
-                definition.id(),
-                token,
-                context.getRing().getShards(context.getRing().getRange(token)));
+        Resolution resolution = track(definition.id(), definition.tokens()[0]);
         resolution.definition = definition;
-        if (!isCommitted) {
-            recoverIfDue(definition.id(), token, resolution);
-        }
+        resolution.isCoordinatorWaiting = true;
+        resolution.isCommitted |= isCommitted;
+        requestIfDue(resolution);
     }
 
     @Override
@@ -214,31 +244,113 @@ public final class Resolver implements Waits.Unblocker {
             return;
         }
         resolution.recovery = null;
-        if (decision instanceof Commit commit) {
-            executor.accept(commit);
-        } else if (!(decision instanceof Apply apply && apply.effects().isEmpty())) {
-            resolution.expiry.cancel();
-            resolutions.remove(decision.id());
+        boolean isWholeOutcome = decision instanceof Apply apply && !apply.isReplicated();
+        boolean isAnnouncement =
+                decision instanceof Apply apply && apply.effects().isEmpty();
+        if (decision instanceof Commit || isWholeOutcome) {
+            if (isWholeOutcome ? resolution.hasWholeOutcome : resolution.isCommitted) {
+                return;
+            }
+            resolution.isCommitted = true;
+            resolution.hasWholeOutcome = isWholeOutcome;
+            resolution.task.reset();
+        } else if (isAnnouncement && !resolution.hasWholeOutcome) {
+            return;
+        } else {
+            remove(resolution);
+        }
+        context.getScheduler().defer(() -> advanceTokens(decision.tokens()));
+    }
+
+    /** Continues at once with the lowest committed transaction of each token on which any transaction is awaited. */
+    private void advanceTokens(long[] tokens) {
+        for (long token : tokens) {
+            TokenState tokenState = state.findToken(token);
+            Entry lowest = tokenState == null ? null : tokenState.findLowestCommitted();
+            if (lowest != null && lowest.getOutcome() == null && isAwaited(lowest.getTokenState())) {
+                Resolution resolution = track(lowest.getTxn().getId(), token);
+                resolution.isCommitted = true;
+                if (resolution.advancedTokens.add(token)) {
+                    resolution.nextFetchMicros = 0;
+                    resolution.fetchCount = 0;
+                    resolution.task.reset();
+                    resolution.task.request();
+                }
+            }
         }
     }
 
-    private Resolution fetchDecision(TxnId id, long token, Shards shards) {
-        long nowMicros = context.getNowMicros();
+    private boolean isAwaited(TokenState token) {
+        for (Entry entry = token.getFirstPending(); entry != null; entry = entry.getNextPending()) {
+            if (resolutions.containsKey(entry.getTxn().getId())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Resolution track(TxnId id, long token) {
         Resolution resolution = resolutions.get(id);
         if (resolution == null) {
-            resolution = new Resolution(nowMicros);
+            resolution = new Resolution(id, token);
             resolutions.put(id, resolution);
-            scheduleExpiry(id, resolution);
+            scheduleExpiry(resolution);
             context.getPeers().check(id.getNodeId());
         }
-        resolution.lastCallMicros = nowMicros;
-        if (nowMicros >= resolution.nextFetchMicros) {
-            resolution.nextFetchMicros = nowMicros
-                    + context.getPeers()
-                            .getBackoffMicros(context.getPeers().getTimeoutMicros(shards), resolution.fetchCount++);
-            sendFetch(shards, new Fetch(token, List.of(id), Timestamp.ZERO, Timestamp.ZERO));
-        }
+        resolution.token = token;
+        resolution.lastCallMicros = context.getNowMicros();
         return resolution;
+    }
+
+    private void remove(Resolution resolution) {
+        resolution.expiry.cancel();
+        resolution.task.reset();
+        resolutions.remove(resolution.id);
+    }
+
+    private void requestIfDue(Resolution resolution) {
+        if (isDue(resolution)) {
+            resolution.task.request();
+        }
+    }
+
+    private boolean isDue(Resolution resolution) {
+        return !resolution.task.isQueued()
+                && (context.getNowMicros() >= resolution.nextFetchMicros || isRecoveryDue(resolution));
+    }
+
+    private boolean isRecoveryDue(Resolution resolution) {
+        long nowMicros = context.getNowMicros();
+        return !resolution.isCommitted
+                && nowMicros >= resolution.nextRecoveryMicros
+                && (resolution.isCoordinatorWaiting
+                        || nowMicros - resolution.startMicros
+                                >= getRecoveryDelayMicros(resolution.id, resolution.getShards()));
+    }
+
+    /** Returns the time in which the answers should arrive. */
+    private long makeAttempt(Resolution resolution) {
+        Shards shards = resolution.getShards();
+        TxnState txn = state.findTxn(resolution.id);
+        if (txn != null && txn.getUnreplicatedOutcome() != null) {
+            postponeFetch(resolution);
+            replicator.replicate(txn.getUnreplicatedOutcome());
+        } else if (context.getNowMicros() >= resolution.nextFetchMicros) {
+            postponeFetch(resolution);
+            sendFetch(shards, new Fetch(resolution.token, List.of(resolution.id), Timestamp.ZERO, Timestamp.ZERO));
+        }
+        if (txn != null && txn.getCommit() != null) {
+            executor.accept(txn.getCommit());
+        } else if ((txn == null || !txn.isDecided()) && isRecoveryDue(resolution)) {
+            recover(resolution, txn);
+        }
+        return context.getPeers().getTimeoutMicros(shards);
+    }
+
+    private void postponeFetch(Resolution resolution) {
+        long timeoutMicros = context.getPeers().getTimeoutMicros(resolution.getShards());
+        resolution.nextFetchMicros =
+                context.getNowMicros() + context.getPeers().getBackoffMicros(timeoutMicros, resolution.fetchCount++);
     }
 
     private void sendFetch(Shards shards, Fetch fetch) {
@@ -259,22 +371,21 @@ public final class Resolver implements Waits.Unblocker {
                 * (rank + (isCoordinatorGone ? 0 : TIMEOUTS_BEFORE_PREEMPTING));
     }
 
-    private void recoverIfDue(TxnId id, long token, Resolution resolution) {
+    private void recover(Resolution resolution, @Nullable TxnState txn) {
+        TxnId id = resolution.id;
         if (id.getEpoch() > context.getRing().getEpoch()) {
-            Shards shards = context.getRing().getShards(context.getRing().getRange(token));
-            shards.voters().stream().forEach(nodeId -> context.requestEpoch(nodeId, id.getEpoch()));
-        } else if (context.getNowMicros() >= resolution.nextRecoveryMicros) {
-            TxnState txn = state.findTxn(id);
-            if (txn != null) {
-                resolution.highestRound =
-                        Math.max(resolution.highestRound, txn.getPromised().round());
-                resolution.definition = resolution.definition != null ? resolution.definition : txn.getDefinition();
-            }
-            startRecovery(
-                    id,
-                    resolution.definition != null ? resolution.definition.tokens() : new long[] {token},
-                    resolution);
+            resolution.getShards().voters().stream().forEach(nodeId -> context.requestEpoch(nodeId, id.getEpoch()));
+            return;
         }
+        if (txn != null) {
+            resolution.highestRound =
+                    Math.max(resolution.highestRound, txn.getPromised().round());
+            resolution.definition = resolution.definition != null ? resolution.definition : txn.getDefinition();
+        }
+        startRecovery(
+                id,
+                resolution.definition != null ? resolution.definition.tokens() : new long[] {resolution.token},
+                resolution);
     }
 
     private void startRecovery(TxnId id, long[] tokens, Resolution resolution) {
@@ -300,13 +411,13 @@ public final class Resolver implements Waits.Unblocker {
         }
     }
 
-    private void scheduleExpiry(TxnId id, Resolution resolution) {
+    private void scheduleExpiry(Resolution resolution) {
         long lifetimeMicros = context.getSettings().requestTimeoutMicros();
         resolution.expiry = context.getScheduler().schedule(lifetimeMicros, () -> {
             if (context.getNowMicros() - resolution.lastCallMicros >= lifetimeMicros) {
-                resolutions.remove(id);
+                remove(resolution);
             } else {
-                scheduleExpiry(id, resolution);
+                scheduleExpiry(resolution);
             }
         });
     }

@@ -74,6 +74,27 @@ public final class TokenState {
                         append(pending, highestCommitted.id));
     }
 
+    /** The pending entry with the lowest commit timestamp, before which no other committed one can be applied. */
+    public @Nullable Entry findLowestCommitted() {
+        Entry lowest = null;
+        for (Entry entry = firstPending; entry != null; entry = entry.nextPending) {
+            if (entry.txn.isCommitted()
+                    && (lowest == null || lowest.txn.getTimestamp().isAfter(entry.txn.getTimestamp()))) {
+                lowest = entry;
+            }
+        }
+        return lowest;
+    }
+
+    /** The number of pending transactions that a barrier has passed, and that are therefore long overdue. */
+    public int countOverdue() {
+        int count = 0;
+        for (Entry entry = firstPending; entry != null; entry = entry.nextPending) {
+            count += entry.txn.id.micros() < range.fenceMicros ? 1 : 0;
+        }
+        return count;
+    }
+
     void removePending(Entry entry) {
         Entry previous = null;
         for (Entry current = firstPending; current != null; previous = current, current = current.nextPending) {
