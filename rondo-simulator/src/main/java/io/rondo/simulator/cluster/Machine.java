@@ -24,6 +24,7 @@ public final class Machine {
     private @Nullable NodeProcess process;
     private long clockOffsetMicros;
     private long extraSyncMicros;
+    private long taskMicros;
     private boolean isBacklogged;
     private boolean isEnabled = true;
 
@@ -104,6 +105,12 @@ public final class Machine {
         this.extraSyncMicros = extraSyncMicros;
     }
 
+    /** Sets the CPU time that a thread spends on each message or other task. */
+    public void setTaskMicros(long taskMicros) {
+        environment.trace().log(this, "has task time", taskMicros);
+        this.taskMicros = taskMicros;
+    }
+
     public void setBacklogged(boolean isBacklogged) {
         environment.trace().log(this, "has row store backlog:", isBacklogged);
         this.isBacklogged = isBacklogged;
@@ -111,6 +118,10 @@ public final class Machine {
 
     long getExtraSyncMicros() {
         return extraSyncMicros;
+    }
+
+    long getTaskMicros() {
+        return taskMicros;
     }
 
     boolean isBacklogged() {

@@ -15,6 +15,7 @@ public final class TaskLoop {
     private final LongSupplier poller;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private boolean isIterationScheduled;
+    private long busyUntilMicros;
     private long pollMicros = NEVER;
     private long timerMicros = NEVER;
 
@@ -33,12 +34,15 @@ public final class TaskLoop {
     void wakeUp() {
         if (!isIterationScheduled) {
             isIterationScheduled = true;
-            process.schedule(1 + random.nextLong(MAX_WAKE_UP_MICROS), this::runIteration);
+            long busyMicros = Math.max(0, busyUntilMicros - process.getMonotonicMicros());
+            process.schedule(busyMicros + 1 + random.nextLong(MAX_WAKE_UP_MICROS), this::runIteration);
         }
     }
 
     private void runIteration() {
         isIterationScheduled = false;
+        busyUntilMicros = process.getMonotonicMicros()
+                + tasks.size() * process.getMachine().getTaskMicros();
         for (int remainingCount = tasks.size(); remainingCount > 0; remainingCount--) {
             tasks.remove().run();
         }

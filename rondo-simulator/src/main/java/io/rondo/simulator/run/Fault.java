@@ -10,12 +10,16 @@ public enum Fault {
     LONG_DELAY,
     /** Messages of one type are lost or delayed, at one node or at all. */
     MESSAGE_TYPE_OUTAGE,
+    /** A random set of combinations of message type, sender and receiver is lost or delayed. */
+    SELECTIVE_OUTAGE,
     PARTITION,
     ONE_WAY_PARTITION,
     /** One direction of one link fails, so that connectivity is not transitive. */
     LINK_FAILURE,
     FALSE_SUSPICION,
     PAUSE,
+    /** Each message costs CPU time, so that queues build up. */
+    SLOW_CPU,
     SLOW_SYNC,
     /** A sync fails, and the process runs on without a journal until it is restarted. */
     DISK_FAILURE,

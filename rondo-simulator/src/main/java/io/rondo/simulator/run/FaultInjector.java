@@ -59,6 +59,9 @@ public final class FaultInjector {
         isRunning = true;
         cluster.setStepListener(this::onStep);
         scheduleFault();
+        if (random.nextBoolean()) {
+            keepSelectiveOutage(random.nextLogUniform(10, 300) * roundMicros);
+        }
     }
 
     /** Ends every fault and restarts every crashed node. Clocks stay wrong in some runs. */
@@ -68,6 +71,19 @@ public final class FaultInjector {
         List.copyOf(repairs).forEach(this::runRepair);
         if (random.nextChance(0.7)) {
             cluster.getMachines().forEach(machine -> machine.setClockOffsetMicros(0));
+        }
+    }
+
+    /** Schedules that lose a few particular messages for a long time reveal the bugs that need the most steps. */
+    private void keepSelectiveOutage(long meanDurationMicros) {
+        if (isRunning) {
+            long durationMicros = random.nextAround(meanDurationMicros);
+            Runnable repair = startOutage(selectCombinations());
+            repairs.add(repair);
+            environment.queue().schedule(durationMicros, () -> {
+                runRepair(repair);
+                keepSelectiveOutage(meanDurationMicros);
+            });
         }
     }
 
@@ -111,6 +127,7 @@ public final class FaultInjector {
             case REORDERING -> addRule(selectShare(1), createDelay(5 * roundMicros));
             case LONG_DELAY -> addRule(selectShare(0.3), createDelay(1_000 * roundMicros));
             case MESSAGE_TYPE_OUTAGE -> addOutage(selectMessageType(machine));
+            case SELECTIVE_OUTAGE -> addOutage(selectCombinations());
             case PARTITION, ONE_WAY_PARTITION -> addOutage(selectCrossing(machine, fault == Fault.PARTITION));
             case LINK_FAILURE -> {
                 Machine peer = random.choose(cluster.getMachines());
@@ -128,6 +145,10 @@ public final class FaultInjector {
                     process.pause();
                     scheduleRepair(process::resume);
                 }
+            }
+            case SLOW_CPU -> {
+                machine.setTaskMicros(random.nextLogUniform(roundMicros / 20, roundMicros));
+                scheduleRepair(() -> machine.setTaskMicros(0));
             }
             case SLOW_SYNC -> {
                 machine.setExtraSyncMicros(random.nextLogUniform(roundMicros, 100 * roundMicros));
@@ -188,6 +209,15 @@ public final class FaultInjector {
         return scope.and(packet -> packet.payload().getClass().equals(type));
     }
 
+    private Predicate<Packet> selectCombinations() {
+        double share = random.choose(List.of(0.1, 0.25, 0.5));
+        Map<List<Object>, Boolean> selections = new HashMap<>();
+        return packet -> !packet.sender().equals(packet.receiver())
+                && selections.computeIfAbsent(
+                        List.of(packet.payload().getClass(), packet.sender(), packet.receiver()),
+                        _ -> random.nextChance(share));
+    }
+
     /** Selects the packets that cross the boundary of a set of machines that contains {@code machine}. */
     private Predicate<Packet> selectCrossing(Machine machine, boolean isTwoWay) {
         double share = random.choose(List.of(0.0, 0.4));
@@ -205,8 +235,12 @@ public final class FaultInjector {
                 environment.queue().schedule(random.nextLogUniform(roundMicros / 4, maxDelayMicros), delivery);
     }
 
-    /** Loses the selected packets, or holds them until the outage ends, as TCP would. */
     private void addOutage(Predicate<Packet> selector) {
+        scheduleRepair(startOutage(selector));
+    }
+
+    /** Loses the selected packets, or holds them as TCP would, until the returned task runs. */
+    private Runnable startOutage(Predicate<Packet> selector) {
         List<Runnable> deliveries = new ArrayList<>();
         boolean isHolding = random.nextChance(0.4);
         Runnable removal = installRule(selector, (_, delivery) -> {
@@ -214,10 +248,10 @@ public final class FaultInjector {
                 deliveries.add(delivery);
             }
         });
-        scheduleRepair(() -> {
+        return () -> {
             removal.run();
             List.copyOf(deliveries).forEach(Runnable::run);
-        });
+        };
     }
 
     private void addRule(Predicate<Packet> selector, NetworkRule rule) {

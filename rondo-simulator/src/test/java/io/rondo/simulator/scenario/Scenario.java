@@ -47,7 +47,7 @@ final class Scenario {
     /** Two tokens of range 0, and one of range 1. */
     static final long TOKEN_A = -1_000_000_007, TOKEN_A2 = -1_000_000_009, TOKEN_B = 1_000_000_007;
 
-    private static final long TIMEOUT_MICROS = 20 * SECOND;
+    private static final long TIMEOUT_MICROS = 120 * SECOND;
     private static final Settings SETTINGS = new Settings(
             3 * SECOND,
             2 * MILLISECOND,
@@ -238,6 +238,10 @@ final class Scenario {
 
     long getEventCount(Event event) {
         return cluster.getEventCounts().getOrDefault(event.name(), 0L);
+    }
+
+    long getMessageCount() {
+        return cluster.getMessageCount();
     }
 
     FinalChecks getFinalChecks() {

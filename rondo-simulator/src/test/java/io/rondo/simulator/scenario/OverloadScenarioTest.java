@@ -1,0 +1,77 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.Rows;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.simulator.cluster.Packet;
+import io.rondo.simulator.workload.Operation;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A backlog must drain on slow CPUs, where repeated requests for it would otherwise crowd out the answers. */
+class OverloadScenarioTest {
+    private static final int NODE_COUNT = 6;
+    private static final int WRITE_COUNT = 300;
+    private static final int MAX_MESSAGE_COUNT = 500 * WRITE_COUNT;
+
+    private final Scenario scenario = new Scenario(NODE_COUNT, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+
+    @Test
+    void undecidedChainDrainsWithLinearMessageCount() {
+        checkDrain(ofType(Vote.class, Promise.class), _ -> TOKEN_A);
+    }
+
+    @Test
+    void committedChainDrainsWithLinearMessageCount() {
+        checkDrain(ofType(Rows.class), _ -> TOKEN_A);
+    }
+
+    @Test
+    void backlogOnManyTokensDrainsWithLinearMessageCount() {
+        checkDrain(ofType(Vote.class, Promise.class), index -> TOKEN_A - 2L * index);
+    }
+
+    @Test
+    void stalledTokenRefusesNewWritesAlone() {
+        createBacklog(ofType(Rows.class), _ -> TOKEN_A);
+        assertThat(scenario.awaitAnswer(scenario.append(1, TOKEN_A)))
+                .isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A2));
+        scenario.finish();
+    }
+
+    private void checkDrain(Predicate<Packet> outage, IntToLongFunction sharedToken) {
+        createBacklog(outage, sharedToken);
+        IntStream.rangeClosed(1, NODE_COUNT)
+                .forEach(nodeId -> scenario.getMachine(nodeId).setTaskMicros(2 * MILLISECOND));
+        scenario.healNetwork();
+        long messageCount = scenario.getMessageCount();
+        scenario.runUntil(() -> scenario.getMessageCount() - messageCount > MAX_MESSAGE_COUNT
+                || IntStream.rangeClosed(1, NODE_COUNT)
+                        .allMatch(nodeId -> scenario.getEngine(nodeId).getTransactionCount() == 0));
+        assertThat(scenario.getMessageCount() - messageCount).isLessThan(MAX_MESSAGE_COUNT);
+        scenario.finish();
+    }
+
+    /** Each write has its own first token, so that it is a transaction of its own. */
+    private void createBacklog(Predicate<Packet> outage, IntToLongFunction sharedToken) {
+        scenario.block(outage);
+        for (int index = 1; index <= WRITE_COUNT; index++) {
+            scenario.append(1 + index % NODE_COUNT, TOKEN_B + index, sharedToken.applyAsLong(index));
+            scenario.runFor(MILLISECOND);
+        }
+        scenario.runFor(SECOND);
+    }
+}
