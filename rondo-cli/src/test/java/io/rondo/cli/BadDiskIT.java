@@ -13,10 +13,7 @@ import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Node 3 and node 1 acknowledge writes that node 2 misses. Node 3 then returns with a damaged disk. It must rejoin under
- * a new identity, so that the writes survive the loss of node 1.
- */
+/** Nodes whose disks fail. */
 class BadDiskIT {
     @TempDir
     private Path directory;
@@ -43,6 +40,41 @@ class BadDiskIT {
                 "the disk was rolled back");
     }
 
+    /** A file size limit makes the journal's writes fail, as a full disk does. */
+    @Test
+    void failedWriteStopsNodeButNotItsRanges() throws IOException, InterruptedException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.start("");
+            String pid =
+                    Files.readString(cluster.getNodeDirectory(3).resolve("pid")).strip();
+            Counters counters;
+            try (CqlSession session = cluster.connect(1)) {
+                counters = new Counters(session);
+                assertThat(new ProcessBuilder("prlimit", "--pid", pid, "--fsize=65536")
+                                .start()
+                                .waitFor())
+                        .isZero();
+                counters.runUnderLoad(session, () -> {
+                    await().atMost(TestCluster.TIMEOUT)
+                            .until(() -> cluster.run("status").contains("down"));
+                    counters.awaitProgress();
+                });
+            }
+            assertThat(cluster.readLog(3)).contains("Stopping after a fatal error", "File too large");
+
+            cluster.run("start");
+            cluster.run("kill --node 1");
+            assertThat(cluster.readLog(3)).contains("Starting as node 3, incarnation 2");
+            try (CqlSession session = cluster.connect(3)) {
+                counters.assertNothingLost(session, null);
+            }
+        }
+    }
+
+    /**
+     * Node 3 and node 1 acknowledge writes that node 2 misses. Node 3 then returns with a damaged disk. It must rejoin
+     * under a new identity, so that the writes survive the loss of node 1.
+     */
     private void assertRejoins(
             ThrowingConsumer<Path> beforeWrites, ThrowingConsumer<Path> damage, String expectedMessage)
             throws IOException {

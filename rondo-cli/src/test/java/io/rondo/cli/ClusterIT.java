@@ -138,6 +138,31 @@ class ClusterIT {
     }
 
     @Test
+    void cancelKeepsNodeWhoseDecommissionHasStalled() {
+        cluster.start("--nodes 4");
+        String host = cluster.getHost(2);
+        try (CqlSession session = cluster.connect(2)) {
+            Counters counters = new Counters(session);
+            // Node 1 is the only other node in zone z1, so it would receive the ranges of node 4.
+            cluster.run("pause --node 1");
+            TestCluster.runSuccessfully("admin", "decommission", "--host", host, "--node", cluster.getHost(4));
+            assertThat(TestCluster.runSuccessfully("admin", "status", "--host", host))
+                    .contains("LEAVING", "The ring is changing");
+
+            TestCluster.runSuccessfully("admin", "cancel", "--host", host, "--node", "4");
+            cluster.run("resume --node 1");
+
+            await().atMost(TestCluster.TIMEOUT).until(() -> cluster.getStatus(2).isStable());
+            assertThat(TestCluster.runSuccessfully("admin", "ring", "--host", host))
+                    .contains("[2, 3, 4]");
+            counters.assertNothingLost(session, null);
+        }
+        assertThat(TestCluster.runRondo("admin", "remove", "--host", host, "--node", "9")
+                        .output())
+                .contains("the cluster has no node '9'");
+    }
+
+    @Test
     void minorityRefusesRequestsUntilPartitionHeals() {
         cluster.start("");
         try (CqlSession session = cluster.connect(1)) {

@@ -63,7 +63,7 @@ final class ClientService {
     }
 
     /** Blocks until the port is bound. */
-    void start(InetSocketAddress address) throws IOException {
+    void start(InetSocketAddress address, long sweepIntervalMicros) throws IOException {
         listener = Sockets.listen(loops.getControlLoop(), loops.getEngineLoops(), address, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -75,11 +75,7 @@ final class ClientService {
         });
         var _ = loops.getControlLoop()
                 .getIo()
-                .scheduleWithFixedDelay(
-                        sweeper::step,
-                        Sweeper.STEP_INTERVAL_MILLIS,
-                        Sweeper.STEP_INTERVAL_MILLIS,
-                        TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(sweeper::step, sweepIntervalMicros, sweepIntervalMicros, TimeUnit.MICROSECONDS);
     }
 
     /** Empty if clients need not log in. Thread-safe. */

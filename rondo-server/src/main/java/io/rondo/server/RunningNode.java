@@ -264,7 +264,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         clients = service;
         InetSocketAddress address =
                 config.getSocketAddress(config.getDescriptor().clientPort());
-        service.start(address);
+        service.start(address, config.sweepIntervalMicros());
         phase = Phase.SERVING;
         LOGGER.info("Serving CQL on {}:{}", address.getHostString(), address.getPort());
     }

@@ -47,25 +47,18 @@ enum Profile {
                 Math.clamp(Runtime.getRuntime().availableProcessors() / nodeCount, 1, MAX_DEFAULT_LOOP_COUNT);
         return switch (this) {
             case DEFAULT ->
-                Map.of(
-                        "loop_count",
-                        String.valueOf(cpusPerNode > 0 ? cpusPerNode : processorShare),
-                        "storage_memory_bytes",
-                        getShareMib(nodeCount) + "MiB");
+                Map.ofEntries(
+                        Map.entry("loop_count", String.valueOf(cpusPerNode > 0 ? cpusPerNode : processorShare)),
+                        Map.entry("storage_memory_bytes", getShareMib(nodeCount) + "MiB"));
             case SMALL ->
-                Map.of(
-                        "loop_count",
-                        "1",
-                        "storage_memory_bytes",
-                        String.valueOf(StorageOptions.MIN_MEMORY_BYTES),
-                        "checkpoint_bytes",
-                        "4MiB",
-                        "history_bytes",
-                        "32MiB",
-                        "scrub_interval_ms",
-                        "30000",
-                        "max_requests",
-                        "4096");
+                Map.ofEntries(
+                        Map.entry("loop_count", "1"),
+                        Map.entry("storage_memory_bytes", String.valueOf(StorageOptions.MIN_MEMORY_BYTES)),
+                        Map.entry("checkpoint_bytes", "4MiB"),
+                        Map.entry("history_bytes", "32MiB"),
+                        Map.entry("scrub_interval_ms", "30000"),
+                        Map.entry("sweep_interval_ms", "3000"),
+                        Map.entry("max_requests", "4096"));
         };
     }
 

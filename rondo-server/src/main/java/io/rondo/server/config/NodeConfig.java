@@ -1,5 +1,6 @@
 package io.rondo.server.config;
 
+import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.membership.MembershipConfig;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.NodeDescriptor;
@@ -31,6 +32,7 @@ public record NodeConfig(
         long storageMemoryBytes,
         IntFunction<Settings> engineSettings,
         long scrubIntervalMicros,
+        long sweepIntervalMicros,
         long slowRequestMicros,
         @Nullable Path tlsDirectory,
         @Nullable Path faultFile) {
@@ -58,6 +60,7 @@ public record NodeConfig(
                 .orElseGet(() -> Math.max(StorageOptions.MIN_MEMORY_BYTES, getMachineMemoryBytes() / 4));
         IntFunction<Settings> engineSettings = parseEngineSettings(values);
         long scrubIntervalMicros = values.findMicros("scrub_interval_ms").orElse(DEFAULT_SCRUB_INTERVAL_MICROS);
+        long sweepIntervalMicros = values.findMicros("sweep_interval_ms").orElse(Sweeper.STEP_INTERVAL_MILLIS * 1000);
         long slowRequestMicros = values.findMicros("slow_request_ms").orElse(DEFAULT_SLOW_REQUEST_MICROS);
         Optional<Path> tlsDirectory = values.findPath("tls_directory");
         boolean isInsecure = values.findBoolean("insecure").orElse(false);
@@ -78,6 +81,7 @@ public record NodeConfig(
                 storageMemoryBytes,
                 engineSettings,
                 scrubIntervalMicros,
+                sweepIntervalMicros,
                 slowRequestMicros,
                 tlsDirectory.orElse(null),
                 faultFile.orElse(null));
