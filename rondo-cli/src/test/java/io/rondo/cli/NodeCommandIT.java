@@ -1,13 +1,14 @@
 package io.rondo.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What an operator sees when a node cannot start. */
+/** What an operator sees when starting nodes. */
 class NodeCommandIT {
     @Test
     void secondProcessCannotUseDataDirectory(@TempDir Path directory) throws IOException {
@@ -45,6 +46,19 @@ class NodeCommandIT {
 
             assertThat(occupied.output()).contains("cannot listen on " + cluster.getHost(1));
             assertThat(changed.output()).contains("loop_count is 3");
+        }
+    }
+
+    @Test
+    void startOmitsNodeThatHasLeftThroughAdminCommand(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.start("--nodes 4");
+            TestCluster.runSuccessfully("admin", "decommission", "--host", cluster.getHost(4), "--node", "4", "--wait");
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> cluster.run("status").contains("down"));
+            cluster.run("stop");
+
+            assertThat(cluster.run("start")).contains("Node 4 has left the cluster", "3 nodes serve");
         }
     }
 

@@ -89,8 +89,8 @@ class SecurityIT {
                         "admin", "status", "--host", cluster.getHost(1), "--tls-directory", adminDirectory.toString()))
                 .contains("The ring is stable");
         assertThat(TestCluster.runRondo("admin", "status", "--host", cluster.getHost(1))
-                        .exitCode())
-                .isOne();
+                        .output())
+                .contains("pass --tls-directory");
         assertThat(getAnonymously("/admin/status")).isEqualTo(403);
         assertThat(getAnonymously("/metrics")).isEqualTo(200);
     }

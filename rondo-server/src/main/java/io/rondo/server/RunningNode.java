@@ -217,6 +217,11 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     @Override
     public void onRemoved() {
         LOGGER.warn("This node has left the cluster; erase {} before it joins again", directory.getPath());
+        try {
+            directory.markRemoved();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         termination.complete(true);
     }
 

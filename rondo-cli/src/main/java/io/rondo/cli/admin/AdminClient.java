@@ -9,8 +9,10 @@ import io.rondo.server.metrics.NodeStatus;
 import io.rondo.server.security.TlsContexts;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -41,14 +43,10 @@ public final class AdminClient {
     /** The status of {@code node}, or empty if it does not answer. */
     public Optional<NodeStatus> findNodeStatus(Address node) {
         try {
-            return Optional.of(getNodeStatus(node));
+            return Optional.of(exchange(node, "/health", null, QUERY_TIMEOUT, NodeStatus.class));
         } catch (IOException e) {
             return Optional.empty();
         }
-    }
-
-    public NodeStatus getNodeStatus(Address node) throws IOException {
-        return exchange(node, "/health", null, QUERY_TIMEOUT, NodeStatus.class);
     }
 
     public ClusterStatus getClusterStatus(Address node) throws IOException {
@@ -96,7 +94,9 @@ public final class AdminClient {
             }
             throw new IOException(Json.MAPPER.readValue(body, AdminResult.class).message());
         } catch (IOException e) {
-            throw new IOException(node + ": " + e.getMessage(), e);
+            boolean wasClosed = e instanceof SocketException && !(e instanceof ConnectException);
+            String hint = wasClosed && socketFactory == null ? "; if the node uses TLS, pass --tls-directory" : "";
+            throw new IOException(node + ": " + e.getMessage() + hint, e);
         } finally {
             connection.disconnect();
         }

@@ -109,7 +109,7 @@ final class LocalCluster {
         }
     }
 
-    /** Waits until each of {@code nodes} has reported a status that satisfies {@code condition}. */
+    /** Waits until each of {@code nodes} has reported a status that satisfies {@code condition}, or has left. */
     void waitUntil(List<LocalNode> nodes, Predicate<NodeStatus> condition, String verb)
             throws IOException, InterruptedException {
         Deque<LocalNode> remaining = new ArrayDeque<>(nodes);
@@ -118,6 +118,11 @@ final class LocalCluster {
                     for (; !remaining.isEmpty(); remaining.removeFirst()) {
                         LocalNode node = remaining.getFirst();
                         Optional<NodeStatus> status = client.findNodeStatus(node.getAdminAddress());
+                        if (node.hasLeftCluster()) {
+                            progress.println("Node " + node.number() + " has left the cluster");
+                            saveLayout(layout.removeNodes(List.of(node.number())));
+                            continue;
+                        }
                         node.checkAlive();
                         // Another cluster on the same address would answer too, until this process fails to bind.
                         long pid = node.getProcess().findPid().orElse(0);

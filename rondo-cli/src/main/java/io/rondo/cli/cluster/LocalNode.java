@@ -8,6 +8,7 @@ import io.rondo.cli.Directories;
 import io.rondo.cli.RondoCommand;
 import io.rondo.membership.state.Address;
 import io.rondo.server.config.Addresses;
+import io.rondo.server.disk.DataDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,6 +62,10 @@ record LocalNode(int number, String host, Path directory) {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
                 .redirectErrorStream(true);
         getProcess().start(builder);
+    }
+
+    boolean hasLeftCluster() {
+        return DataDirectory.isMarkedRemoved(directory.resolve("data"));
     }
 
     void eraseData() throws IOException {

@@ -98,7 +98,7 @@ final class StartCommand implements Callable<Integer> {
             cluster.start(nodes);
             cluster.waitUntil(nodes, _ -> true, "listen");
             initializeOnce(cluster, initRequest);
-            cluster.waitUntil(nodes, NodeStatus::isHealthy, "serve");
+            cluster.waitUntil(cluster.getNodes(), NodeStatus::isHealthy, "serve");
         } catch (IOException | CommandException e) {
             cluster.kill(stoppedNodes);
             throw e;
@@ -107,14 +107,19 @@ final class StartCommand implements Callable<Integer> {
                 .getOut()
                 .printf(
                         "%d nodes serve CQL on port %d in datacenter dc1: %s%n",
-                        nodes.size(), Addresses.CLIENT_PORT, String.join(",", initRequest.hosts()));
+                        cluster.getNodes().size(),
+                        Addresses.CLIENT_PORT,
+                        String.join(",", LocalCluster.getHosts(cluster.getNodes())));
         return CommandLine.ExitCode.OK;
     }
 
     /** Wiped nodes must rejoin, and never found a second cluster. */
     private static void initializeOnce(LocalCluster cluster, InitRequest request) throws IOException {
         for (LocalNode node : cluster.getNodes()) {
-            if (cluster.getClient().getNodeStatus(node.getAdminAddress()).nodeId() != 0) {
+            if (cluster.getClient()
+                    .findNodeStatus(node.getAdminAddress())
+                    .filter(status -> status.nodeId() != 0)
+                    .isPresent()) {
                 return;
             }
         }

@@ -1,5 +1,7 @@
 package io.rondo.server.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.rondo.membership.host.FileStore;
 import io.rondo.storage.Storage;
 import java.io.Closeable;
@@ -18,9 +20,10 @@ public final class DataDirectory implements FileStore, Closeable {
     private static final String IDENTITY = "identity";
     private static final String MEMBERSHIP = "membership";
     private static final String OBSERVATIONS = "observations";
+    private static final String REMOVED = "removed";
 
     /** The identity is first: a quarantine that a crash interrupts leaves an invalid directory, and is repeated. */
-    private static final List<String> ENTRIES = List.of(IDENTITY, MEMBERSHIP, OBSERVATIONS, "journal", "rows");
+    private static final List<String> ENTRIES = List.of(IDENTITY, MEMBERSHIP, OBSERVATIONS, REMOVED, "journal", "rows");
 
     private final Path path;
     private final FileChannel lockChannel;
@@ -67,6 +70,15 @@ public final class DataDirectory implements FileStore, Closeable {
         Identity updated = identity.addRun(hostId, run);
         RecordFile.write(path.resolve(IDENTITY), updated);
         return updated;
+    }
+
+    /** Leaves a note for operators and tools that the node has left its cluster. */
+    public void markRemoved() throws IOException {
+        DurableFiles.write(path.resolve(REMOVED), "This node has left its cluster.\n".getBytes(UTF_8));
+    }
+
+    public static boolean isMarkedRemoved(Path path) {
+        return Files.exists(path.resolve(REMOVED));
     }
 
     public Observations loadObservations() throws IOException {
