@@ -87,6 +87,35 @@ class CommitScenarioTest {
     }
 
     @Test
+    void replicaReportsNothingThatItHasNotSynced() {
+        scenario.getMachine(2).setExtraSyncMicros(SECOND);
+        Interception replies = scenario.observe(sentBy(2).and(ofType(Vote.class, Promise.class, Accepted.class)));
+        scenario.block(sentTo(4));
+        scenario.append(4, TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        scenario.readVersion(1, TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        assertThat(scenario.getEventCount(Event.RECOVERY_STARTED)).isPositive();
+        assertThat(replies.getPayloads()).isEmpty();
+        scenario.finish();
+    }
+
+    @Test
+    void coordinatorIgnoresDelayedVoteAfterPromise() {
+        Interception votes = scenario.block(ofType(Vote.class));
+        scenario.block(
+                ofType(PreAccept.class).and(sentTo(3)).or(ofType(Promise.class).and(sentBy(2))));
+        scenario.block(sentTo(1).and(ofType(Invalidate.class, Refusal.class, Accept.class)));
+        scenario.append(1, TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        assertThat(scenario.readVersion(3, TOKEN_A)).isEqualTo(TestRows.NO_WRITER);
+        votes.release();
+        scenario.runFor(MILLISECOND);
+        assertThat(scenario.getEventCount(Event.COMMIT_QUORUM)).isZero();
+        scenario.finish();
+    }
+
+    @Test
     void coordinatorIgnoresDelayedVoteAfterEviction() {
         Interception votes = scenario.block(ofType(Vote.class));
         scenario.block(

@@ -14,6 +14,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Barrier;
+import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.message.RestartNotice;
@@ -94,6 +95,25 @@ class MoveScenarioTest {
         Operation write = scenario.awaitSuccess(scenario.append(1, TOKEN_A));
         assertThat(scenario.getEventCount(Event.COMMAND_RETRIED)).isPositive();
         assertThat(scenario.readVersion(4, TOKEN_A)).isEqualTo(write.getId());
+        scenario.finish();
+    }
+
+    @Test
+    void fencedReplicaCastsNoVoteInOldEpoch() {
+        scenario.publish(Placement.Phase.LEARNING, TARGET, 1, 2, 3, 4);
+        scenario.awaitPhase(4);
+        Interception requests = scenario.block(ofType(PreAccept.class));
+        scenario.getMachine(5).setClockOffsetMicros(100 * SECOND);
+        Operation write = scenario.append(5, TOKEN_A);
+        scenario.block(ofType(BarrierResult.class).and(sentTo(1, 2, 3)));
+        scenario.publish(Placement.Phase.JOINT, TARGET, 1, 2, 3, 4);
+        scenario.awaitPhase(4);
+        requests.release();
+        scenario.awaitSuccess(write);
+        assertThat(scenario.getEventCount(Event.COMMAND_RETRIED)).isPositive();
+        scenario.healNetwork();
+        scenario.awaitPhase(2, 3, 4);
+        scenario.publish(Placement.Phase.CLEANUP, TARGET);
         scenario.finish();
     }
 
