@@ -64,11 +64,12 @@ record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> agg
                 .toList();
     }
 
-    /** A cast of a column to its own type keeps the name of the column. */
+    /** As in Cassandra, a cast to its own type keeps the name of a column, unless that is in descending order. */
     private static String getDefaultName(Expression expression, Term term, Table table) {
         return expression instanceof Expression.Cast cast
                         && cast.operand() instanceof Expression.Identifier(String name)
                         && table.getColumn(name).type().equals(term.type())
+                        && !table.getColumn(name).isDescending()
                 ? name
                 : SelectorNames.getName(expression);
     }

@@ -69,8 +69,10 @@ final class DifferentialCheck {
                     .formatted(seed, scenario.table().definition(), statement.withLiterals(), isPrepared, pageSize);
             if (actual.matches(expected)) {
                 counts.merge(expected.error().isEmpty() ? "equal results" : "equal errors", 1, Integer::sum);
-            } else if (statement.isSelect() && actual.matches(cassandra.observe(statement, isPrepared, 0))) {
-                counts.merge("Cassandra contradicts its own answer without paging", 1, Integer::sum);
+            } else if (statement.isSelect()
+                    && actual.error().isEmpty()
+                    && KnownDifferences.matchesDeletedElement(statement, cassandra)) {
+                counts.merge("Cassandra's CONTAINS matches a deleted element of a static column", 1, Integer::sum);
             } else {
                 KnownDifferences.explain(statement, expected, actual)
                         .ifPresentOrElse(

@@ -2,8 +2,10 @@ package io.rondo.cql.differential;
 
 import io.rondo.cql.differential.Endpoint.Observation;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Recognizes the differences from Cassandra that docs/cql.md lists. */
@@ -13,6 +15,8 @@ final class KnownDifferences {
             Pattern.compile("(todate|cast_as_\\w+), none of its type signatures|requires a (collection|map) argument");
     private static final Pattern INVALID_VALUE =
             Pattern.compile("A TTL must be|Invalid null value|with an empty collection");
+    private static final Pattern STATIC_CONTAINS_FILTER =
+            Pattern.compile("( FROM .* (s\\d) CONTAINS .*?) (GROUP|ORDER|PER|LIMIT|ALLOW) ");
     private static final Pattern REGULAR_VALUE = Pattern.compile("\\b[cv]\\d");
 
     private KnownDifferences() {}
@@ -33,6 +37,11 @@ final class KnownDifferences {
         }
         if (cassandra.error().isEmpty() && rondo.message().contains("cannot be cast")) {
             return Optional.of("Cassandra casts by reinterpreting or truncating bytes");
+        }
+        if (areBothAnswered
+                && cassandra.columns().matches(".*\\[.*\\{f1: .*")
+                && getValues(cassandra).equals(getValues(rondo))) {
+            return Optional.of("Cassandra reorders the fields of a literal in a column name");
         }
         if (areBothAnswered && cassandra.columns().contains("LegacyTimeUUIDType")) {
             return Optional.of("Cassandra reports an internal type");
@@ -61,6 +70,24 @@ final class KnownDifferences {
             return Optional.of("a failed static condition shows no other row");
         }
         return Optional.empty();
+    }
+
+    /** Whether Cassandra lets a row pass the CONTAINS filter of {@code select} although it shows the column as empty. */
+    static boolean matchesDeletedElement(GeneratedStatement select, Endpoint cassandra) {
+        Matcher filter = STATIC_CONTAINS_FILTER.matcher(select.withLiterals());
+        if (!filter.find()) {
+            return false;
+        }
+        GeneratedStatement probe =
+                new GeneratedStatement("SELECT " + filter.group(2) + filter.group(1) + " ALLOW FILTERING");
+        return cassandra.observe(probe, false, 0).rows().stream().anyMatch(row -> row.matches("\\[s\\d:(\\{}|\\[])]"));
+    }
+
+    /** The rows without the quoted column names, plain or in JSON, that contain a literal of a user-defined type. */
+    private static List<String> getValues(Observation observation) {
+        return observation.rows().stream()
+                .map(row -> row.replaceAll("\"\\w+\\[[^\"]*f[01]: [^\"]*\":", ""))
+                .toList();
     }
 
     /** Whether a conditional statement of {@code cql} tests only static columns, or the static row's existence. */
