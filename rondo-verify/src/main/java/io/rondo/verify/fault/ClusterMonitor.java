@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 
 /** What an operator sees of a local cluster: {@code admin status} and the metrics. */
-public final class ClusterMonitor {
+final class ClusterMonitor {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -25,12 +25,12 @@ public final class ClusterMonitor {
 
     private final LocalCluster cluster;
 
-    public ClusterMonitor(LocalCluster cluster) {
+    ClusterMonitor(LocalCluster cluster) {
         this.cluster = cluster;
     }
 
     /** Repeats {@code task} until it does not throw, as an operator would while other faults get in the way. */
-    public void retryUntilDone(Task task) throws IOException, InterruptedException {
+    void retryUntilDone(Task task) throws IOException, InterruptedException {
         Instant deadline = Instant.now().plus(TIMEOUT);
         while (true) {
             try {
@@ -47,7 +47,7 @@ public final class ClusterMonitor {
     }
 
     /** Waits until no range moves and the ring consists of exactly the cluster's members. */
-    public void waitUntilStable() throws IOException, InterruptedException {
+    void waitUntilStable() throws IOException, InterruptedException {
         retryUntilDone(this::readStableIdentities);
     }
 
@@ -107,7 +107,7 @@ public final class ClusterMonitor {
         IOException failure = new IOException("no node answers 'rondo admin status'");
         for (int node : cluster.getMembers().keySet()) {
             try {
-                return MAPPER.readTree(cluster.runAdminCommand(node, "status", "--json"));
+                return MAPPER.readTree(cluster.readAdminStatus(node));
             } catch (IOException e) {
                 failure.addSuppressed(e);
             }

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.apache.commons.io.FileUtils;
 
@@ -51,7 +50,7 @@ public final class DiskFaults {
         });
     }
 
-    /** Flips bits in a random third of the node's files. */
+    /** Flips bits in one of the node's files. */
     public static void corruptDisk(FaultInjector injector, RandomGenerator random)
             throws IOException, InterruptedException {
         LocalCluster cluster = injector.getCluster();
@@ -63,17 +62,25 @@ public final class DiskFaults {
                 Set.of(node),
                 () -> cluster.runCommand("kill", "--node", node),
                 () -> {
-                    for (File file : new TreeSet<>(FileUtils.listFiles(getDataDirectory(cluster, node), null, true))) {
-                        if (random.nextInt(3) == 0) {
-                            cluster.appendToLog("corrupted " + file + " at " + corruptFile(file.toPath(), random));
-                        }
-                    }
+                    Path file = chooseFile(getDataDirectory(cluster, node), random).toPath();
+                    cluster.appendToLog("corrupted " + file + " at " + corruptFile(file, random));
                 },
                 () -> {
                     cluster.runCommand("restart", "--node", node);
                     injector.getMonitor().waitUntilStable();
                 });
         injector.releaseNodes(Set.of(node));
+    }
+
+    /** Mostly a journal segment or a table file, which hold nearly all the bytes; otherwise any file. */
+    private static File chooseFile(File dataDirectory, RandomGenerator random) {
+        String pattern = List.of("journal/.*", "journal/.*", "rows/.*sst", "rows/.*sst", ".*").get(random.nextInt(5));
+        List<File> files = FileUtils.listFiles(dataDirectory, null, true).stream().sorted().toList();
+        List<File> matching = files.stream()
+                .filter(file -> dataDirectory.toPath().relativize(file.toPath()).toString().matches(pattern))
+                .toList();
+        List<File> candidates = matching.isEmpty() ? files : matching;
+        return candidates.get(random.nextInt(candidates.size()));
     }
 
     /** Flips bits before the file's trailing zeros, which are preallocated space, and returns their offsets. */

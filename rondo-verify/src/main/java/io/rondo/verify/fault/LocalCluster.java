@@ -66,7 +66,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Runs {@code rondo cluster COMMAND} on this cluster. A set of nodes becomes a comma-separated list. */
-    public void runCommand(String command, Object... arguments) throws IOException {
+    void runCommand(String command, Object... arguments) throws IOException {
         List<String> words = new ArrayList<>(List.of("cluster", command));
         for (Object argument : arguments) {
             words.add(
@@ -87,11 +87,9 @@ public final class LocalCluster implements AutoCloseable {
         appendToLog("finished: " + description);
     }
 
-    /** Runs {@code rondo admin COMMAND} through {@code node}, and returns its output. */
-    public String runAdminCommand(int node, String command, String... arguments) throws IOException {
-        return runner.runCommand(
-                Stream.concat(Stream.of("admin", command, "--host", getHost(node)), Stream.of(arguments))
-                        .toList());
+    /** The JSON output of {@code rondo admin status} through {@code node}. */
+    String readAdminStatus(int node) throws IOException {
+        return runner.runCommand(List.of("admin", "status", "--json", "--host", getHost(node)));
     }
 
     /** The nodes that belong to the cluster, joining and leaving ones included. */
@@ -99,7 +97,7 @@ public final class LocalCluster implements AutoCloseable {
         return members;
     }
 
-    public String getHost(int node) throws UnknownHostException {
+    String getHost(int node) throws UnknownHostException {
         return addOffset(baseAddress, node - 1).getHostAddress();
     }
 
@@ -111,7 +109,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Registers the nodes that the next {@code start} or {@code add} creates. */
-    public Set<Integer> addMembers(int count) throws UnknownHostException {
+    Set<Integer> addMembers(int count) throws UnknownHostException {
         Set<Integer> added = new HashSet<>();
         while (added.size() < count) {
             int node = lastNode.incrementAndGet();

@@ -64,6 +64,7 @@ public record Scenario(
             createFixed("network", 3, GENERAL, List.of(NETWORK)),
             createFixed("skew", 4, GENERAL, List.of(CLOCKS)),
             new Scenario("disk", 3, GENERAL, List.of(DISKS), true, List.of()),
+new Scenario("corrupt", 3, GENERAL, List.of(List.of(DiskFaults::corruptDisk)), true, List.of()),
             new Scenario(
                     "rejoin", 4, GENERAL, List.of(List.of(DiskFaults::wipeDisk), PROCESS, NETWORK), true, List.of()),
             createFixed("zone", 6, GENERAL, List.of(List.of(ProcessFaults::stopZone, NetworkFaults::isolateZone))),

@@ -1,4 +1,4 @@
-package io.rondo.cli.verify;
+package io.rondo.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,32 +29,36 @@ class FailureCasesIT {
     private static final List<Integer> NODES = List.of(1, 2, 3);
 
     private static TestCluster cluster;
+    private static ItemClient client;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
-        cluster = new TestCluster(directory, "127.0.18.11");
+        cluster = new TestCluster(directory);
+cluster.start("--nodes 3");
+client = new ItemClient(cluster);
     }
 
     @AfterEach
-    void healCluster() throws IOException, InterruptedException {
-        cluster.runCommand("heal");
+    void healCluster() throws InterruptedException {
+        cluster.run("heal");
         for (int node : NODES) {
-            cluster.writeValue(node, 0, 0);
+            client.writeValue(node, 0, 0);
         }
     }
 
     @AfterAll
-    static void stopCluster() {
+    static void stopCluster() throws IOException {
         cluster.close();
+client.close();
     }
 
     @Test
     void oneOfFiveThousandClaimsWinsAndNoneFails() throws InterruptedException {
-        cluster.writeValue(1, 1, 0);
+        client.writeValue(1, 1, 0);
         // One connection carries 1,024 requests.
-        try (CqlSession first = cluster.openSession();
-                CqlSession second = cluster.openSession();
-                CqlSession third = cluster.openSession()) {
+        try (CqlSession first = cluster.connect(1);
+                CqlSession second = cluster.connect(1);
+                CqlSession third = cluster.connect(1)) {
             List<CqlSession> sessions = List.of(first, second, third);
             PreparedStatement claim = sessions.stream()
                     .map(session -> session.prepare("UPDATE game.items SET value = ? WHERE id = 1 IF value = 0"))
@@ -66,7 +70,7 @@ class FailureCasesIT {
                             .executeAsync(claim.bind(client))
                             .toCompletableFuture()));
 
-            int winner = cluster.readValue(2, 1);
+            int winner = client.readValue(2, 1);
             assertThat(answers.get(winner - 1).getBoolean("[applied]")).isTrue();
             assertThat(answers)
                     .filteredOn(row -> !row.getBoolean("[applied]"))
@@ -77,82 +81,82 @@ class FailureCasesIT {
 
     @Test
     void concurrentDecrementsSellExactlyTheStockWithoutRetries() throws InterruptedException {
-        cluster.writeValue(1, 2, 100);
+        client.writeValue(1, 2, 100);
 
         List<Row> answers = awaitRows(IntStream.range(0, 200)
-                .mapToObj(client -> cluster.executeAsync(
+                .mapToObj(client -> client.executeAsync(
                         NODES.get(client % NODES.size()),
                         "UPDATE game.items USING REQUEST_ID ? SET value = value - 1 WHERE id = 2 IF value > 0",
                         Uuids.timeBased())));
 
         assertThat(answers).filteredOn(row -> row.getBoolean("[applied]")).hasSize(100);
-        assertThat(cluster.readValue(3, 2)).isZero();
+        assertThat(client.readValue(3, 2)).isZero();
     }
 
     @Test
-    void requestIdAppliesOnceThroughEveryCoordinatorAndAfterARestart() throws IOException, InterruptedException {
+    void requestIdAppliesOnceThroughEveryCoordinatorAndAfterARestart() throws InterruptedException {
         String debit = "UPDATE game.items USING REQUEST_ID ? SET value = value - ? WHERE id = 3 IF value = 10";
         UUID requestId = Uuids.timeBased();
-        cluster.writeValue(1, 3, 10);
+        client.writeValue(1, 3, 10);
 
-        assertThat(awaitRows(NODES.stream().map(node -> cluster.executeAsync(node, debit, requestId, 1))))
+        assertThat(awaitRows(NODES.stream().map(node -> client.executeAsync(node, debit, requestId, 1))))
                 .allMatch(row -> row.getBoolean("[applied]"));
-        cluster.runCommand("restart", "--all");
+        cluster.run("restart --all");
 
         for (int node : NODES) {
-            assertThat(cluster.executeUntilAnswered(node, debit, requestId, 1).wasApplied())
+            assertThat(client.executeUntilAnswered(node, debit, requestId, 1).wasApplied())
                     .isTrue();
-            assertThatThrownBy(cluster.executeAsync(node, debit, requestId, 2)::join)
+            assertThatThrownBy(client.executeAsync(node, debit, requestId, 2)::join)
                     .hasCauseInstanceOf(InvalidQueryException.class)
                     .hasMessageContaining("different");
-            assertThat(cluster.readValue(node, 3)).isEqualTo(9);
+            assertThat(client.readValue(node, 3)).isEqualTo(9);
         }
     }
 
     @Test
-    void writeThatReachedOneReplicaStaysHiddenAfterARead() throws IOException, InterruptedException {
+    void writeThatReachedOneReplicaStaysHiddenAfterARead() throws InterruptedException {
         leaveWriteOnFirstNode(4);
-        assertThat(cluster.readValue(2, 4)).isZero();
+        assertThat(client.readValue(2, 4)).isZero();
         assertWriteStaysHidden(4);
     }
 
     @Test
-    void writeThatReachedOneReplicaStaysHiddenAfterAFailedCondition() throws IOException, InterruptedException {
+    void writeThatReachedOneReplicaStaysHiddenAfterAFailedCondition() throws InterruptedException {
         leaveWriteOnFirstNode(5);
-        assertThat(cluster.executeUntilAnswered(2, "UPDATE game.items SET value = 2 WHERE id = 5 IF value = 1")
+        assertThat(client.executeUntilAnswered(2, "UPDATE game.items SET value = 2 WHERE id = 5 IF value = 1")
                         .wasApplied())
                 .isFalse();
         assertWriteStaysHidden(5);
     }
 
     @Test
-    void delayedRequestDoesNotApplyAfterItsStatusWasAborted() throws IOException, InterruptedException {
+    void delayedRequestDoesNotApplyAfterItsStatusWasAborted() throws InterruptedException {
         UUID requestId = Uuids.timeBased();
-        cluster.writeValue(1, 6, 0);
-        cluster.runCommand("pause", "--node", 1);
+        client.writeValue(1, 6, 0);
+        cluster.run("pause --node 1");
         CompletableFuture<AsyncResultSet> delayed =
-                cluster.executeAsync(1, "UPDATE game.items USING REQUEST_ID ? SET value = 1 WHERE id = 6", requestId);
+                client.executeAsync(1, "UPDATE game.items USING REQUEST_ID ? SET value = 1 WHERE id = 6", requestId);
         String status = queryStatus(2, requestId, 6);
-        cluster.runCommand("resume", "--node", 1);
+        cluster.run("resume --node 1");
 
         assertThat(status).isEqualTo("ABORTED");
         assertThatThrownBy(delayed::join).hasCauseInstanceOf(DriverException.class);
         for (int node : NODES) {
             assertThat(queryStatus(node, requestId, 6)).isEqualTo("ABORTED");
-            assertThat(cluster.readValue(node, 6)).isZero();
+            assertThat(client.readValue(node, 6)).isZero();
         }
     }
 
     @Test
-    void writeTimeRisesWhileAClockIsFastAndStepsBack() throws IOException, InterruptedException {
+    void writeTimeRisesWhileAClockIsFastAndStepsBack() throws InterruptedException {
         List<Long> writeTimes = new ArrayList<>();
         for (int offsetMillis : List.of(300, 0, -300)) {
-            cluster.runCommand("skew", "--node", 1, "--ms=" + offsetMillis);
+            cluster.run("skew --node 1 --ms=" + offsetMillis);
             for (int index = 0; index < 60; index++) {
                 int node = NODES.get(index % NODES.size());
-                cluster.writeValue(node, 7, index);
+                client.writeValue(node, 7, index);
                 writeTimes.add(
-                        cluster.executeUntilAnswered(node, "SELECT WRITETIME(value) FROM game.items WHERE id = 7")
+                        client.executeUntilAnswered(node, "SELECT WRITETIME(value) FROM game.items WHERE id = 7")
                                 .one()
                                 .getLong(0));
             }
@@ -160,23 +164,23 @@ class FailureCasesIT {
         assertThat(writeTimes).isSorted().doesNotHaveDuplicates();
     }
 
-    private static void leaveWriteOnFirstNode(int id) throws IOException, InterruptedException {
-        cluster.writeValue(1, id, 0);
-        cluster.runCommand("partition", "--nodes", 1);
+    private static void leaveWriteOnFirstNode(int id) throws InterruptedException {
+        client.writeValue(1, id, 0);
+        cluster.run("partition --nodes 1");
         assertThatThrownBy(
-                        cluster.executeAsync(1, "UPDATE game.items SET value = 1 WHERE id = ? IF value = 0", id)::join)
+                        client.executeAsync(1, "UPDATE game.items SET value = 1 WHERE id = ? IF value = 0", id)::join)
                 .hasCauseInstanceOf(DriverException.class);
     }
 
-    private static void assertWriteStaysHidden(int id) throws IOException, InterruptedException {
-        cluster.runCommand("heal");
+    private static void assertWriteStaysHidden(int id) throws InterruptedException {
+        cluster.run("heal");
         for (int node : NODES) {
-            assertThat(cluster.readValue(node, id)).isZero();
+            assertThat(client.readValue(node, id)).isZero();
         }
     }
 
     private static String queryStatus(int node, UUID requestId, int id) throws InterruptedException {
-        return cluster.executeUntilAnswered(
+        return client.executeUntilAnswered(
                         node, "SELECT transaction_status(?) FROM game.items WHERE id = ?", requestId, id)
                 .one()
                 .getString(0);
