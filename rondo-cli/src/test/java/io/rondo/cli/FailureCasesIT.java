@@ -34,8 +34,8 @@ class FailureCasesIT {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
         cluster = new TestCluster(directory);
-cluster.start("--nodes 3");
-client = new ItemClient(cluster);
+        cluster.start("--nodes 3");
+        client = new ItemClient(cluster);
     }
 
     @AfterEach
@@ -49,7 +49,7 @@ client = new ItemClient(cluster);
     @AfterAll
     static void stopCluster() throws IOException {
         cluster.close();
-client.close();
+        client.close();
     }
 
     @Test
@@ -155,10 +155,9 @@ client.close();
             for (int index = 0; index < 60; index++) {
                 int node = NODES.get(index % NODES.size());
                 client.writeValue(node, 7, index);
-                writeTimes.add(
-                        client.executeUntilAnswered(node, "SELECT WRITETIME(value) FROM game.items WHERE id = 7")
-                                .one()
-                                .getLong(0));
+                writeTimes.add(client.executeUntilAnswered(node, "SELECT WRITETIME(value) FROM game.items WHERE id = 7")
+                        .one()
+                        .getLong(0));
             }
         }
         assertThat(writeTimes).isSorted().doesNotHaveDuplicates();

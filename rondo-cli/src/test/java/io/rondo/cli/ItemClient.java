@@ -1,15 +1,14 @@
 package io.rondo.cli;
 
-import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import com.datastax.oss.driver.api.core.CqlSession;
-import java.time.Duration;
-import java.net.InetSocketAddress;
+import com.datastax.oss.driver.api.core.NoNodeAvailableException;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
-
-import com.datastax.oss.driver.api.core.NoNodeAvailableException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Creates the table {@code game.items}, and runs statements through a chosen coordinator. */
 final class ItemClient implements AutoCloseable {
@@ -29,7 +28,8 @@ final class ItemClient implements AutoCloseable {
     CompletableFuture<AsyncResultSet> executeAsync(int node, String cql, Object... values) {
         return session.getMetadata()
                 .findNode(new InetSocketAddress(cluster.getHost(node), 9042))
-                .map(coordinator -> session.executeAsync(SimpleStatement.newInstance(cql, values).setNode(coordinator)))
+                .map(coordinator -> session.executeAsync(
+                        SimpleStatement.newInstance(cql, values).setNode(coordinator)))
                 .orElseGet(() -> CompletableFuture.failedFuture(new NoNodeAvailableException()))
                 .toCompletableFuture();
     }
@@ -50,11 +50,14 @@ final class ItemClient implements AutoCloseable {
     }
 
     int readValue(int node, int id) throws InterruptedException {
-        return executeUntilAnswered(node, "SELECT value FROM game.items WHERE id = ?", id).one().getInt(0);
+        return executeUntilAnswered(node, "SELECT value FROM game.items WHERE id = ?", id)
+                .one()
+                .getInt(0);
     }
 
     void writeValue(int node, int id, int value) throws InterruptedException {
-        executeUntilAnswered(node, "UPDATE game.items USING REQUEST_ID ? SET value = ? WHERE id = ?", Uuids.timeBased(), value, id);
+        executeUntilAnswered(
+                node, "UPDATE game.items USING REQUEST_ID ? SET value = ? WHERE id = ?", Uuids.timeBased(), value, id);
     }
 
     @Override

@@ -1,21 +1,19 @@
 package io.rondo.cli;
 
-import java.util.function.BooleanSupplier;
-import java.util.Optional;
-import java.io.PrintWriter;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,20 +29,24 @@ class JoinFailureCasesIT {
     @BeforeEach
     void startJoin(@TempDir Path directory) throws IOException, InterruptedException {
         cluster = new TestCluster(directory);
-cluster.start("--nodes 3");
-client = new ItemClient(cluster);
+        cluster.start("--nodes 3");
+        client = new ItemClient(cluster);
         writeRows(1, 1);
         // The command waits for the join, which the tests interrupt.
         Thread.ofPlatform().daemon().start(() -> TestCluster.runRondo(cluster.toArguments("add")));
         // The delay keeps the moves in progress until the test's next fault.
-        waitUntil("node 4 exists", () -> TestCluster.runRondo(cluster.toArguments("delay --rtt-ms 200 --node 4")).exitCode() == 0);
+        waitUntil(
+                "node 4 exists",
+                () -> TestCluster.runRondo(cluster.toArguments("delay --rtt-ms 200 --node 4"))
+                                .exitCode()
+                        == 0);
         waitUntil("a range is in the joint phase", () -> runAdmin("ring").contains("JOINT"));
     }
 
     @AfterEach
     void stopCluster() throws IOException {
         cluster.close();
-client.close();
+        client.close();
     }
 
     @Test
@@ -62,7 +64,8 @@ client.close();
     @Test
     void cancelledJoinerNeitherVotesNorAnswersFromItsCopy() throws InterruptedException {
         cluster.run("pause --node 4");
-        TestCluster.runSuccessfully("admin", "cancel", "--host", cluster.getHost(1), "--node", cluster.getHost(4), "--wait");
+        TestCluster.runSuccessfully(
+                "admin", "cancel", "--host", cluster.getHost(1), "--node", cluster.getHost(4), "--wait");
         writeRows(1, 2);
 
         // Nodes 2 and 4 were a majority of each moving range's new replicas.
@@ -83,7 +86,8 @@ client.close();
         return TestCluster.runSuccessfully("admin", command, "--host", cluster.getHost(1));
     }
 
-    private static void waitUntil(String description, BooleanSupplier condition) throws IOException, InterruptedException {
+    private static void waitUntil(String description, BooleanSupplier condition)
+            throws IOException, InterruptedException {
         Poller.waitUntil(
                 () -> condition.getAsBoolean() ? Optional.empty() : Optional.of("waiting until " + description),
                 TestCluster.TIMEOUT,

@@ -1,25 +1,25 @@
 package io.rondo.cli;
 
-import io.rondo.verify.history.Attempt;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.rondo.verify.history.History;
-import io.rondo.verify.history.HistoryFile;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import io.rondo.verify.history.Model;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import io.rondo.verify.history.Request;
-import java.util.stream.Stream;
-import java.io.StringWriter;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cli.TestCluster.CommandResult;
+import io.rondo.verify.history.Attempt;
+import io.rondo.verify.history.History;
+import io.rondo.verify.history.HistoryFile;
+import io.rondo.verify.history.Model;
+import io.rondo.verify.history.Request;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The three modes of {@code rondo verify}, on real processes. */
 class VerifyIT {
@@ -29,13 +29,21 @@ class VerifyIT {
     @Test
     void keepsEveryPromiseUnderMixedFaultsAndDetectsALostWriteInTheSavedHistory() throws IOException {
         try (TestCluster addresses = new TestCluster(directory)) {
-            TestCluster.runSuccessfully(createArguments("--scenario=mixed", "--keep", "--base-address", addresses.getHost(1)));
+            TestCluster.runSuccessfully(
+                    createArguments("--scenario=mixed", "--keep", "--base-address", addresses.getHost(1)));
         }
-        Path file = FileUtils.listFiles(directory.toFile(), new String[] {"jsonl"}, true).iterator().next().toPath();
+        Path file = FileUtils.listFiles(directory.toFile(), new String[] {"jsonl"}, true)
+                .iterator()
+                .next()
+                .toPath();
         TestCluster.runSuccessfully("verify", "--history", file.toString());
 
         History history = HistoryFile.read(file);
-        HistoryFile.write(history.withRequests(history.requests().stream().map(VerifyIT::eraseRowInFinalRead).toList()), file);
+        HistoryFile.write(
+                history.withRequests(history.requests().stream()
+                        .map(VerifyIT::eraseRowInFinalRead)
+                        .toList()),
+                file);
         CommandResult result = TestCluster.runRondo("verify", "--history", file.toString());
 
         assertThat(result.exitCode()).isOne();
@@ -50,7 +58,9 @@ class VerifyIT {
             StringWriter output = new StringWriter();
             PrintWriter writer = new PrintWriter(output, true);
             CompletableFuture<Integer> exitCode = CompletableFuture.supplyAsync(() -> RondoCommand.createCommandLine()
-                    .setOut(writer).setErr(writer).execute(createArguments("--hosts", hosts, "--seconds=10")));
+                    .setOut(writer)
+                    .setErr(writer)
+                    .execute(createArguments("--hosts", hosts, "--seconds=10")));
             while (!exitCode.isDone() && !output.toString().contains("Load started")) {
                 Thread.sleep(100);
             }
@@ -71,7 +81,8 @@ class VerifyIT {
     }
 
     private String[] createArguments(String... options) {
-        return Stream.concat(Stream.of("verify", "--rate=200", "--dir", directory.toString()), Stream.of(options)).toArray(String[]::new);
+        return Stream.concat(Stream.of("verify", "--rate=200", "--dir", directory.toString()), Stream.of(options))
+                .toArray(String[]::new);
     }
 
     private static Request eraseRowInFinalRead(Request request) {
@@ -81,7 +92,15 @@ class VerifyIT {
         Attempt read = request.attempts().getLast();
         Map<String, Long> absent = Map.of(request.partitions().getFirst().toString(), Request.ABSENT);
         return new Request(
-                request.id(), request.model(), request.phase(), request.action(), null, request.partitions(), Map.of(), Map.of(),
-                List.of(new Attempt(read.type(), read.node(), read.startMicros(), read.endMicros(), read.result(), absent, "")));
+                request.id(),
+                request.model(),
+                request.phase(),
+                request.action(),
+                null,
+                request.partitions(),
+                Map.of(),
+                Map.of(),
+                List.of(new Attempt(
+                        read.type(), read.node(), read.startMicros(), read.endMicros(), read.result(), absent, "")));
     }
 }

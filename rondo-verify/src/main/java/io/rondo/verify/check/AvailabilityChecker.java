@@ -89,6 +89,7 @@ final class AvailabilityChecker {
         // In the other models, a transaction that is stuck on another range may block the token.
         Set<Integer> replicas = history.replicas().get(request.partitions().getFirst());
         return (request.model() == Model.REGISTER || request.model() == Model.DELETION)
+                && request.partitions().size() == 1
                 && replicas != null
                 && isMajority(
                         replicas.stream()

@@ -1,5 +1,7 @@
 package io.rondo.verify.check;
 
+import io.rondo.verify.history.Model;
+
 import io.rondo.verify.history.Request;
 import io.rondo.verify.history.Result;
 import java.util.ArrayList;
@@ -11,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides linearizability of rows that are absent, then present, then absent for good. Each row has one insert, and at
- * most one delete, which is sent after the insert was acknowledged.
+ * most one delete, which is sent after the insert was acknowledged. A row with a time to live may vanish without a
+ * delete; how soon depends on the clocks, and is not checked.
  */
 final class DeletionChecker {
     private DeletionChecker() {}
@@ -60,7 +63,8 @@ final class DeletionChecker {
             if (deleted == null) {
                 return;
             }
-            if (delete == null || !delete.mayHaveApplied() || deleted.endMicros() < delete.startMicros()) {
+            boolean mayBeDeleted = delete != null && delete.mayHaveApplied() && delete.startMicros() <= deleted.endMicros();
+            if (!mayBeDeleted && deleted.request().model() != Model.EXPIRY) {
                 String cause = delete == null ? "no delete" : "its delete " + delete.getId() + " " + delete.result();
                 findings.addViolation(Promise.DELETION, "row " + key + " was lost, with " + cause, inserted, deleted);
                 return;

@@ -55,7 +55,7 @@ public final class HistoryChecker {
     private static void checkData(Model model, List<Operation> operations, Findings findings) {
         switch (model) {
             case REGISTER -> RegisterChecker.checkRegisters(operations, findings);
-            case DELETION -> DeletionChecker.checkRows(operations, findings);
+            case DELETION, EXPIRY -> DeletionChecker.checkRows(operations, findings);
             case TRANSACTION -> SerializabilityChecker.checkTransactions(operations, findings);
             case BALANCE -> BalanceChecker.checkBalances(operations, findings);
         }

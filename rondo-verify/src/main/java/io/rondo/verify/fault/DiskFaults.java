@@ -18,6 +18,8 @@ import org.apache.commons.io.FileUtils;
  */
 public final class DiskFaults {
     private static final int CORRUPTED_BYTE_COUNT = 3;
+    /** Journal segments, table files, and any file that the node has not set aside. */
+    private static final List<String> FILE_PATTERNS = List.of("journal/segment.*", "rows/.*sst", "(?!quarantine).*");
 
     private DiskFaults() {}
 
@@ -55,6 +57,10 @@ public final class DiskFaults {
             throws IOException, InterruptedException {
         LocalCluster cluster = injector.getCluster();
         int node = reserveNode(injector, random);
+        File data = getDataDirectory(cluster, node);
+        String pattern = FILE_PATTERNS.get(random.nextInt(FILE_PATTERNS.size()));
+        // The first table file appears only after several megabytes of writes.
+        injector.getMonitor().retryUntilDone(() -> listFiles(data, pattern));
         injector.recordCorruptDisk(node);
         injector.recordFault(
                 "corrupt disk",
@@ -62,7 +68,8 @@ public final class DiskFaults {
                 Set.of(node),
                 () -> cluster.runCommand("kill", "--node", node),
                 () -> {
-                    Path file = chooseFile(getDataDirectory(cluster, node), random).toPath();
+                    List<File> files = listFiles(data, pattern);
+Path file = files.get(random.nextInt(files.size())).toPath();
                     cluster.appendToLog("corrupted " + file + " at " + corruptFile(file, random));
                 },
                 () -> {
@@ -72,15 +79,16 @@ public final class DiskFaults {
         injector.releaseNodes(Set.of(node));
     }
 
-    /** Mostly a journal segment or a table file, which hold nearly all the bytes; otherwise any file. */
-    private static File chooseFile(File dataDirectory, RandomGenerator random) {
-        String pattern = List.of("journal/.*", "journal/.*", "rows/.*sst", "rows/.*sst", ".*").get(random.nextInt(5));
-        List<File> files = FileUtils.listFiles(dataDirectory, null, true).stream().sorted().toList();
-        List<File> matching = files.stream()
+    /** The files whose path in {@code dataDirectory} matches {@code pattern}; throws if there is none. */
+    private static List<File> listFiles(File dataDirectory, String pattern) throws IOException {
+        List<File> files = FileUtils.listFiles(dataDirectory, null, true).stream()
                 .filter(file -> dataDirectory.toPath().relativize(file.toPath()).toString().matches(pattern))
+                .sorted()
                 .toList();
-        List<File> candidates = matching.isEmpty() ? files : matching;
-        return candidates.get(random.nextInt(candidates.size()));
+        if (files.isEmpty()) {
+            throw new IOException("no file in " + dataDirectory + " matches " + pattern);
+        }
+        return files;
     }
 
     /** Flips bits before the file's trailing zeros, which are preallocated space, and returns their offsets. */

@@ -20,7 +20,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The node processes of one run, numbered from 1. Thread-safe. Every command is logged in {@code commands.log}. */
 public final class LocalCluster implements AutoCloseable {

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
-/** SIGKILL and SIGSTOP of nodes, zones and the whole cluster. */
+/** SIGKILL, SIGTERM and SIGSTOP of nodes, zones and the whole cluster. */
 public final class ProcessFaults {
     /** Longer than the detection of a lost majority, and than the lag after which peers stop waiting for a replica. */
     static final int LONG_HOLD_MILLIS = 8000;
@@ -58,6 +58,13 @@ public final class ProcessFaults {
         killNodes(injector, injector.reserveNodes(Integer.MAX_VALUE, _ -> true, random), 0);
         // A driver's exponential backoff keeps it away for up to the length of the outage again.
         Thread.sleep(Duration.ofNanos(System.nanoTime() - startNanos).plusMillis(LONG_HOLD_MILLIS / 2));
+    }
+
+    public static void restartNodeGracefully(FaultInjector injector, RandomGenerator random) throws IOException, InterruptedException {
+        Set<Integer> nodes = injector.reserveNodes(1, _ -> true, random);
+        injector.recordFault("graceful restart", Fault.Effect.DEGRADED, nodes,
+                () -> injector.getCluster().runCommand("restart", "--graceful", "--node", nodes), () -> {}, () -> {});
+        injector.releaseNodes(nodes);
     }
 
     /** Kills a node again and again while it replays its journal, announces its restart and catches up. */

@@ -9,6 +9,8 @@ public enum Model {
     REGISTER,
     /** Rows that are inserted once and deleted at most once. Values are versions. */
     DELETION,
+    /** Rows that are inserted once, with a time to live. Values are versions. */
+    EXPIRY,
     /** Rows in several partitions. Values are versions, and every write expects the version that it replaces. */
     TRANSACTION,
     /**

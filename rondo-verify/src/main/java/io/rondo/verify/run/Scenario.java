@@ -34,6 +34,7 @@ public record Scenario(
             WorkloadType.TRANSACTION,
             WorkloadType.TRADE,
             WorkloadType.DROP);
+    private static final List<WorkloadType> WITH_EXPIRY = Stream.concat(GENERAL.stream(), Stream.of(WorkloadType.EXPIRY, WorkloadType.EXPIRY)).toList();
     private static final List<WorkloadType> TRADES = List.of(WorkloadType.TRADE, WorkloadType.TRANSACTION);
     private static final List<WorkloadType> DROPS =
             List.of(WorkloadType.DROP, WorkloadType.DROP, WorkloadType.CLAIM, WorkloadType.DELETION);
@@ -60,11 +61,12 @@ public record Scenario(
 
     public static final List<Scenario> ALL = List.of(
             createFixed("kill", 3, GENERAL, List.of(KILLS)),
+            createFixed("restart", 3, GENERAL, List.of(List.of(ProcessFaults::restartNodeGracefully))),
             createFixed("pause", 3, GENERAL, List.of(PAUSES)),
             createFixed("network", 3, GENERAL, List.of(NETWORK)),
-            createFixed("skew", 4, GENERAL, List.of(CLOCKS)),
+            createFixed("skew", 4, WITH_EXPIRY, List.of(CLOCKS)),
             new Scenario("disk", 3, GENERAL, List.of(DISKS), true, List.of()),
-new Scenario("corrupt", 3, GENERAL, List.of(List.of(DiskFaults::corruptDisk)), true, List.of()),
+            new Scenario("corrupt", 3, GENERAL, List.of(List.of(DiskFaults::corruptDisk)), true, List.of()),
             new Scenario(
                     "rejoin", 4, GENERAL, List.of(List.of(DiskFaults::wipeDisk), PROCESS, NETWORK), true, List.of()),
             createFixed("zone", 6, GENERAL, List.of(List.of(ProcessFaults::stopZone, NetworkFaults::isolateZone))),
@@ -76,7 +78,7 @@ new Scenario("corrupt", 3, GENERAL, List.of(List.of(DiskFaults::corruptDisk)), t
             createFixed("all-down", 3, GENERAL, List.of(List.of(ProcessFaults::killAllNodes))),
             createFixed("catch-up", 3, GENERAL, List.of(LONG_ABSENCE)),
             new Scenario("snapshot", 3, GENERAL, List.of(LONG_ABSENCE), false, SHORT_JOURNAL),
-            createFixed("mixed", 3, GENERAL, List.of(PROCESS, NETWORK, CLOCKS)),
+            createFixed("mixed", 3, WITH_EXPIRY, List.of(PROCESS, NETWORK, CLOCKS)),
             createFixed("trade", 5, TRADES, List.of(PROCESS, NETWORK, CLOCKS)),
             createFixed("drop", 4, DROPS, List.of(concat(PROCESS, NETWORK))),
             new Scenario("resize", 4, GENERAL, List.of(List.of(RingFaults::resizeRing)), true, List.of()),

@@ -1,5 +1,8 @@
 package io.rondo.verify.workload;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
@@ -14,19 +17,23 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** Inserts each row once, and later deletes some by row, range or partition, often long after the insert. */
+/** Inserts each row once, and later deletes some by row, range or partition, often long after the insert. Reads partitions and scans token ranges. */
 final class DeletionWorkload implements Workload {
     private static final String TABLE = "entries";
     private static final int SLOT_COUNT = 6;
+    private static final int SCANNED_PARTITION_COUNT = 8;
+    private static final int CALLS_PER_SCAN = 6;
     private static final int RECENT_PARTITION_COUNT = 3;
 
     private final Keyspace keyspace;
     private final PreparedStatement select;
+    private final PreparedStatement scan;
     private final PreparedStatement insert;
     private final PreparedStatement deleteRow;
     private final PreparedStatement deleteRange;
     private final PreparedStatement deletePartition;
     private final List<Long> partitions = new ArrayList<>();
+    private final NavigableMap<Long, Long> partitionsByToken = new TreeMap<>();
     /** The rows whose insert was acknowledged and whose delete has not been created. */
     private final Set<Slot> deletableSlots = ConcurrentHashMap.newKeySet();
 
@@ -36,6 +43,7 @@ final class DeletionWorkload implements Workload {
         this.keyspace = keyspace;
         keyspace.createTable(TABLE, Slot.COLUMNS);
         select = keyspace.prepareStatement("SELECT id, slot, version FROM $.entries WHERE id = ?");
+        scan = keyspace.prepareStatement("SELECT id, slot, version FROM $.entries WHERE token(id) >= ? AND token(id) <= ?");
         insert = keyspace.prepareStatement("INSERT INTO $.entries (id, slot, version) VALUES (?, ?, ?)");
         deleteRow = keyspace.prepareStatement("DELETE FROM $.entries WHERE id = ? AND slot = ?");
         deleteRange = keyspace.prepareStatement("DELETE FROM $.entries WHERE id = ? AND slot >= ? AND slot < ?");
@@ -55,7 +63,7 @@ final class DeletionWorkload implements Workload {
         if (random.nextBoolean() && deletableSlots.containsAll(slots)) {
             return List.of(createDelete(slots), createRead(partition));
         }
-        return List.of(createRead(partition));
+        return List.of(random.nextInt(CALLS_PER_SCAN) == 0 ? createScan(partition) : createRead(partition));
     }
 
     @Override
@@ -66,6 +74,7 @@ final class DeletionWorkload implements Workload {
     private Call createInsert() {
         if (insertCount % SLOT_COUNT == 0) {
             partitions.add(keyspace.allocateId());
+            partitionsByToken.put(keyspace.getToken(partitions.getLast()), partitions.getLast());
         }
         Slot slot = new Slot(partitions.getLast(), insertCount++ % SLOT_COUNT);
         long version = keyspace.allocateId();
@@ -110,6 +119,15 @@ final class DeletionWorkload implements Workload {
                 Slot.mapToVersion(slots, Request.ABSENT),
                 statement,
                 _ -> Answer.createWrite(true, Map.of()));
+    }
+
+    private Call createScan(long firstPartition) {
+        long firstToken = keyspace.getToken(firstPartition);
+        List<Long> scanned = partitionsByToken.tailMap(firstToken).values().stream().limit(SCANNED_PARTITION_COUNT).toList();
+        List<Slot> slots = scanned.stream().flatMap(partition -> Slot.listSlots(partition, 0, SLOT_COUNT).stream()).toList();
+        return new Call(
+                keyspace.allocateId(), Model.DELETION, "scan", TABLE, scanned, Map.of(), Map.of(),
+                scan.bind(firstToken, keyspace.getToken(scanned.getLast())), rows -> Answer.createRead(Slot.parseVersions(rows, slots)));
     }
 
     private Call createRead(long partition) {

@@ -68,10 +68,13 @@ public final class Keyspace {
             return requireNonNull(statusByTable.get(call.table()))
                     .bind(requestId, call.partitions().getFirst());
         }
+        long partition = call.partitions().get(random.nextInt(call.partitions().size()));
+        return statusByTransactionId.bind(getToken(partition) + ":" + requestId);
+    }
+
+    long getToken(long partition) {
         TokenMap tokenMap = getTokenMap();
-        ByteBuffer key =
-                encodeKey(call.partitions().get(random.nextInt(call.partitions().size())));
-        return statusByTransactionId.bind(tokenMap.format(tokenMap.newToken(key)) + ":" + requestId);
+        return Long.parseLong(tokenMap.format(tokenMap.newToken(encodeKey(partition))));
     }
 
     public Set<Node> getReplicas(long partition) {

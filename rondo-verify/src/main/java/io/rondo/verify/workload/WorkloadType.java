@@ -5,6 +5,7 @@ public enum WorkloadType {
     REGISTER,
     CLAIM,
     DELETION,
+    EXPIRY,
     TRANSACTION,
     TRADE,
     DROP;
@@ -15,6 +16,7 @@ public enum WorkloadType {
             case REGISTER -> new RegisterWorkload(keyspace);
             case CLAIM -> new ClaimWorkload(keyspace);
             case DELETION -> new DeletionWorkload(keyspace);
+            case EXPIRY -> new ExpiryWorkload(keyspace);
             case TRANSACTION -> new TransactionWorkload(keyspace);
             case TRADE -> new TradeWorkload(keyspace);
             case DROP -> new DropWorkload(keyspace);

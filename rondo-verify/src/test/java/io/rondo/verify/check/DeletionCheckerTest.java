@@ -46,6 +46,16 @@ class DeletionCheckerTest {
         assertThat(history.findViolatedPromises()).containsExactly(Promise.DELETION);
     }
 
+    @Test
+    void acceptsRowThatExpiresButRejectsItsReturn() {
+        HistoryBuilder leases = new HistoryBuilder(Model.EXPIRY);
+        long lease = leases.addPlainWrite("x", createAttempt(0, 1, APPLIED));
+        leases.addRead(2, 3, Map.of("x", ABSENT));
+        assertThat(leases.findViolatedPromises()).isEmpty();
+        leases.addRead(4, 5, Map.of("x", lease));
+        assertThat(leases.findViolatedPromises()).containsExactly(Promise.DELETION);
+    }
+
     private void addDelete(Result result) {
         history.addWrite(Map.of(), Map.of("x", ABSENT), createAttempt(2, 3, result));
     }

@@ -1,0 +1,56 @@
+package io.rondo.verify.workload;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import io.rondo.verify.history.Model;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import java.util.random.RandomGenerator;
+
+/** Inserts rows that live for one second, and reads them through different coordinators around the time of expiry. */
+final class ExpiryWorkload implements Workload {
+    private static final String TABLE = "leases";
+    private static final int CALLS_PER_INSERT = 8;
+    private static final int RECENT_PARTITION_COUNT = 16;
+
+    private final Keyspace keyspace;
+    private final PreparedStatement select;
+    private final PreparedStatement insert;
+    private final List<Long> partitions = new ArrayList<>();
+
+    ExpiryWorkload(Keyspace keyspace) {
+        this.keyspace = keyspace;
+        keyspace.createTable(TABLE, Slot.COLUMNS);
+        select = keyspace.prepareStatement("SELECT id, slot, version FROM $.leases WHERE id = ?");
+        insert = keyspace.prepareStatement("INSERT INTO $.leases (id, slot, version) VALUES (?, 0, ?) USING TTL 1");
+    }
+
+    @Override
+    public List<Call> createCalls(RandomGenerator random) {
+        if (partitions.isEmpty() || random.nextInt(CALLS_PER_INSERT) == 0) {
+            return List.of(createInsert());
+        }
+        int age = random.nextInt(Math.min(RECENT_PARTITION_COUNT, partitions.size()));
+        return List.of(createRead(partitions.get(partitions.size() - 1 - age)));
+    }
+
+    @Override
+    public List<Call> createFinalReads() {
+        return partitions.stream().map(this::createRead).toList();
+    }
+
+    private Call createInsert() {
+        long partition = keyspace.allocateId();
+        long version = keyspace.allocateId();
+        partitions.add(partition);
+        return new Call(
+                version, Model.EXPIRY, "insert", TABLE, List.of(partition), Map.of(), Slot.mapToVersion(Slot.listSlots(partition, 0, 1), version),
+                insert.bind(partition, version), _ -> Answer.createWrite(true, Map.of()));
+    }
+
+    private Call createRead(long partition) {
+        return new Call(
+                keyspace.allocateId(), Model.EXPIRY, "read", TABLE, List.of(partition), Map.of(), Map.of(), select.bind(partition),
+                rows -> Answer.createRead(Slot.parseVersions(rows, Slot.listSlots(partition, 0, 1))));
+    }
+}
