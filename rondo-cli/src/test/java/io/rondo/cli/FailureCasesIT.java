@@ -66,8 +66,8 @@ class FailureCasesIT {
                     .getFirst();
 
             List<Row> answers = awaitRows(IntStream.rangeClosed(1, 5000)
-                    .mapToObj(client -> sessions.get(client % sessions.size())
-                            .executeAsync(claim.bind(client))
+                    .mapToObj(index -> sessions.get(index % sessions.size())
+                            .executeAsync(claim.bind(index))
                             .toCompletableFuture()));
 
             int winner = client.readValue(2, 1);
@@ -84,8 +84,8 @@ class FailureCasesIT {
         client.writeValue(1, 2, 100);
 
         List<Row> answers = awaitRows(IntStream.range(0, 200)
-                .mapToObj(client -> client.executeAsync(
-                        NODES.get(client % NODES.size()),
+                .mapToObj(index -> client.executeAsync(
+                        NODES.get(index % NODES.size()),
                         "UPDATE game.items USING REQUEST_ID ? SET value = value - 1 WHERE id = 2 IF value > 0",
                         Uuids.timeBased())));
 

@@ -1,7 +1,6 @@
 package io.rondo.verify.check;
 
 import io.rondo.verify.history.Model;
-
 import io.rondo.verify.history.Request;
 import io.rondo.verify.history.Result;
 import java.util.ArrayList;
@@ -63,7 +62,8 @@ final class DeletionChecker {
             if (deleted == null) {
                 return;
             }
-            boolean mayBeDeleted = delete != null && delete.mayHaveApplied() && delete.startMicros() <= deleted.endMicros();
+            boolean mayBeDeleted =
+                    delete != null && delete.mayHaveApplied() && delete.startMicros() <= deleted.endMicros();
             if (!mayBeDeleted && deleted.request().model() != Model.EXPIRY) {
                 String cause = delete == null ? "no delete" : "its delete " + delete.getId() + " " + delete.result();
                 findings.addViolation(Promise.DELETION, "row " + key + " was lost, with " + cause, inserted, deleted);

@@ -69,7 +69,7 @@ public final class DiskFaults {
                 () -> cluster.runCommand("kill", "--node", node),
                 () -> {
                     List<File> files = listFiles(data, pattern);
-Path file = files.get(random.nextInt(files.size())).toPath();
+                    Path file = files.get(random.nextInt(files.size())).toPath();
                     cluster.appendToLog("corrupted " + file + " at " + corruptFile(file, random));
                 },
                 () -> {
@@ -82,7 +82,11 @@ Path file = files.get(random.nextInt(files.size())).toPath();
     /** The files whose path in {@code dataDirectory} matches {@code pattern}; throws if there is none. */
     private static List<File> listFiles(File dataDirectory, String pattern) throws IOException {
         List<File> files = FileUtils.listFiles(dataDirectory, null, true).stream()
-                .filter(file -> dataDirectory.toPath().relativize(file.toPath()).toString().matches(pattern))
+                .filter(file -> dataDirectory
+                        .toPath()
+                        .relativize(file.toPath())
+                        .toString()
+                        .matches(pattern))
                 .sorted()
                 .toList();
         if (files.isEmpty()) {

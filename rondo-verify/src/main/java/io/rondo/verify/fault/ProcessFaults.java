@@ -60,10 +60,16 @@ public final class ProcessFaults {
         Thread.sleep(Duration.ofNanos(System.nanoTime() - startNanos).plusMillis(LONG_HOLD_MILLIS / 2));
     }
 
-    public static void restartNodeGracefully(FaultInjector injector, RandomGenerator random) throws IOException, InterruptedException {
+    public static void restartNodeGracefully(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
         Set<Integer> nodes = injector.reserveNodes(1, _ -> true, random);
-        injector.recordFault("graceful restart", Fault.Effect.DEGRADED, nodes,
-                () -> injector.getCluster().runCommand("restart", "--graceful", "--node", nodes), () -> {}, () -> {});
+        injector.recordFault(
+                "graceful restart",
+                Fault.Effect.DEGRADED,
+                nodes,
+                () -> injector.getCluster().runCommand("restart", "--graceful", "--node", nodes),
+                () -> {},
+                () -> {});
         injector.releaseNodes(nodes);
     }
 

@@ -34,7 +34,9 @@ public record Scenario(
             WorkloadType.TRANSACTION,
             WorkloadType.TRADE,
             WorkloadType.DROP);
-    private static final List<WorkloadType> WITH_EXPIRY = Stream.concat(GENERAL.stream(), Stream.of(WorkloadType.EXPIRY, WorkloadType.EXPIRY)).toList();
+    private static final List<WorkloadType> WITH_EXPIRY = Stream.concat(
+                    GENERAL.stream(), Stream.of(WorkloadType.EXPIRY, WorkloadType.EXPIRY))
+            .toList();
     private static final List<WorkloadType> TRADES = List.of(WorkloadType.TRADE, WorkloadType.TRANSACTION);
     private static final List<WorkloadType> DROPS =
             List.of(WorkloadType.DROP, WorkloadType.DROP, WorkloadType.CLAIM, WorkloadType.DELETION);

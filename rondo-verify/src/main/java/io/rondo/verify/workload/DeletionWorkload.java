@@ -1,8 +1,5 @@
 package io.rondo.verify.workload;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
@@ -11,7 +8,9 @@ import io.rondo.verify.history.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -43,7 +42,8 @@ final class DeletionWorkload implements Workload {
         this.keyspace = keyspace;
         keyspace.createTable(TABLE, Slot.COLUMNS);
         select = keyspace.prepareStatement("SELECT id, slot, version FROM $.entries WHERE id = ?");
-        scan = keyspace.prepareStatement("SELECT id, slot, version FROM $.entries WHERE token(id) >= ? AND token(id) <= ?");
+        scan = keyspace.prepareStatement(
+                "SELECT id, slot, version FROM $.entries WHERE token(id) >= ? AND token(id) <= ?");
         insert = keyspace.prepareStatement("INSERT INTO $.entries (id, slot, version) VALUES (?, ?, ?)");
         deleteRow = keyspace.prepareStatement("DELETE FROM $.entries WHERE id = ? AND slot = ?");
         deleteRange = keyspace.prepareStatement("DELETE FROM $.entries WHERE id = ? AND slot >= ? AND slot < ?");
@@ -123,11 +123,22 @@ final class DeletionWorkload implements Workload {
 
     private Call createScan(long firstPartition) {
         long firstToken = keyspace.getToken(firstPartition);
-        List<Long> scanned = partitionsByToken.tailMap(firstToken).values().stream().limit(SCANNED_PARTITION_COUNT).toList();
-        List<Slot> slots = scanned.stream().flatMap(partition -> Slot.listSlots(partition, 0, SLOT_COUNT).stream()).toList();
+        List<Long> scanned = partitionsByToken.tailMap(firstToken).values().stream()
+                .limit(SCANNED_PARTITION_COUNT)
+                .toList();
+        List<Slot> slots = scanned.stream()
+                .flatMap(partition -> Slot.listSlots(partition, 0, SLOT_COUNT).stream())
+                .toList();
         return new Call(
-                keyspace.allocateId(), Model.DELETION, "scan", TABLE, scanned, Map.of(), Map.of(),
-                scan.bind(firstToken, keyspace.getToken(scanned.getLast())), rows -> Answer.createRead(Slot.parseVersions(rows, slots)));
+                keyspace.allocateId(),
+                Model.DELETION,
+                "scan",
+                TABLE,
+                scanned,
+                Map.of(),
+                Map.of(),
+                scan.bind(firstToken, keyspace.getToken(scanned.getLast())),
+                rows -> Answer.createRead(Slot.parseVersions(rows, slots)));
     }
 
     private Call createRead(long partition) {

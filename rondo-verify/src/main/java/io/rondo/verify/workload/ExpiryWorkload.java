@@ -1,10 +1,10 @@
 package io.rondo.verify.workload;
 
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import io.rondo.verify.history.Model;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.rondo.verify.history.Model;
-import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import java.util.random.RandomGenerator;
 
 /** Inserts rows that live for one second, and reads them through different coordinators around the time of expiry. */
@@ -44,13 +44,27 @@ final class ExpiryWorkload implements Workload {
         long version = keyspace.allocateId();
         partitions.add(partition);
         return new Call(
-                version, Model.EXPIRY, "insert", TABLE, List.of(partition), Map.of(), Slot.mapToVersion(Slot.listSlots(partition, 0, 1), version),
-                insert.bind(partition, version), _ -> Answer.createWrite(true, Map.of()));
+                version,
+                Model.EXPIRY,
+                "insert",
+                TABLE,
+                List.of(partition),
+                Map.of(),
+                Slot.mapToVersion(Slot.listSlots(partition, 0, 1), version),
+                insert.bind(partition, version),
+                _ -> Answer.createWrite(true, Map.of()));
     }
 
     private Call createRead(long partition) {
         return new Call(
-                keyspace.allocateId(), Model.EXPIRY, "read", TABLE, List.of(partition), Map.of(), Map.of(), select.bind(partition),
+                keyspace.allocateId(),
+                Model.EXPIRY,
+                "read",
+                TABLE,
+                List.of(partition),
+                Map.of(),
+                Map.of(),
+                select.bind(partition),
                 rows -> Answer.createRead(Slot.parseVersions(rows, Slot.listSlots(partition, 0, 1))));
     }
 }

@@ -1,0 +1,57 @@
+# Checking client histories
+
+## Problem
+
+The promises have to be checked on real processes, from what clients see, in hundreds of runs. A run has 15,000 to 60,000
+requests, and every timed-out write stays concurrent with all that follow. Linearizability of an arbitrary history is
+NP-complete, and a search is exponential in exactly those timed-out writes.
+
+## Options
+
+Only the chosen option was built; the others were rejected on paper.
+
+| Option | Why not, or why |
+|---|---|
+| Search over orders | One fault leaves hundreds of open writes on a hot row. A checker that gives up says nothing. It survives as the test oracle for histories of up to six operations. |
+| Appends to lists, whose reads reveal the order | Exact, but no write ever overwrites or deletes. Those are the operations that a stale replica gets wrong, and the ones that applications use. |
+| Invariants alone, such as a constant sum | Blind to stale reads, and to a whole trade that is lost or applied twice. |
+| Unique versions, with a recoverable order (chosen) | Exact in O(n log n), for the statements that applications use. |
+
+## How each workload makes the order recoverable
+
+- **Registers.** A CAS names the version that it replaces, so a plain write and the CASes after it form a chain that nothing
+  can enter. Only the order between chains is open, and a conflict between chains always shows in a pair.
+- **Deletes** write "absent", which is not unique. They get their own rows, each inserted once and deleted at most once.
+- **Transactions.** With blind overwrites, serializability is NP-complete again. So only a row's first write is blind.
+- **Arithmetic** reveals no order, but commutes. Finished and concurrent requests bound each balance. This check is not exact
+  during the load; it is at the end, when request IDs have resolved every outcome.
+
+The three exact checkers agree with the search on 20,000 random histories each.
+
+## Availability
+
+A closed loop hides an outage, because blocked clients send little. The load is therefore open loop, so that the share of
+failed requests is a share of time. An answer without a majority fails a run at once. The two liveness rules allow 1% and 5%
+of misses, since a test machine can stall any process; the report prints the count anyway. Both shares were fixed before the
+first run.
+
+## What the first runs found
+
+All on a machine with a load average of 60 to 100 on 16 to 32 cores, which turned out to be a useful fault of its own.
+
+| Finding | Scenario |
+|---|---|
+| After one 8 s partition, recovery of the backlog on hot tokens kept every event loop busy for minutes with no client load: 305,000 recoveries started on one node, 830 reached a verdict. The simulator had passed, because its messages cost no CPU time. | `majority`, `trade`, `ring`, `rejoin` |
+| A node crashed when a resumed peer made it read two catch-up chunks at once. | `snapshot` |
+| A decommissioned node kept its clients for 1.5 s after its peers had banned it, and refused about 400 requests. That is under the 1% tolerance; only the printed count showed it. | `resize` |
+| After a step of the cluster's time, about 0.1% of writes through a coordinator that is not a replica timed out. | `skew` |
+
+## Wrong guesses
+
+- Flipping bits in a third of a node's files looked thorough. A small file with a checksum is read first and then hides all
+  other damage. A fault now damages one file, and waits for a table file if it has chosen that kind.
+- A fixed 4 s pause after killing all nodes left almost no load for the next fault: the driver's reconnection backoff lasts
+  as long as the outage again. The progress check caught it.
+- A timeout for each request of the final audit let a collapsed cluster, which still answered now and then, hold a run for
+  over six minutes. The audit now has one deadline.
+- Set-up took 12 s, mostly the driver's one-second schema refresh after each table. With that off during set-up, it takes 2 to 3 s.
