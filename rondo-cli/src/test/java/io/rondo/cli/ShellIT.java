@@ -115,6 +115,7 @@ class ShellIT {
             id,name,born/1,a,/2,b,,c        | line 3: expected 3 fields, but found 4
             id,name,born/1,a,/2,"b,         | line 3:
             id;name;born/1;a;               | DELIMITER
+            id, name/1, a                   | TRIM = true
             name/a                          | must include the primary key (id)
             """)
     void badFileImportsNothing(String text, String expected) throws IOException {
@@ -127,12 +128,13 @@ class ShellIT {
     @Test
     void optionsDescribeOtherLayouts() throws IOException {
         String copy = "COPY people (name, id, born) FROM '"
-                + Files.writeString(directory.resolve("latin.csv"), "Report\nZoë;1;N/A\n", StandardCharsets.ISO_8859_1)
+                + Files.writeString(
+                        directory.resolve("latin.csv"), "Report\n Zoë ; 1; N/A\n", StandardCharsets.ISO_8859_1)
                 + "'";
         assertThat(runShell("-e", copy).output()).contains("is not UTF-8 text");
         run(
                 copy
-                        + " WITH HEADER = false AND SKIPROWS = 1 AND DELIMITER = ';' AND NULL = 'N/A' AND ENCODING = 'ISO-8859-1'");
+                        + " WITH HEADER = false AND SKIPROWS = 1 AND TRIM = true AND DELIMITER = ';' AND NULL = 'N/A' AND ENCODING = 'ISO-8859-1'");
         assertThat(run("SELECT id, name, born FROM people")).contains("1   Zoë   null");
     }
 
@@ -144,6 +146,7 @@ class ShellIT {
                     .contains("people", "shop.people")
                     .doesNotContain("WHERE");
             assertThat(complete(session, "SELECT * FROM people WHERE (b")).contains("born", "LIMIT");
+            assertThat(complete(session, "SELECT b")).contains("born");
             assertThat(complete(session, "USE s")).containsExactly("shop");
         }
     }

@@ -22,7 +22,8 @@ record CopyOptions(
         int skippedLineCount,
         boolean overwrites,
         boolean escapesFormulas) {
-    private static final Set<String> IMPORT_OPTIONS = Set.of("header", "delimiter", "null", "encoding", "skiprows");
+    private static final Set<String> IMPORT_OPTIONS =
+            Set.of("header", "delimiter", "null", "encoding", "skiprows", "trim");
     private static final Set<String> EXPORT_OPTIONS =
             Set.of("header", "delimiter", "null", "encoding", "overwrite", "spreadsheet");
 
@@ -41,6 +42,7 @@ record CopyOptions(
                     .setNullString(options.getOrDefault("null", ""))
                     .setQuoteMode(QuoteMode.ALL_NON_NULL)
                     .setIgnoreEmptyLines(false)
+                    .setIgnoreSurroundingSpaces(parseFlag(options, "trim", false))
                     .get();
             return new CopyOptions(
                     format,

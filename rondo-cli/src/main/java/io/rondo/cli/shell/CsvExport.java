@@ -1,5 +1,7 @@
 package io.rondo.cli.shell;
 
+import static java.util.Objects.requireNonNull;
+
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
@@ -39,7 +41,11 @@ final class CsvExport {
         if (Files.exists(file) && !(options.overwrites() && Files.isRegularFile(file))) {
             throw new CommandException(file + " exists; WITH OVERWRITE = true replaces a regular file");
         }
-        Path partialFile = Files.createTempFile(file.getParent(), "copy-", ".partial");
+        Path directory = requireNonNull(file.getParent());
+        if (!Files.isDirectory(directory)) {
+            throw new CommandException("the directory " + directory + " does not exist");
+        }
+        Path partialFile = Files.createTempFile(directory, "copy-", ".partial");
         try {
             CopyProgress progress = new CopyProgress("Exported", messages);
             try (CSVPrinter printer = options.format().print(partialFile, options.encoding())) {

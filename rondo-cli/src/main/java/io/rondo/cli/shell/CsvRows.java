@@ -57,6 +57,11 @@ final class CsvRows implements AutoCloseable {
             if (header == null) {
                 throw createError("the file has no header");
             }
+            if (header.size() > 1
+                    && header.stream().skip(1).allMatch(field -> field != null && field.startsWith(" "))) {
+                throw createError(
+                        "a space follows each delimiter and would become part of text values; add WITH TRIM = true");
+            }
             for (int index = 0; index < header.size(); index++) {
                 if (!isEmpty(header.get(index))) {
                     addColumn(findColumn(header.get(index)), index);

@@ -42,17 +42,24 @@ public final class SchemaCompleter implements Completer {
         if (WORDS_BEFORE_TABLE.contains(previous)) {
             return tables.flatMap(this::getNames);
         }
-        Stream<String> columns = tables.filter(table -> getNames(table).anyMatch(words::contains))
+        // The selectors come before the table's name.
+        boolean isBeforeTable =
+                words.getFirst().equalsIgnoreCase("select") && words.stream().noneMatch("from"::equalsIgnoreCase);
+        Stream<String> columns = tables.filter(table -> isBeforeTable
+                        ? isInCurrentKeyspace(table)
+                        : getNames(table).anyMatch(words::contains))
                 .flatMap(table -> table.getColumns().keySet().stream())
                 .map(column -> column.asCql(true));
         return Stream.concat(columns, Script.getKeywords().stream());
     }
 
+    private boolean isInCurrentKeyspace(TableMetadata table) {
+        return session.getKeyspace().equals(Optional.of(table.getKeyspace()));
+    }
+
     private Stream<String> getNames(TableMetadata table) {
         String name = table.getName().asCql(true);
         String qualifiedName = table.getKeyspace().asCql(true) + "." + name;
-        return session.getKeyspace().equals(Optional.of(table.getKeyspace()))
-                ? Stream.of(name, qualifiedName)
-                : Stream.of(qualifiedName);
+        return isInCurrentKeyspace(table) ? Stream.of(name, qualifiedName) : Stream.of(qualifiedName);
     }
 }

@@ -22,7 +22,8 @@ final class Shell {
               HELP
               EXIT
             COPY options: HEADER (true), DELIMITER (','), NULL (''), ENCODING ('UTF-8');
-            for FROM, SKIPROWS (0); for TO, OVERWRITE (false) and SPREADSHEET (false).""";
+            for FROM, SKIPROWS (0) and TRIM (false);
+            for TO, OVERWRITE (false) and SPREADSHEET (false).""";
 
     /** The commands that need no semicolon. */
     static final Set<String> WORD_COMMANDS = Set.of("help", "exit", "quit");

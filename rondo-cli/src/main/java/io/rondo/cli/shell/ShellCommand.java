@@ -108,8 +108,8 @@ public final class ShellCommand implements Callable<Integer> {
         }
     }
 
-    private CqlSession connect() throws IOException {
-        CqlSessionBuilder builder = CqlSession.builder()
+    private CqlSessionBuilder createBuilder() {
+        return CqlSession.builder()
                 .addContactPoint(new InetSocketAddress(host, port))
                 .withKeyspace(keyspace == null ? null : CqlIdentifier.fromCql(keyspace))
                 .withConfigLoader(DriverConfigLoader.programmaticBuilder()
@@ -122,9 +122,12 @@ public final class ShellCommand implements Callable<Integer> {
                         .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
                         .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0)
                         .build());
+    }
+
+    private CqlSession connect() throws IOException {
         try {
-            return login.createConfigurer().apply(builder).build();
-        } catch (DriverException e) {
+            return login.createConfigurer().apply(createBuilder()).build();
+        } catch (DriverException | IllegalArgumentException e) {
             Throwable cause = e instanceof AllNodesFailedException failure
                     ? failure.getAllErrors().values().stream()
                             .flatMap(List::stream)

@@ -56,6 +56,10 @@ public final class AccessControl {
                         current.byName().getOrDefault(name, Role.create(name)).withOptions(hash, true, true))));
     }
 
+    public CompletableFuture<?> refreshRoles() {
+        return roles.refresh();
+    }
+
     public CompletableFuture<Identity> logIn(String name, String password) {
         StoredValue.Snapshot<Roles> cached = roles.getSnapshot();
         if (isRemembered(findPassword(cached.value(), name), password)) {

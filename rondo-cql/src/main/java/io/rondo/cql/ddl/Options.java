@@ -1,5 +1,7 @@
 package io.rondo.cql.ddl;
 
+import static io.rondo.cql.row.Limits.MAX_TTL_SECONDS;
+
 import io.rondo.cql.CqlException;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.Expression;
@@ -14,8 +16,6 @@ import java.util.Set;
 
 /** Checks and applies the WITH options of keyspaces and tables. */
 final class Options {
-    /** 20 years. */
-    private static final int MAX_TTL_SECONDS = 630_720_000;
 
     /** Options that tune Cassandra's storage and read repair. None of them changes a result. */
     private static final Set<String> IGNORED_TABLE_OPTIONS = Set.of(

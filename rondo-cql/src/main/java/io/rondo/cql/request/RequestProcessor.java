@@ -39,6 +39,7 @@ import io.rondo.protocol.host.Clock;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -94,6 +95,16 @@ public final class RequestProcessor {
                 StatementParser.parse("SELECT * FROM system.local"),
                 null,
                 environment.schema().getSnapshot()));
+    }
+
+    /**
+     * Fetches the schema and the roles. A starting node waits for this before it serves clients, because it would otherwise
+     * write to tables that were dropped while it was down. The future fails if the metadata is unavailable.
+     */
+    public CompletableFuture<?> refreshMetadata() {
+        AccessControl accessControl = environment.accessControl();
+        CompletableFuture<?> schema = environment.schema().refresh();
+        return accessControl == null ? schema : CompletableFuture.allOf(schema, accessControl.refreshRoles());
     }
 
     public boolean requiresLogin() {
