@@ -50,6 +50,8 @@ All on a machine with a load average of 60 to 100 on 16 to 32 cores, which turne
 
 - Flipping bits in a third of a node's files looked thorough. A small file with a checksum is read first and then hides all
   other damage. A fault now damages one file, and waits for a table file if it has chosen that kind.
+- Stopping two nodes of different zones does not cost any range its majority if they share none, and of six nodes about half
+  the pairs share none. The count of checked refusals was 0. The fault now stops a whole zone and one more node.
 - A fixed 4 s pause after killing all nodes left almost no load for the next fault: the driver's reconnection backoff lasts
   as long as the outage again. The progress check caught it.
 - A timeout for each request of the final audit let a collapsed cluster, which still answered now and then, hold a run for

@@ -37,12 +37,12 @@ public final class ProcessFaults {
         stopNodes(injector, nodes, FaultInjector.chooseHoldMillis(random), random);
     }
 
-    /** Stops two nodes of different zones, so that the ranges that they share have no majority. */
-    public static void stopTwoZonesPartly(FaultInjector injector, RandomGenerator random)
+    /** Stops a zone and one more node, so that exactly that node's ranges have no majority. */
+    public static void stopZoneAndNode(FaultInjector injector, RandomGenerator random)
             throws IOException, InterruptedException {
         int zone = chooseZone(random);
-        Set<Integer> nodes =
-                new HashSet<>(injector.reserveNodes(1, node -> LocalCluster.getZone(node) == zone, random));
+        Set<Integer> nodes = new HashSet<>(
+                injector.reserveNodes(Integer.MAX_VALUE, node -> LocalCluster.getZone(node) == zone, random));
         nodes.addAll(injector.reserveNodes(1, node -> LocalCluster.getZone(node) != zone, random));
         stopNodes(injector, nodes, LONG_HOLD_MILLIS, random);
     }

@@ -76,7 +76,7 @@ public record Scenario(
                     "majority",
                     6,
                     GENERAL,
-                    List.of(List.of(ProcessFaults::stopTwoZonesPartly, NetworkFaults::splitCluster))),
+                    List.of(List.of(ProcessFaults::stopZoneAndNode, NetworkFaults::splitCluster))),
             createFixed("all-down", 3, GENERAL, List.of(List.of(ProcessFaults::killAllNodes))),
             createFixed("catch-up", 3, GENERAL, List.of(LONG_ABSENCE)),
             new Scenario("snapshot", 3, GENERAL, List.of(LONG_ABSENCE), false, SHORT_JOURNAL),
