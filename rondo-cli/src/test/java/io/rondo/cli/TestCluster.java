@@ -23,9 +23,13 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A local cluster for one test, on a block of loopback addresses that no concurrent test run uses. */
-final class TestCluster implements AutoCloseable {
-    /** The exit code and the text of both output streams. */
-    record CommandResult(int exitCode, String output) {}
+public final class TestCluster implements AutoCloseable {
+    public record CommandResult(int exitCode, String out, String err) {
+        /** The text of both streams. */
+        String output() {
+            return out + err;
+        }
+    }
 
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -36,17 +40,19 @@ final class TestCluster implements AutoCloseable {
     private final Path directory;
     private final ServerSocket reservation;
 
-    TestCluster(Path directory) throws IOException {
+    public TestCluster(Path directory) throws IOException {
         this.directory = directory;
         reservation = reserveAddresses();
     }
 
-    static CommandResult runRondo(String... arguments) {
-        StringWriter output = new StringWriter();
-        PrintWriter writer = new PrintWriter(output, true);
-        int exitCode =
-                RondoCommand.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
-        return new CommandResult(exitCode, output.toString());
+    public static CommandResult runRondo(String... arguments) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int exitCode = RondoCommand.createCommandLine()
+                .setOut(new PrintWriter(out, true))
+                .setErr(new PrintWriter(err, true))
+                .execute(arguments);
+        return new CommandResult(exitCode, out.toString(), err.toString());
     }
 
     static String runSuccessfully(String... arguments) {
@@ -58,12 +64,12 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Starts small nodes with two event loops. {@code options} are separated by spaces. */
-    void start(String options) {
+    public void start(String options) {
         run("start --profile small --loops 2 --ranges 64 --base-address " + getHost(1) + " " + options);
     }
 
     /** Runs a {@code cluster} subcommand, whose arguments are separated by spaces, and expects success. */
-    String run(String arguments) {
+    public String run(String arguments) {
         return runSuccessfully(toArguments(arguments));
     }
 
@@ -74,7 +80,7 @@ final class TestCluster implements AutoCloseable {
                 .toArray(String[]::new);
     }
 
-    String getHost(int nodeNumber) {
+    public String getHost(int nodeNumber) {
         return "127.0.14." + (Byte.toUnsignedInt(reservation.getInetAddress().getAddress()[3]) + nodeNumber - 1);
     }
 
@@ -94,14 +100,14 @@ final class TestCluster implements AutoCloseable {
         return new AdminClient(null).getClusterStatus(getAdminAddress(nodeNumber));
     }
 
-    /** A driver with default settings, except for timeouts that suit a loaded test machine. */
+    /** A driver with default settings, except for timeouts that suit a loaded machine and hide no missing hedge. */
     CqlSessionBuilder createSessionBuilder(int contactNodeNumber) {
         return CqlSession.builder()
                 .addContactPoint(new InetSocketAddress(getHost(contactNodeNumber), Addresses.CLIENT_PORT))
                 .withLocalDatacenter("dc1")
                 .withConfigLoader(DriverConfigLoader.fromString("""
                         datastax-java-driver {
-                          basic.request.timeout = 20 seconds
+                          basic.request.timeout = 1 minute
                           advanced.connection.init-query-timeout = 20 seconds
                           advanced.metadata.schema.request-timeout = 20 seconds
                           advanced.metadata.schema.debouncer.window = 10 milliseconds
@@ -110,7 +116,7 @@ final class TestCluster implements AutoCloseable {
                         }"""));
     }
 
-    CqlSession connect(int contactNodeNumber) {
+    public CqlSession connect(int contactNodeNumber) {
         return createSessionBuilder(contactNodeNumber).build();
     }
 

@@ -6,10 +6,11 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.rondo.cli.bench.ClusterFixture.Output;
+import io.rondo.cli.TestCluster;
+import io.rondo.cli.TestCluster.CommandResult;
 import io.rondo.workload.report.BenchReport;
+import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,17 +21,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BenchIT {
-    private static ClusterFixture cluster;
+    private static TestCluster cluster;
     private static CqlSession session;
 
     @BeforeAll
-    static void startCluster(@TempDir Path directory) {
-        cluster = ClusterFixture.start(directory, "127.0.17.21");
-        session = cluster.openSession();
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestCluster(directory);
+        cluster.start("");
+        session = cluster.connect(1);
     }
 
     @AfterAll
-    static void stopCluster() {
+    static void stopCluster() throws IOException {
         try (var _ = cluster) {
             session.close();
         }
@@ -40,7 +42,7 @@ class BenchIT {
     @ValueSource(
             strings = {
                 "diorama --players 200 --request-ids",
-                "diorama --players 200 --rate 200 --distribution fleet --coordinators 127.0.17.22",
+                "diorama --players 200 --rate 200 --distribution fleet --coordinators NODE_2",
                 "trade --players 200 --distribution zipf",
                 "drop --shape claim",
                 "drop --shape decrement --stock 100",
@@ -68,7 +70,8 @@ class BenchIT {
         String options = "--keyspace shared --players 5 --duration ";
         parseReport(runBench(options + "0"));
 
-        CompletableFuture<Output> other = CompletableFuture.supplyAsync(() -> runBench(options + "3 --skip-preload"));
+        CompletableFuture<CommandResult> other =
+                CompletableFuture.supplyAsync(() -> runBench(options + "3 --skip-preload"));
         BenchReport report = parseReport(runBench(options + "3 --skip-preload"));
 
         assertThat(report.server().fastPathShare()).isBetween(0.0, 1.0);
@@ -89,7 +92,8 @@ class BenchIT {
         parseReport(runBench(options + " --duration 0"));
         session.execute(damage);
 
-        Output output = runBench(options + " --skip-preload" + (workload.equals("diorama") ? " --mix slice" : ""));
+        CommandResult output =
+                runBench(options + " --skip-preload" + (workload.equals("diorama") ? " --mix slice" : ""));
 
         assertThat(output.exitCode()).isOne();
         assertThat(output.out()).contains(expectedViolation);
@@ -106,19 +110,20 @@ class BenchIT {
                 "--players 2 --non-replica | not a replica"
             })
     void invalidOptionsGetAMessage(String options, String expectedMessage) {
-        Output output = runBench(options);
+        CommandResult output = runBench(options);
 
         assertThat(output.exitCode()).isNotZero();
         assertThat(output.err()).contains(expectedMessage).doesNotContain("\tat ");
     }
 
-    private static Output runBench(String options) {
+    private static CommandResult runBench(String options) {
         String duration = options.contains("--duration") ? "" : " --duration 1";
-        String command = "bench --json --warm-up 0 --concurrency 8 --timeout-ms 30000 --hosts " + cluster.firstHost();
-        return ClusterFixture.runCommand(List.of((command + duration + " " + options).split(" ")));
+        String command = "bench --json --warm-up 0 --concurrency 8 --timeout-ms 30000 --hosts " + cluster.getHost(1);
+        return TestCluster.runRondo(
+                (command + duration + " " + options.replace("NODE_2", cluster.getHost(2))).split(" "));
     }
 
-    private static BenchReport parseReport(Output output) {
+    private static BenchReport parseReport(CommandResult output) {
         assertThat(output.exitCode()).as(output.out() + output.err()).isZero();
         try {
             return new ObjectMapper()

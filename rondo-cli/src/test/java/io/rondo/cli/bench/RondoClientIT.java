@@ -7,6 +7,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import io.rondo.cli.TestCluster;
 import io.rondo.client.ClientOptions;
 import io.rondo.client.RondoClient;
 import io.rondo.client.TransactionId;
@@ -14,6 +15,7 @@ import io.rondo.client.TransactionStatus;
 import io.rondo.client.UnknownOutcomeException;
 import io.rondo.client.Write;
 import io.rondo.client.WriteResult;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -34,7 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(180)
 class RondoClientIT {
     private static final AtomicInteger NEXT_DROP = new AtomicInteger();
-    private static ClusterFixture cluster;
+    private static TestCluster cluster;
 
     private final int drop = NEXT_DROP.getAndIncrement();
     private CqlSession session;
@@ -43,22 +45,23 @@ class RondoClientIT {
     private PreparedStatement select;
 
     @BeforeAll
-    static void startCluster(@TempDir Path directory) {
-        cluster = ClusterFixture.start(directory, "127.0.17.25");
-        try (CqlSession session = cluster.openSession()) {
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestCluster(directory);
+        cluster.start("");
+        try (CqlSession session = cluster.connect(1)) {
             session.execute("CREATE KEYSPACE game WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
             session.execute("CREATE TABLE game.drops (id int PRIMARY KEY, stock int)");
         }
     }
 
     @AfterAll
-    static void stopCluster() {
+    static void stopCluster() throws IOException {
         cluster.close();
     }
 
     @BeforeEach
     void openClient() {
-        session = cluster.openSession();
+        session = cluster.connect(1);
         client = RondoClient.create(session);
         subtract = session.prepare("UPDATE game.drops SET stock = stock - ? WHERE id = ? IF stock > 0");
         select = session.prepare("SELECT stock FROM game.drops WHERE id = ?");
@@ -157,13 +160,13 @@ class RondoClientIT {
                 .toList();
         try {
             waitForSales(saleCount, callers);
-            cluster.runClusterCommand(fault, "--node", "2");
+            cluster.run(fault + " --node 2");
             waitForSales(saleCount, callers);
             stopped.set(true);
             callers.forEach(CompletableFuture::join);
         } finally {
             stopped.set(true);
-            cluster.runClusterCommand(repair, "--node", "2");
+            cluster.run(repair + " --node 2");
         }
 
         assertThat(readStock()).isEqualTo(initialStock - saleCount.get());
@@ -175,10 +178,10 @@ class RondoClientIT {
         Write write = createSale();
         try (RondoClient shortTimeoutClient =
                 RondoClient.create(session, new ClientOptions(Duration.ofMillis(15), Duration.ofSeconds(1)))) {
-            cluster.runClusterCommand("pause", "--node", "2,3");
+            cluster.run("pause --node 2,3");
             assertThatThrownBy(() -> shortTimeoutClient.write(write)).isInstanceOf(UnknownOutcomeException.class);
         } finally {
-            cluster.runClusterCommand("resume", "--node", "2,3");
+            cluster.run("resume --node 2,3");
         }
 
         TransactionStatus status = client.getStatus(write.id());
