@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandler;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.command.Commands;
 import io.rondo.membership.Membership;
+import io.rondo.membership.MembershipConfig;
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.host.MembershipListener;
 import io.rondo.membership.state.ClusterState;
@@ -17,6 +18,7 @@ import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.server.admin.AdminApi;
 import io.rondo.server.admin.AdministeredNode;
 import io.rondo.server.admin.HttpInitializer;
+import io.rondo.server.config.ConfigException;
 import io.rondo.server.config.NodeConfig;
 import io.rondo.server.disk.DataDirectory;
 import io.rondo.server.disk.Identity;
@@ -117,7 +119,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         database = new RoutingDatabase(loopMetrics);
         connector = new Connector(tls == null ? null : tls.peerClient(), faults);
         ControlTransport controlTransport = new ControlTransport(controlLoop, connector, this::receiveControlMessage);
-        membership = new Membership(
+        membership = loadMembership(
                 new MembershipHost(
                         controlLoop,
                         faults,
@@ -228,6 +230,14 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     @Override
     public void onWarning(String message) {
         LOGGER.warn(message);
+    }
+
+    private static Membership loadMembership(MembershipHost host, MembershipConfig config) {
+        try {
+            return new Membership(host, config);
+        } catch (IllegalArgumentException e) {
+            throw new ConfigException("data_directory cannot be used: " + e.getMessage());
+        }
     }
 
     private void startEngines(LocalMember localMember) {

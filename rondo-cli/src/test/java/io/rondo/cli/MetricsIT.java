@@ -1,0 +1,54 @@
+package io.rondo.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URL;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The documentation, alert rules and dashboard against a running node. */
+class MetricsIT {
+    private static final Pattern METRIC_NAME = Pattern.compile("\\b(rondo|process|jvm)_[a-z_]+");
+
+    @Test
+    void nodeExportsEveryMetricThatProjectNames(@TempDir Path directory) throws IOException {
+        Set<String> names = new TreeSet<>();
+        for (String file : List.of("docs/metrics.md", "packaging/alerts.yaml", "packaging/dashboard.json")) {
+            String text = Files.readString(Path.of(System.getProperty("rondo.home"), file));
+            METRIC_NAME.matcher(text).results().map(MatchResult::group).forEach(names::add);
+        }
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.start("--nodes 1");
+            try (CqlSession session = cluster.connect(1)) {
+                Runnable check = () -> await().atMost(TestCluster.TIMEOUT)
+                        .untilAsserted(() -> assertThat(scrape(cluster))
+                                .contains(names)
+                                .containsPattern("rondo_transactions_total\\{path=\"fast\"} [1-9]"));
+
+                new Counters(session).runUnderLoad(session, check);
+            }
+        }
+    }
+
+    private static String scrape(TestCluster cluster) throws IOException {
+        URL url =
+                URI.create("http://" + cluster.getAdminAddress(1) + "/metrics").toURL();
+        try (InputStream body = url.openConnection(Proxy.NO_PROXY).getInputStream()) {
+            return new String(body.readAllBytes(), UTF_8);
+        }
+    }
+}
