@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +68,8 @@ public final class RingPlanner {
                 imbalance = planner.getImbalance()) {
             previousImbalance = imbalance;
             planner.transferSurplus(true);
-            owners.forEach(node -> planner.relaySurplus(node.id()));
+            owners.forEach(node -> planner.relaySurplus(node.id(), planner::isOutsideTolerance));
+            owners.forEach(node -> planner.relaySurplus(node.id(), receiver -> true));
         }
         List<NodeSet> goals = new ArrayList<>();
         planner.assignment.forEach(replicas -> goals.add(toNodeSet(replicas)));
@@ -130,14 +132,14 @@ public final class RingPlanner {
      * Where the zone rules allow no direct transfer, as between a donor whose ranges all have a replica in the
      * receiver's zone, a third node takes one range from the donor and gives another to the receiver.
      */
-    private void relaySurplus(int relayId) {
+    private void relaySurplus(int relayId, IntPredicate receiverFilter) {
         if (deficits.keySet().stream().noneMatch(this::isOutsideTolerance)) {
             return;
         }
         int takenRange = 0;
         for (List<Integer> given : assignment) {
             Integer receiver = given.contains(relayId) ? findReceiver(copyWithout(given, relayId)) : null;
-            if (receiver == null || getDeficit(receiver) <= 0) {
+            if (receiver == null || getDeficit(receiver) <= 0 || !receiverFilter.test(receiver)) {
                 continue;
             }
             Integer donor = null;

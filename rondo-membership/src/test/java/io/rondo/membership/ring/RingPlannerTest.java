@@ -37,9 +37,10 @@ class RingPlannerTest {
                             .id())
                     : ring.addNodes(random.nextInt(1, 8), zoneCount);
             assertValid(next);
+            // At worst a vacancy is filled and the resulting surplus is relayed, which is three copies.
             assertThat(countCopies(ring, next))
                     .as("copies from %s to %s", ring.countRanges(), next.countRanges())
-                    .isLessThanOrEqualTo((hasIndependentZones(next) ? 1 : 2) * countMinCopies(ring, next));
+                    .isLessThanOrEqualTo((hasIndependentZones(next) ? 1 : 3) * countMinCopies(ring, next));
             ring = next;
         }
     }
@@ -59,6 +60,11 @@ class RingPlannerTest {
                         .sum());
         assertThat(countMaxPeers(ring)).isLessThanOrEqualTo(4);
         assertThat(countMaxPeers(grown)).isLessThanOrEqualTo(maxPeerCount);
+    }
+
+    @Test
+    void relayServesReceiverOutsideToleranceFirst() {
+        everyChangeIsBalancedAndMovesLittle(741692L);
     }
 
     @Test
