@@ -10,6 +10,7 @@ import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.auth.AuthenticationException;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.connection.ClosedConnectionException;
 import io.rondo.cli.CommandException;
 import io.rondo.cli.LoginOptions;
 import io.rondo.server.config.Addresses;
@@ -142,6 +143,9 @@ public final class ShellCommand implements Callable<Integer> {
     private String describeConnectionFailure(Throwable failure) {
         if (failure instanceof AuthenticationException && !login.hasUser()) {
             return "the node requires a login; pass --user";
+        }
+        if (failure instanceof ClosedConnectionException) {
+            return "the node closed the connection; if it uses TLS, pass --tls-ca";
         }
         if (failure.getSuppressed().length > 0) {
             return describeConnectionFailure(failure.getSuppressed()[0]);

@@ -117,6 +117,20 @@ class NativeProtocolTest {
     }
 
     @Test
+    void refreshedNodeWritesToTheRecreatedTable() throws Exception {
+        cluster.spreadsSchema = false;
+        TestCluster.TestNode stale = cluster.nodes.getLast();
+        stale.schemaRegister.catchUp();
+        client.query("DROP TABLE ks.t");
+        client.query("CREATE TABLE ks.t (k int PRIMARY KEY)");
+        stale.processor.refreshMetadata().get(30, TimeUnit.SECONDS);
+        try (RawClient other = RawClient.start(stale.address)) {
+            other.query("INSERT INTO ks.t (k) VALUES (1)");
+        }
+        assertThat(((Rows) client.query(SELECT)).getData()).hasSize(1);
+    }
+
+    @Test
     void truncateWaitsForEveryNode() throws Exception {
         cluster.spreadsSchema = false;
         CompletableFuture<Object> written = new CompletableFuture<>();

@@ -113,6 +113,7 @@ final class TestCluster implements AutoCloseable {
         final AccessControl accessControl = new AccessControl(new MemoryRegister(roles), executor, executor);
         final List<BiConsumer<Change, InetSocketAddress>> listeners = new CopyOnWriteArrayList<>();
         final EventLoop loop = new EventLoop("test-loop", failures::add);
+        final RequestProcessor processor;
         final ClientInitializer initializer;
         final InetSocketAddress address;
         volatile long tokenOffset = 1;
@@ -122,10 +123,9 @@ final class TestCluster implements AutoCloseable {
             this.index = index;
             schemaRegister.addListener(_ -> executor.execute(
                     () -> nodes.stream().filter(_ -> spreadsSchema).forEach(node -> node.schemaRegister.catchUp())));
-            initializer = new ClientInitializer(
-                    new RequestProcessor(
-                            this, schemaRegister, this, CLOCK, executor, requiresLogin ? accessControl : null),
-                    limits);
+            processor = new RequestProcessor(
+                    this, schemaRegister, this, CLOCK, executor, requiresLogin ? accessControl : null);
+            initializer = new ClientInitializer(processor, limits);
             loop.start();
             Channel listener = Sockets.listen(
                     loop, List.of(loop), new InetSocketAddress("127.0.12." + (index + 1), port), initializer);
