@@ -24,11 +24,13 @@ import org.jspecify.annotations.Nullable;
 /** The CQL side of a member: request processing, the client port, and the reclamation of expired rows. */
 final class ClientService {
     private static final long DRAIN_TIMEOUT_SECONDS = 5;
+    private static final long REFRESH_TIMEOUT_SECONDS = 3;
     private static final long THREAD_KEEP_ALIVE_SECONDS = 60;
 
     private final LoopGroup loops;
     private final @Nullable SslContext sslContext;
     private final @Nullable AccessControl accessControl;
+    private final RequestProcessor processor;
     private final ClientInitializer initializer;
     private final Sweeper sweeper;
     private @Nullable Channel listener;
@@ -46,7 +48,7 @@ final class ClientService {
         accessControl = sslContext == null
                 ? null
                 : new AccessControl(membership.getRegister(RegisterName.ROLES), executor, createExecutor("login-", 1));
-        RequestProcessor processor = new RequestProcessor(
+        processor = new RequestProcessor(
                 database,
                 membership.getRegister(RegisterName.SCHEMA),
                 view,
@@ -62,8 +64,14 @@ final class ClientService {
                 () -> processor.getSchema().getRetiredTableIds());
     }
 
-    /** Blocks until the port is bound. */
+    /** Blocks until the schema is current and the port is bound. */
     void start(InetSocketAddress address, long sweepIntervalMicros) throws IOException {
+        // Without a majority of the metadata range, the node serves with its cached schema and roles.
+        processor
+                .refreshMetadata()
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, REFRESH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
         listener = Sockets.listen(loops.getControlLoop(), loops.getEngineLoops(), address, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {

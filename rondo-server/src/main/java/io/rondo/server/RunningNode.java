@@ -36,6 +36,7 @@ import io.rondo.server.peer.Connector;
 import io.rondo.server.peer.ControlTransport;
 import io.rondo.server.peer.Handshaker;
 import io.rondo.server.peer.LocalMember;
+import io.rondo.server.peer.PeerDirectory;
 import io.rondo.server.peer.RollbackCheck;
 import io.rondo.server.routing.EngineGroup;
 import io.rondo.server.routing.RoutingDatabase;
@@ -83,6 +84,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     private final RoutingDatabase database;
     private final Connector connector;
     private final Membership membership;
+    private final PeerDirectory peerDirectory;
     private final Handshaker handshaker;
     private final Acceptor acceptor;
     private final CompletableFuture<EngineGroup> startedEngines = new CompletableFuture<>();
@@ -130,7 +132,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                         this::collectRangeStatuses,
                         this),
                 config.membership());
-        handshaker = new Handshaker(membership::getState, observations, termination::completeExceptionally);
+        peerDirectory = new PeerDirectory(membership.getState());
+        handshaker = new Handshaker(peerDirectory::findState, observations, termination::completeExceptionally);
         acceptor = new Acceptor(tls == null ? null : tls.peerServer(), handshaker, controlTransport);
     }
 
@@ -193,6 +196,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        updatePeers(state);
         handshaker.setMember(localMember);
         driverView = new DriverView(membership, controlLoop, state, nodeId);
         var _ = RollbackCheck.run(controlLoop, connector, handshaker, state, nodeId)
@@ -202,9 +206,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     @Override
     public void onStateChange(ClusterState state) {
         LOGGER.debug("Installing epoch {}", state.getEpoch());
-        if (engines != null) {
-            engines.setState(state);
-        }
+        updatePeers(state);
         requireNonNull(driverView).setState(state);
     }
 
@@ -232,6 +234,20 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         LOGGER.warn(message);
     }
 
+    private void updatePeers(ClusterState state) {
+        if (peerDirectory.update(state, EventLoop.getMonotonicMicros())) {
+            var _ = controlLoop
+                    .getIo()
+                    .schedule(
+                            () -> updatePeers(requireNonNull(membership.getState())),
+                            PeerDirectory.GRACE_PERIOD_MICROS,
+                            TimeUnit.MICROSECONDS);
+        }
+        if (engines != null) {
+            engines.setState(requireNonNull(peerDirectory.findState()));
+        }
+    }
+
     private static Membership loadMembership(MembershipHost host, MembershipConfig config) {
         try {
             return new Membership(host, config);
@@ -253,7 +269,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 handshaker,
                 loopMetrics,
                 config.engineSettings().apply(identity.loopCount()));
-        EngineGroup group = new EngineGroup(environment, localMember, requireNonNull(membership.getState()));
+        EngineGroup group = new EngineGroup(environment, localMember, requireNonNull(peerDirectory.findState()));
         engines = group;
         var _ = group.start(config.scrubIntervalMicros()).thenRun(() -> {
             acceptor.setEngineTransports(group.getTransports());

@@ -136,6 +136,23 @@ class TransportTest {
     }
 
     @Test
+    void decommissionedNodeHasGracePeriodButRemovedNodeHasNone() {
+        Node leaving = createNode(1, first).withState(NodeState.LEAVING);
+        Node remaining = createNode(2, second);
+        PeerDirectory directory = new PeerDirectory(
+                createState(CLUSTER_ID, leaving, remaining, createNode(3, first).withState(NodeState.REMOVING)));
+        ClusterState after = createState(CLUSTER_ID, remaining);
+
+        assertThat(directory.update(after, 0)).isTrue();
+        assertThat(directory.update(after, PeerDirectory.GRACE_PERIOD_MICROS - 1))
+                .isFalse();
+        assertThat(directory.findState().nodes()).containsExactly(leaving, remaining);
+
+        assertThat(directory.update(after, PeerDirectory.GRACE_PERIOD_MICROS)).isFalse();
+        assertThat(directory.findState()).isEqualTo(after);
+    }
+
+    @Test
     void peerRemembersDurableOffsetFromFrames() {
         joinBoth();
         first.durableOffset.set(700);
