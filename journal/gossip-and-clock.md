@@ -26,3 +26,13 @@ The alternatives here were rejected by reasoning, not measured.
   ranges shrank to two replicas. It now uses the size of the replica sets.
 - A delayed join request registered a host that had already left. The state now remembers the last 64 departed hosts. That fix made 7 of
   5,000 simulator seeds hang: a node that was removed before it heard of its admission asked forever. The refusal now tells it to stop.
+
+## Steps of cluster time
+
+The first estimator jumped to whatever two zones confirmed. `verify --scenario skew --seed 1` set one zone a year ahead,
+corrected it, and then set another a year ahead. A sample of the first zone was still valid, the two "agreed", and cluster
+time moved a year. Every token written in those seconds then refused request IDs as expired, for good. Steps of a few seconds
+did harm too: nodes noticed them at different times, and a coordinator that was behind proposed below the watermark.
+
+Corrections up to a minute are now slewed at 10%. A larger one must hold for 30 s, six sample lifetimes, unless it goes
+back and every zone agrees.

@@ -67,3 +67,10 @@ What is below a replica's completeness, at or above its watermark, and not appli
 ## Not built
 
 Watermark exceptions for stuck transactions. See `fixed-ranges.md`.
+
+## Wrong: answering "invalid" without the reason
+
+Ruling transactions out had a cost that the simulator's checks did not see, because every run still finished. A coordinator
+whose clock was behind a remote range's completeness got `Invalidate`, learned no fence, and retried at once with the same
+low timestamp. Nobody told the transaction's other tokens, where 1,100 dead transactions piled up and blocked trades for
+20 s. The replica now sends the fence too, the coordinator broadcasts every invalidation, and a second retry waits 5 ms.

@@ -119,6 +119,27 @@ class ClusterClockTest {
     }
 
     @Test
+    void ignoresSameErrorInOneZoneAfterAnother() {
+        startNineNodes();
+        for (String zone : List.of("z1", "z2", "z3", "z1")) {
+            getZone(zone).forEach(node -> node.skewMicros = YEAR);
+            assertTimeStaysTrue(3 * SECOND);
+            getZone(zone).forEach(node -> node.skewMicros = 0);
+        }
+    }
+
+    @Test
+    void followsLastingStepForwardOfAllClocks() {
+        startNineNodes();
+        cluster.nodes.forEach(node -> node.skewMicros = 3600 * SECOND);
+        assertTimeStaysTrue(20 * SECOND);
+        cluster.events.runFor(20 * SECOND);
+
+        assertThat(cluster.nodes)
+                .allMatch(node -> Math.abs(node.membership.getClock().getOffsetMicros()) < TOLERANCE_MICROS);
+    }
+
+    @Test
     void congestionDoesNotDisturbEstimate() {
         startNineNodes();
         cluster.events.runFor(2 * SECOND);

@@ -27,6 +27,16 @@ public final class ClockEstimator {
     /** How long a starting node waits for a third opinion before it chooses between clocks that disagree. */
     private static final long TIE_BREAK_DELAY_MICROS = 3_000_000;
 
+    /** Corrections up to this size are slewed, so that nodes which notice them at different times stay close. */
+    private static final long MAX_SLEWED_MICROS = 60_000_000;
+
+    private static final int SLEW_DIVISOR = 10;
+    /**
+     * How long a larger correction must be confirmed. It exceeds the lifetime of a sample, because an old sample of one
+     * wrong zone can agree with a new sample of another.
+     */
+    private static final long STEP_DELAY_MICROS = 6 * SAMPLE_LIFETIME_MICROS;
+
     private static final long SAVE_INTERVAL_MICROS = 600_000_000;
     private static final String FILE_NAME = "clock";
     private static final long NEVER = -1;
@@ -53,6 +63,8 @@ public final class ClockEstimator {
 
     private int zoneCount;
     private long tieSinceMicros = NEVER;
+    private long stepSinceMicros = NEVER;
+    private long lastUpdateMicros;
     private boolean isWallClockWrong;
 
     public ClockEstimator(Context context, Runnable onTrusted) {
@@ -105,10 +117,34 @@ public final class ClockEstimator {
         if (origin == null && !clock.isTrusted()) {
             origin = breakTie(zoneMedians, reference);
         }
-        if (origin != null) {
-            setOrigin(origin);
+        if (origin == null) {
+            stepSinceMicros = NEVER;
+        } else {
+            setOrigin(clock.isTrusted() ? limitCorrection(origin, zoneMedians, nowMicros) : origin);
         }
+        lastUpdateMicros = nowMicros;
         checkWallClock();
+    }
+
+    private long limitCorrection(long originMicros, List<List<Long>> zoneMedians, long nowMicros) {
+        long correctionMicros = originMicros - clock.getOriginMicros();
+        if (Math.abs(correctionMicros) <= MAX_SLEWED_MICROS) {
+            stepSinceMicros = NEVER;
+            long limitMicros = Math.min(nowMicros - lastUpdateMicros, SAMPLE_LIFETIME_MICROS) / SLEW_DIVISOR;
+            return clock.getOriginMicros() + Math.clamp(correctionMicros, -limitMicros, limitMicros);
+        }
+        if (stepSinceMicros == NEVER) {
+            stepSinceMicros = nowMicros;
+        }
+        // A step back leaves no timestamp in the future, so it need not wait if every zone asks for it.
+        boolean isUnanimousStepBack = correctionMicros < 0
+                && zoneMedians.size() >= zoneCount
+                && zoneMedians.stream()
+                        .flatMap(List::stream)
+                        .allMatch(median -> Math.abs(median - originMicros) <= AGREEMENT_MICROS);
+        return isUnanimousStepBack || nowMicros - stepSinceMicros >= STEP_DELAY_MICROS
+                ? originMicros
+                : clock.getOriginMicros();
     }
 
     /** The estimate so far: this node's own, or at start-up that of its peers. */

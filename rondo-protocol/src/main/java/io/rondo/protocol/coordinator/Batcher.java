@@ -119,7 +119,12 @@ public final class Batcher {
 
         @Override
         public void onInvalidated(List<Request> batch) {
-            finishTransaction();
+            if (batch.getFirst().isRetry) {
+                // Whatever invalidates attempts may do so at once, and retries must not spin on it.
+                context.getScheduler().schedule(context.getSettings().minRetryMicros() / 2, this::finishTransaction);
+            } else {
+                finishTransaction();
+            }
             for (Request request : batch.reversed()) {
                 context.count(Event.COMMAND_RETRIED);
                 request.isRetry = true;

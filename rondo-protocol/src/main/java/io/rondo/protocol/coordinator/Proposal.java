@@ -141,6 +141,9 @@ final class Proposal {
     void onDecision(Message.ForTransaction decision) {
         phase = Phase.COMMITTED;
         if (decision instanceof Invalidate) {
+            // A replica may have told only this coordinator, and the transaction blocks its other tokens until they
+            // know.
+            context.broadcast(new Invalidate(id, definition.tokens()));
             finish();
             listener.onInvalidated(batch);
         } else if (decision instanceof Apply apply && !apply.results().isEmpty()) {
@@ -233,7 +236,7 @@ final class Proposal {
         }
         context.deliverDecision(decision);
         // If the execution has already finished, its Apply carries the decision.
-        if (decision instanceof Invalidate || coordinator.executor.isExecuting(id)) {
+        if (decision instanceof Commit && coordinator.executor.isExecuting(id)) {
             context.broadcast(decision);
         }
     }

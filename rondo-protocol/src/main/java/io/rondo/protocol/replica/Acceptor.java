@@ -45,6 +45,7 @@ public final class Acceptor {
     public void onPreAccept(Address sender, PreAccept request) {
         Definition definition = request.definition();
         TxnId id = definition.id();
+        reportPassedFences(sender, definition);
         if (answerIfDecided(sender, request, () -> onPreAccept(sender, request))) {
             return;
         }
@@ -118,21 +119,39 @@ public final class Acceptor {
         return decisions.sendDecision(sender, request.id(), request.tokens());
     }
 
+    /** A transaction behind a finished barrier is answered as invalid. Its retry would be too, unless it learns why. */
+    private void reportPassedFences(Address sender, Definition definition) {
+        TxnId id = definition.id();
+        for (long token : definition.tokens()) {
+            RangeState range = state.findRangeOfToken(token);
+            if (range != null && range.isSettled(id) && state.findEntry(id, token) == null) {
+                refuseFenced(sender, range, id, token);
+            }
+        }
+    }
+
+    private void refuseFenced(Address sender, RangeState range, TxnId id, long token) {
+        if (id.getEpoch() < range.getFenceEpoch()) {
+            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.STALE_EPOCH, range.getFenceEpoch());
+        } else {
+            context.count(Event.VOTE_FENCED);
+            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.FENCED, range.getFenceMicros());
+        }
+    }
+
     private @Nullable Entry findOrCastVote(Address sender, RangeState range, TxnId id, long token) {
         Entry entry = state.findEntry(id, token);
         if (entry != null && entry.getVoteMicros() != Entry.NO_VOTE) {
             return entry;
         }
         Notice notice = range.findNotice(id.getNodeId());
-        if (id.getEpoch() < range.getFenceEpoch()) {
-            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.STALE_EPOCH, range.getFenceEpoch());
-        } else if (id.micros() < range.getFenceMicros() || (notice != null && notice.supersedes(id))) {
-            context.count(Event.VOTE_FENCED);
-            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.FENCED, range.getFenceMicros());
-        } else {
-            return state.castVote(range, id, token);
+        if (id.getEpoch() < range.getFenceEpoch()
+                || id.micros() < range.getFenceMicros()
+                || (notice != null && notice.supersedes(id))) {
+            refuseFenced(sender, range, id, token);
+            return null;
         }
-        return null;
+        return state.castVote(range, id, token);
     }
 
     private List<Entry> witnessAdmitted(

@@ -105,7 +105,8 @@ public final class Peers {
                     (PING_INTERVAL_IN_TIMEOUTS + 2) * getPeer(shards.voters().get(index)).timeoutMicros);
         }
         return !shards.hasMajority(getAudibleMask(shards, maxTimeoutMicros))
-                && host.clock().getMonotonicMicros() - sinceMicros >= confirmationMicros;
+                && host.clock().getMonotonicMicros() - sinceMicros
+                        >= Math.min(confirmationMicros, 3 * maxTimeoutMicros / 2);
     }
 
     public void onRestart(Notice notice) {
