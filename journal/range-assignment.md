@@ -16,6 +16,7 @@ every step would need no storage, but donors and receivers would pair up differe
 | Add a relay through a third node | Balanced that ring, but copied 1,560 ranges where the receiver gained 1,170. With 4 zones and 3 replicas, 53 of 61 removals copied over 1.2x the lower bound (worst 1.84x). |
 | Tolerate 4.5% from the quota unless each zone has one replica | 15 of 34 such removals over 1.2x (worst 1.82x). With one zone: from 7 of 55 to 0 of 36. Kept. |
 | Relay first to receivers outside the tolerance | A longer run of the property test found a node at 369 ranges against 492: each relay gave up after a receiver that needed nothing. The worst removal seen since copied 2.01x (10 nodes, 5 replicas), so the test's guessed bound of 2x became the structural one of 3x. |
+| Replace the single relay by a breadth-first search for a path | A third ring, with 5 replicas, had stayed at 787 against 1,024. The search needs no special cases. Kept, with the tolerance. |
 
 The remaining excess is the price of few peers. When a node always shares its ranges with the same two others, those two cannot inherit
 them, and must take other ranges from third nodes. Three zones with three replicas never pay it.

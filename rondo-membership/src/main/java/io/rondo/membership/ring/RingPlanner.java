@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.ring.NodeSet;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,6 +30,13 @@ public final class RingPlanner {
      * its ranges, and exact balance would copy much more than that node held.
      */
     private static final double QUOTA_TOLERANCE = 0.045;
+
+    /** The end of a path on which {@code nodeId} takes {@code range} from the previous node. */
+    private record Hop(@Nullable Hop previous, int nodeId, int range) {
+        boolean usesRange(int other) {
+            return range == other || (previous != null && previous.usesRange(other));
+        }
+    }
 
     private final List<NodeSet> current;
     private final ZoneRules rules;
@@ -62,15 +70,8 @@ public final class RingPlanner {
         planner.keepValidReplicas();
         planner.fillVacancies();
         planner.transferSurplus(false);
-        int previousImbalance = Integer.MAX_VALUE;
-        for (int imbalance = planner.getImbalance();
-                imbalance < previousImbalance;
-                imbalance = planner.getImbalance()) {
-            previousImbalance = imbalance;
-            planner.transferSurplus(true);
-            owners.forEach(node -> planner.relaySurplus(node.id(), planner::isOutsideTolerance));
-            owners.forEach(node -> planner.relaySurplus(node.id(), receiver -> true));
-        }
+        planner.transferSurplus(true);
+        planner.relaySurplus();
         List<NodeSet> goals = new ArrayList<>();
         planner.assignment.forEach(replicas -> goals.add(toNodeSet(replicas)));
         goals.add(selectMetadataReplicas(owners, replicationFactor, current.getLast()));
@@ -129,38 +130,56 @@ public final class RingPlanner {
     }
 
     /**
-     * Where the zone rules allow no direct transfer, as between a donor whose ranges all have a replica in the
-     * receiver's zone, a third node takes one range from the donor and gives another to the receiver.
+     * Where the zone rules allow no direct transfer, as from a donor whose ranges all have a replica in the receiver's
+     * zone, each node on a path takes one range and gives another.
      */
-    private void relaySurplus(int relayId, IntPredicate receiverFilter) {
-        if (deficits.keySet().stream().noneMatch(this::isOutsideTolerance)) {
-            return;
-        }
-        int takenRange = 0;
-        for (List<Integer> given : assignment) {
-            Integer receiver = given.contains(relayId) ? findReceiver(copyWithout(given, relayId)) : null;
-            if (receiver == null || getDeficit(receiver) <= 0 || !receiverFilter.test(receiver)) {
-                continue;
+    private void relaySurplus() {
+        for (Hop last = findRelayPath(); last != null; last = findRelayPath()) {
+            for (Hop hop = last; hop.previous != null; hop = hop.previous) {
+                replaceReplica(assignment.get(hop.range), hop.previous.nodeId, hop.nodeId);
             }
-            Integer donor = null;
-            for (; donor == null && takenRange < assignment.size(); takenRange++) {
-                donor = findDonor(assignment.get(takenRange), relayId, receiver);
-            }
-            if (donor == null) {
-                return;
-            }
-            replaceReplica(assignment.get(takenRange - 1), donor, relayId);
-            replaceReplica(given, relayId, receiver);
         }
     }
 
-    private @Nullable Integer findDonor(List<Integer> replicas, int relayId, int receiver) {
-        return replicas.stream()
-                .filter(donor -> donor != relayId
-                        && shouldTransfer(donor, receiver)
-                        && rules.canAdd(copyWithout(replicas, donor), relayId))
-                .findFirst()
-                .orElse(null);
+    private @Nullable Hop findRelayPath() {
+        Hop path = findPath(this::isOutsideTolerance, receiver -> true);
+        return path != null || deficits.keySet().stream().noneMatch(this::isOutsideTolerance)
+                ? path
+                : findPath(donor -> true, this::isOutsideTolerance);
+    }
+
+    /** A shortest path, over distinct ranges, from a node with a surplus to a node with a deficit. */
+    private @Nullable Hop findPath(IntPredicate donorFilter, IntPredicate receiverFilter) {
+        ArrayDeque<Hop> queue = new ArrayDeque<>();
+        Set<Integer> unvisited = new LinkedHashSet<>();
+        for (int nodeId : deficits.keySet()) {
+            if (getDeficit(nodeId) < 0 && donorFilter.test(nodeId)) {
+                queue.add(new Hop(null, nodeId, -1));
+            } else {
+                unvisited.add(nodeId);
+            }
+        }
+        while (!queue.isEmpty() && !unvisited.isEmpty()) {
+            Hop hop = queue.remove();
+            Set<List<Integer>> triedSets = new HashSet<>();
+            for (int range = 0; range < assignment.size(); range++) {
+                List<Integer> replicas = assignment.get(range);
+                if (!replicas.contains(hop.nodeId) || hop.usesRange(range) || !triedSets.add(replicas)) {
+                    continue;
+                }
+                List<Integer> others = copyWithout(replicas, hop.nodeId);
+                for (int nodeId : unvisited.stream()
+                        .filter(next -> rules.canAdd(others, next))
+                        .toList()) {
+                    unvisited.remove(nodeId);
+                    queue.add(new Hop(hop, nodeId, range));
+                    if (getDeficit(nodeId) > 0 && receiverFilter.test(nodeId)) {
+                        return queue.getLast();
+                    }
+                }
+            }
+        }
+        return null;
     }
 
     private boolean shouldTransfer(int donor, int receiver) {
@@ -171,10 +190,6 @@ public final class RingPlanner {
 
     private boolean isOutsideTolerance(int nodeId) {
         return Math.abs(getDeficit(nodeId)) > tolerances.get(nodeId);
-    }
-
-    private int getImbalance() {
-        return deficits.values().stream().mapToInt(Math::abs).sum();
     }
 
     private static List<Integer> copyWithout(List<Integer> replicas, int nodeId) {

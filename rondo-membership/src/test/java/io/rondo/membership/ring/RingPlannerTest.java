@@ -37,7 +37,7 @@ class RingPlannerTest {
                             .id())
                     : ring.addNodes(random.nextInt(1, 8), zoneCount);
             assertValid(next);
-            // At worst a vacancy is filled and the resulting surplus is relayed, which is three copies.
+            // At worst a vacancy is filled and the resulting surplus is relayed through one node: three copies.
             assertThat(countCopies(ring, next))
                     .as("copies from %s to %s", ring.countRanges(), next.countRanges())
                     .isLessThanOrEqualTo((hasIndependentZones(next) ? 1 : 3) * countMinCopies(ring, next));
@@ -62,9 +62,10 @@ class RingPlannerTest {
         assertThat(countMaxPeers(grown)).isLessThanOrEqualTo(maxPeerCount);
     }
 
-    @Test
-    void relayServesReceiverOutsideToleranceFirst() {
-        everyChangeIsBalancedAndMovesLittle(741692L);
+    @ParameterizedTest
+    @CsvSource({"346", "7031", "741692"})
+    void balancesRingsThatNeedRelays(long seed) {
+        everyChangeIsBalancedAndMovesLittle(seed);
     }
 
     @Test
