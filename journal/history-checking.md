@@ -28,6 +28,10 @@ Only the chosen option was built; the others were rejected on paper.
 
 The three exact checkers agree with the search on 20,000 random histories each.
 
+On real processes, one 15 s run of `network` caught each of two planted bugs from the simulator's mutations:
+`read-without-peer` by five checks, and `read-skips-undecided` by the linearizability check alone. It passed with
+`commit-majority-quorum-path`, which changes nothing for three replicas.
+
 ## Availability
 
 A closed loop hides an outage, because blocked clients send little. The load is therefore open loop, so that the share of

@@ -58,6 +58,8 @@ public record Scenario(
             List.of(DiskFaults::wipeDisk, DiskFaults::rollBackDisk, DiskFaults::corruptDisk);
     private static final List<FaultAction> LONG_ABSENCE = List.of(ProcessFaults::stopNodeForLong);
     private static final List<FaultAction> RING = List.of(RingFaults::resizeRing, RingFaults::resizeRingWithFailure);
+    private static final List<FaultAction> OUTAGES = List.of(
+            DiskFaults::wipeDisk, DiskFaults::rollBackDisk, ProcessFaults::stopZone, ProcessFaults::killAllNodes);
     /** Leaves a returning replica no journal to catch up from. */
     private static final List<String> SHORT_JOURNAL = List.of("--set=history_bytes=0", "--set=checkpoint_bytes=64KiB");
 
@@ -84,7 +86,9 @@ public record Scenario(
             createFixed("trade", 5, TRADES, List.of(PROCESS, NETWORK, CLOCKS)),
             createFixed("drop", 4, DROPS, List.of(concat(PROCESS, NETWORK))),
             new Scenario("resize", 4, GENERAL, List.of(List.of(RingFaults::resizeRing)), true, List.of()),
-            new Scenario("ring", 4, GENERAL, List.of(RING, PROCESS, NETWORK, CLOCKS), true, List.of()));
+            new Scenario("ring", 4, GENERAL, List.of(RING, PROCESS, NETWORK, CLOCKS), true, List.of()),
+            new Scenario(
+                    "ring-outage", 4, GENERAL, List.of(List.of(RingFaults::resizeRing), OUTAGES), true, List.of()));
 
     public static Optional<Scenario> findByName(String name) {
         return ALL.stream().filter(scenario -> scenario.name().equals(name)).findAny();
