@@ -69,6 +69,8 @@ final class DifferentialCheck {
                     .formatted(seed, scenario.table().definition(), statement.withLiterals(), isPrepared, pageSize);
             if (actual.matches(expected)) {
                 counts.merge(expected.error().isEmpty() ? "equal results" : "equal errors", 1, Integer::sum);
+            } else if (statement.isSelect() && actual.matches(cassandra.observe(statement, isPrepared, 0))) {
+                counts.merge("Cassandra contradicts its own answer without paging", 1, Integer::sum);
             } else if (statement.isSelect()
                     && actual.error().isEmpty()
                     && KnownDifferences.matchesDeletedElement(statement, cassandra)) {

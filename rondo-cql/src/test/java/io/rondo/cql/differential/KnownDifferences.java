@@ -16,7 +16,7 @@ final class KnownDifferences {
     private static final Pattern INVALID_VALUE =
             Pattern.compile("A TTL must be|Invalid null value|with an empty collection");
     private static final Pattern STATIC_CONTAINS_FILTER =
-            Pattern.compile("( FROM .* (s\\d) CONTAINS .*?) (GROUP|ORDER|PER|LIMIT|ALLOW) ");
+            Pattern.compile("( FROM .* (s\\d) CONTAINS (KEY )?(.*?)) (GROUP|ORDER|PER|LIMIT|ALLOW) ");
     private static final Pattern REGULAR_VALUE = Pattern.compile("\\b[cv]\\d");
 
     private KnownDifferences() {}
@@ -72,15 +72,18 @@ final class KnownDifferences {
         return Optional.empty();
     }
 
-    /** Whether Cassandra lets a row pass the CONTAINS filter of {@code select} although it shows the column as empty. */
+    /** Whether Cassandra lets a row pass the CONTAINS filter of {@code select} although it shows the element as absent. */
     static boolean matchesDeletedElement(GeneratedStatement select, Endpoint cassandra) {
         Matcher filter = STATIC_CONTAINS_FILTER.matcher(select.withLiterals());
         if (!filter.find()) {
             return false;
         }
+        String selector = filter.group(2) + (filter.group(3) == null ? "" : "[" + filter.group(4) + "]");
         GeneratedStatement probe =
-                new GeneratedStatement("SELECT " + filter.group(2) + filter.group(1) + " ALLOW FILTERING");
-        return cassandra.observe(probe, false, 0).rows().stream().anyMatch(row -> row.matches("\\[s\\d:(\\{}|\\[])]"));
+                new GeneratedStatement("SELECT " + selector + " AS found" + filter.group(1) + " ALLOW FILTERING");
+        return cassandra.observe(probe, false, 0).rows().stream()
+                .anyMatch(row ->
+                        Set.of("[found:{}]", "[found:[]]", "[found:NULL]").contains(row));
     }
 
     /** The rows without the quoted column names, plain or in JSON, that contain a literal of a user-defined type. */

@@ -1,0 +1,36 @@
+# Comparing with Cassandra
+
+## Problem
+
+Applications depend on details that no specification states: result shapes, column names, which error comes back.
+`DifferentialCheck` sends seeded statements to both systems through the stock driver, as literals or prepared and with
+several page sizes, and compares errors, marker metadata, columns and rows. After each write it compares the table.
+
+## What it found
+
+| Run | Statements | Unexplained |
+|---|---|---|
+| First | 14,392 | 769 |
+| With the table compared after each write | about 23,000 | 108 |
+| | about 35,000 | 51 |
+| | about 98,700 | 30 |
+| | 150,000 | 6 |
+| Seeds 1 to 400 | 200,000 | 2 |
+
+Rondo's own mistakes: a missing collection ordered below every other (it fails every ordering); `ORDER BY` across
+partitions broke ties by later clustering columns; failed batches showed untested rows and static values, and listed
+static columns first; a few column names and types; casts from and to timestamps.
+
+In the last run, 176,542 results and 21,193 errors were equal, and 2,263 statements differed in a way that
+`docs/cql.md` lists or made Cassandra fail with an internal error. The most frequent difference, 1,050 statements, is the
+failed static condition (see `row-format.md`). The other two were replayed on Cassandra alone, which contradicted
+itself: it returned rows for `CONTAINS KEY 5` whose map it showed without that key, and it lost a row only with paging.
+The check now recognizes both from Cassandra's own answers. Only the affected seeds were run again after that.
+
+## What the generator avoids
+
+Comparing only results was not enough at first: a write that diverged showed up many statements later, as a dozen
+unrelated read differences. Most divergent writes were Cassandra's, and would end a seed early, so they are not
+generated: two writes to one row in a batch, list changes that depend on a row that no condition tests, appends to a
+static column with a clustering `IN`, conditions on map entries whose key and value types differ, duplicate map keys,
+and unsorted nested sets. Expiry, `WRITETIME`, `INSERT JSON` and unset values are covered by unit tests only.
