@@ -9,6 +9,7 @@ import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -34,6 +35,13 @@ public final class Batcher {
     private final ReplicaState state;
     private final Coordinator coordinator;
     private final Long2ObjectMap<TokenQueue> queues = new Long2ObjectOpenHashMap<>();
+    /**
+     * The tokens of the commands over several tokens that are in flight, with their number. Such transactions execute one
+     * after another, a round trip or more each, so a command that conflicts with one waits here and joins a later batch.
+     */
+    private final Long2IntOpenHashMap sharedTokenCounts = new Long2IntOpenHashMap();
+
+    private @Nullable Request exemptRequest;
     private int requestCount;
 
     public Batcher(Context context, ReplicaState state, Coordinator coordinator) {
@@ -95,11 +103,38 @@ public final class Batcher {
         return null;
     }
 
+    /** Adds {@code change} to the counts of all but the first token of each command, which has its own queue. */
+    private void countSharedTokens(TokenQueue queue, List<Request> batch, int change) {
+        for (int requestIndex = 0; requestIndex < batch.size(); requestIndex++) {
+            long[] tokens = batch.get(requestIndex).command.getTokens();
+            queue.sharingInFlightCount += tokens.length > 1 ? change : 0;
+            for (int index = 1; index < tokens.length; index++) {
+                if (sharedTokenCounts.addTo(tokens[index], change) + change == 0) {
+                    sharedTokenCounts.remove(tokens[index]);
+                }
+            }
+        }
+    }
+
+    private boolean conflictsWithOtherQueue(Request request) {
+        long[] tokens = request.command.getTokens();
+        for (int index = 1; index < tokens.length; index++) {
+            TokenQueue queue = queues.get(tokens[index]);
+            if (sharedTokenCounts.containsKey(tokens[index]) || (queue != null && queue.sharingInFlightCount > 0)) {
+                return true;
+            }
+        }
+        return tokens.length > 1 && sharedTokenCounts.containsKey(tokens[0]);
+    }
+
     private final class TokenQueue implements Proposal.Listener {
         final long token;
         final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
         Scheduler.Timer timer = Scheduler.Timer.NONE;
         int inFlightCount;
+        /** The commands in flight that have further tokens. */
+        int sharingInFlightCount;
+
         boolean isFlushScheduled;
 
         TokenQueue(long token) {
@@ -108,7 +143,7 @@ public final class Batcher {
 
         @Override
         public void onExecuted(List<Request> batch, List<byte[]> results, Event path) {
-            finishTransaction();
+            finishTransaction(batch);
             requestCount -= batch.size();
             for (int index = 0; index < batch.size(); index++) {
                 Request request = batch.get(index);
@@ -121,9 +156,10 @@ public final class Batcher {
         public void onInvalidated(List<Request> batch) {
             if (batch.getFirst().isRetry) {
                 // Whatever invalidates attempts may do so at once, and retries must not spin on it.
-                context.getScheduler().schedule(context.getSettings().minRetryMicros() / 2, this::finishTransaction);
+                context.getScheduler()
+                        .schedule(context.getSettings().minRetryMicros() / 2, () -> finishTransaction(batch));
             } else {
-                finishTransaction();
+                finishTransaction(batch);
             }
             for (Request request : batch.reversed()) {
                 context.count(Event.COMMAND_RETRIED);
@@ -134,8 +170,12 @@ public final class Batcher {
 
         @Override
         public void onTimeout(List<Request> batch) {
-            finishTransaction();
             batch.forEach(request -> fail(request, Failure.TIMEOUT));
+        }
+
+        @Override
+        public void onEndAfterTimeout(List<Request> batch) {
+            finishTransaction(batch);
         }
 
         void scheduleFlush() {
@@ -145,7 +185,21 @@ public final class Batcher {
             }
         }
 
-        private void finishTransaction() {
+        /** Lets one command at a time ignore its conflicts, since two tokens that are always busy would starve it. */
+        private boolean grantExemption(Request request) {
+            long waitedMicros = context.getNowMicros() - request.arrivalMicros;
+            if (exemptRequest != null || waitedMicros < context.getSettings().requestTimeoutMicros() / 3) {
+                return false;
+            }
+            exemptRequest = request;
+            return true;
+        }
+
+        private void finishTransaction(List<Request> batch) {
+            countSharedTokens(this, batch, -1);
+            if (batch.getFirst().equals(exemptRequest)) {
+                exemptRequest = null;
+            }
             inFlightCount--;
             scheduleFlush();
         }
@@ -159,6 +213,7 @@ public final class Batcher {
                     break;
                 }
                 inFlightCount++;
+                countSharedTokens(this, batch, 1);
                 coordinator.propose(batch, this);
             }
             isFlushScheduled = false;
@@ -199,11 +254,12 @@ public final class Batcher {
                                     || waiting.element().mustRunAlone()))) {
                 Request request = waiting.remove();
                 Shards suspected = findSuspectedShards(request);
-                if (suspected == null) {
+                if (suspected == null
+                        && (!conflictsWithOtherQueue(request) || (batch.isEmpty() && grantExemption(request)))) {
                     batch.add(request);
                     byteCount += request.encoded.length;
                     extraTokenCount += request.command.getTokens().length - 1;
-                } else if (context.getPeers().isMajorityLost(suspected, request.arrivalMicros)) {
+                } else if (suspected != null && context.getPeers().isMajorityLost(suspected, request.arrivalMicros)) {
                     fail(request, Failure.UNAVAILABLE);
                 } else {
                     held.add(request);

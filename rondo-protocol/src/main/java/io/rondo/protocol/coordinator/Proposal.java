@@ -33,14 +33,23 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to commit a batch, from {@link PreAccept} until the clients can be answered. */
 final class Proposal {
-    /** Receives exactly one call. */
+    /** Receives exactly one of the first three calls. */
     interface Listener {
         void onExecuted(List<Request> batch, List<byte[]> results, Event path);
 
         void onInvalidated(List<Request> batch);
 
+        /** The proposal continues without its clients, until {@link #onEndAfterTimeout}. */
         void onTimeout(List<Request> batch);
+
+        void onEndAfterTimeout(List<Request> batch);
     }
+
+    /**
+     * How long a proposal lasts. It still counts as in flight after its clients have timed out, or a slow token would
+     * receive new transactions faster than it executes them.
+     */
+    private static final int LIFETIME_IN_REQUEST_TIMEOUTS = 4;
 
     private enum Phase {
         VOTING,
@@ -72,6 +81,7 @@ final class Proposal {
     private long highestVoteMicros;
     private int timeoutCount;
     private boolean isRefusedForGood;
+    private boolean hasTimedOut;
 
     Proposal(Coordinator coordinator, Definition definition, List<Request> batch, Listener listener) {
         this.coordinator = coordinator;
@@ -144,11 +154,10 @@ final class Proposal {
             // A replica may have told only this coordinator, and the transaction blocks its other tokens until they
             // know.
             context.broadcast(new Invalidate(id, definition.tokens()));
-            finish();
-            listener.onInvalidated(batch);
-        } else if (decision instanceof Apply apply && !apply.results().isEmpty()) {
-            finish();
-            listener.onExecuted(batch, apply.results(), path);
+            finish(() -> listener.onInvalidated(batch));
+        } else if (decision instanceof Apply apply
+                && (hasTimedOut || !apply.results().isEmpty())) {
+            finish(() -> listener.onExecuted(batch, apply.results(), path));
         }
     }
 
@@ -242,9 +251,14 @@ final class Proposal {
     }
 
     private void onTimeout() {
-        if (context.getNowMicros() >= getDeadlineMicros()) {
-            finish();
+        if (!hasTimedOut && context.getNowMicros() >= getDeadlineMicros()) {
+            hasTimedOut = true;
             listener.onTimeout(batch);
+        }
+        boolean hasLiveMajority = holdsOnEveryToken(
+                index -> shards[index].hasMajority(context.getPeers().getLiveMask(shards[index])));
+        if (hasTimedOut && (!hasLiveMajority || context.getNowMicros() >= getDeadlineMicros())) {
+            finish(() -> {});
             return;
         }
         timeoutCount++;
@@ -268,14 +282,20 @@ final class Proposal {
                 .schedule(Math.min(delayMicros, getDeadlineMicros() - context.getNowMicros()), this::onTimeout);
     }
 
-    private void finish() {
+    private void finish(Runnable answer) {
         phase = Phase.FINISHED;
         timer.cancel();
         coordinator.remove(id);
+        if (hasTimedOut) {
+            listener.onEndAfterTimeout(batch);
+        } else {
+            answer.run();
+        }
     }
 
     private long getDeadlineMicros() {
-        return batch.getFirst().arrivalMicros + context.getSettings().requestTimeoutMicros();
+        return batch.getFirst().arrivalMicros
+                + context.getSettings().requestTimeoutMicros() * (hasTimedOut ? LIFETIME_IN_REQUEST_TIMEOUTS : 1);
     }
 
     private boolean isUndecided() {

@@ -73,6 +73,9 @@ public final class Peers {
         }
         peer.deviationMicros += (Math.abs(sampleMicros - peer.roundTripMicros) - peer.deviationMicros) / 4;
         peer.roundTripMicros += (sampleMicros - peer.roundTripMicros) / 8;
+        // A peer that answers is sampled often, so that a timeout inflated by a fault recovers within a second.
+        peer.nextPingMicros =
+                Math.min(peer.nextPingMicros, pong.sentMicros() + PING_INTERVAL_IN_TIMEOUTS * minTimeoutMicros);
         peer.timeoutMicros =
                 Math.clamp(2 * peer.roundTripMicros + 4 * peer.deviationMicros, minTimeoutMicros, maxTimeoutMicros);
     }

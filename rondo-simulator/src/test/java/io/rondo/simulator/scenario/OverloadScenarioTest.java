@@ -14,7 +14,10 @@ import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.cluster.Packet;
+import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.workload.Operation;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -50,6 +53,25 @@ class OverloadScenarioTest {
                 .isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
         scenario.awaitSuccess(scenario.append(1, TOKEN_A2));
         scenario.finish();
+    }
+
+    /** Each write extends the chains of three tokens, and the offered rate is far above what those can execute. */
+    @Test
+    void contendedTransactionsKeepSucceedingUnderSustainedLoad() {
+        IntStream.rangeClosed(1, NODE_COUNT)
+                .forEach(nodeId -> scenario.getMachine(nodeId).setTaskMicros(500));
+        SeededRandom random = new SeededRandom(1);
+        List<Operation> writes = new ArrayList<>();
+        for (int index = 0; index < 6_000; index++) {
+            long[] tokens = random.longs(3, 0, 30)
+                    .map(offset -> offset + (offset % 2 == 0 ? TOKEN_A : TOKEN_B))
+                    .toArray();
+            writes.add(scenario.append(1 + index % NODE_COUNT, tokens));
+            scenario.runFor(index < 400 ? 0 : 3 * MILLISECOND);
+        }
+        List<Operation> lastWrites = writes.subList(4_000, 6_000);
+        lastWrites.forEach(scenario::awaitAnswer);
+        assertThat(lastWrites).filteredOn(Operation::isSuccessful).hasSizeGreaterThan(lastWrites.size() / 10);
     }
 
     private void checkDrain(Predicate<Packet> outage, IntToLongFunction sharedToken) {
