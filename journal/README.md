@@ -1,0 +1,26 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, the failures and the choice.
+
+The tag `baseline`, commit `9218a23588bbdb0a3114f7103a92bae9d25f5ff7`, is the first that ran the whole main job. Later
+versions are measured against it.
+
+- [Comparing with Cassandra](cassandra-comparison.md)
+- [Hedging in the client](client-hedging.md)
+- [The client pipeline](client-pipeline.md)
+- [The garbage collector](collector.md)
+- [Admission of conflicting transactions](contention.md)
+- [Event loops and the peer transport](event-loops.md)
+- [Fixed ranges instead of per-node random tokens](fixed-ranges.md)
+- [Gossip, registers and the cluster clock](gossip-and-clock.md)
+- [Checking client histories](history-checking.md)
+- [The load generator](load-generator.md)
+- [Where the engine departs from the model-checked protocol](protocol-changes.md)
+- [Assigning ranges to nodes, and telling drivers](range-assignment.md)
+- [Outcomes of request IDs](request-outcomes.md)
+- [Detecting a rolled-back disk](rollback-detection.md)
+- [Rows and commands](row-format.md)
+- [What stands between an event loop and RocksDB](row-store.md)
+- [Schema changes, DROP and TRUNCATE](schema-changes.md)
+- [The simulator](simulator.md)
+- [The journal's layout and its way to the disk](write-ahead-log.md)
