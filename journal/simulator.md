@@ -57,6 +57,10 @@ Wrong guess: that outages of random combinations of message type, sender and rec
 tried again both survived 5,000 such seeds. The fault stays, and scenarios detect all five. Three of the first scenarios
 passed with their bug planted, so a scenario for a rule counts only once its patch makes it fail.
 
+All 45 patches are detected: 36 by a scenario, and 9 by a campaign within 1,200 seeds. Detection by campaign is fragile:
+a read that ignores a peer's watermark was found at seed 363, and after changes to the faults and the engine not in 4,000
+seeds, so it got a scenario too.
+
 ## The congestion collapse, which the simulator missed
 
 On real processes with starved CPUs, a backlog of a few thousand transactions never drained. Simulated messages cost no
@@ -77,3 +81,7 @@ request timeout, and once the queue was longer than that, the window no longer l
 
 The count is still high because all six replicas execute and replicate each transaction. It does not grow with the
 backlog: with the fixed window, 2,400 transactions at 0.3 ms took 157 messages each on many tokens, and 93 in a committed chain.
+
+Still open when this was measured: transactions over 3 of 30 tokens at 333 per second, with 0.5 ms per message, have no
+goodput while the load lasts. Replicas that refuse to vote on a token with a long queue did not change that. At 0.2 ms they
+raised the successes among 2,000 writes from 774 to 850, and cut the timeouts from 982 to 255.

@@ -19,6 +19,7 @@ import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.workload.Operation;
@@ -50,6 +51,17 @@ class BarrierScenarioTest {
         scenario.crash(1);
         scenario.healNetwork();
         scenario.getFinalChecks().checkProgress();
+        scenario.finish();
+    }
+
+    @Test
+    void readLearnsFromPeerThatWatermarkHasPassedIt() {
+        Interception partition = scenario.block(involving(3));
+        Operation write = scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.runFor(3 * SECOND);
+        scenario.block(ofType(Progress.class).and(sentTo(3)));
+        partition.remove();
+        assertThat(scenario.readVersion(3, TOKEN_A)).isEqualTo(write.getId());
         scenario.finish();
     }
 
