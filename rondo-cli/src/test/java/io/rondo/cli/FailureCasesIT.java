@@ -11,6 +11,7 @@ import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,22 @@ class FailureCasesIT {
                     .filteredOn(row -> !row.getBoolean("[applied]"))
                     .hasSize(4999)
                     .allMatch(row -> row.getInt("value") == winner);
+        }
+    }
+
+    /** The results exceed the limit of one transaction, so part of a batch has to run in the next. */
+    @Test
+    void failedConditionsOnLargeRowAllReturnIt() {
+        try (CqlSession session = cluster.connect(1)) {
+            session.execute("CREATE TABLE game.saves (id int PRIMARY KEY, data blob)");
+            ByteBuffer data = ByteBuffer.allocate(100_000);
+            session.execute("INSERT INTO game.saves (id, data) VALUES (1, ?)", data);
+
+            List<Row> answers = awaitRows(IntStream.range(0, 100)
+                    .mapToObj(_ -> session.executeAsync("INSERT INTO game.saves (id) VALUES (1) IF NOT EXISTS")
+                            .toCompletableFuture()));
+
+            assertThat(answers).hasSize(100).allMatch(row -> data.equals(row.getByteBuffer("data")));
         }
     }
 

@@ -32,6 +32,11 @@ public record ReadCommand(List<Span> spans) implements Command {
     }
 
     @Override
+    public boolean isReadOnly() {
+        return true;
+    }
+
+    @Override
     public byte[] encode() {
         ByteWriter writer = new ByteWriter(128).writeByte(Commands.READ);
         write(writer);

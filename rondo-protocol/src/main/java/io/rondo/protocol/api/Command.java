@@ -22,6 +22,11 @@ public interface Command {
      */
     byte[] execute(Workspace workspace, long timestampMicros);
 
+    /** Whether {@link #execute} never writes. Such a command can share a transaction even if its reads have limits. */
+    default boolean isReadOnly() {
+        return false;
+    }
+
     /** The input of {@link CommandDecoder#decode}. */
     byte[] encode();
 }

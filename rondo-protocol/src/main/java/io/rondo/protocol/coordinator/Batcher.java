@@ -25,6 +25,7 @@ public final class Batcher {
     private static final int MAX_TXNS_IN_FLIGHT = 2;
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int MAX_BATCH_EXTRA_TOKENS = 256;
+    private static final int MAX_BATCH_READ_ONLY_COMMANDS = 32;
     /** Bounds the replica's memory while barriers cannot pass. */
     private static final int MAX_TXNS_IN_MEMORY = 1 << 20;
 
@@ -144,8 +145,11 @@ public final class Batcher {
         @Override
         public void onExecuted(List<Request> batch, List<byte[]> results, Event path) {
             finishTransaction(batch);
-            requestCount -= batch.size();
-            for (int index = 0; index < batch.size(); index++) {
+            requestCount -= results.size();
+            for (int index = batch.size() - 1; index >= results.size(); index--) {
+                waiting.addFirst(batch.get(index));
+            }
+            for (int index = 0; index < results.size(); index++) {
                 Request request = batch.get(index);
                 context.count(request.isRetry && path == Event.COMMAND_FAST ? Event.COMMAND_SLOW : path);
                 request.callback.onSuccess(results.get(index));
@@ -197,7 +201,7 @@ public final class Batcher {
 
         private void finishTransaction(List<Request> batch) {
             countSharedTokens(this, batch, -1);
-            if (batch.getFirst().equals(exemptRequest)) {
+            if (exemptRequest != null && batch.contains(exemptRequest)) {
                 exemptRequest = null;
             }
             inFlightCount--;
@@ -238,25 +242,30 @@ public final class Batcher {
             }
         }
 
-        /** Takes requests in arrival order. Those on a suspected range stay out, so that they cannot stall the others. */
+        /**
+         * Takes requests in arrival order, and moves the read-only ones ahead of the writes. Those on a suspected range
+         * stay out, so that they cannot stall the others.
+         */
         private List<Request> takeBatch() {
             List<Request> batch = new ArrayList<>(
                     Math.min(waiting.size(), context.getSettings().maxBatchCommands()));
             List<Request> held = new ArrayList<>(0);
             int byteCount = 0;
             int extraTokenCount = 0;
+            int readOnlyCount = 0;
             while (!waiting.isEmpty()
                     && batch.size() < context.getSettings().maxBatchCommands()
                     && byteCount < MAX_BATCH_BYTES
                     && extraTokenCount < MAX_BATCH_EXTRA_TOKENS
-                    && (batch.isEmpty()
-                            || !(batch.getFirst().mustRunAlone()
-                                    || waiting.element().mustRunAlone()))) {
+                    && readOnlyCount < MAX_BATCH_READ_ONLY_COMMANDS
+                    && (batch.size() == readOnlyCount
+                            || waiting.element().command.isReadOnly()
+                            || !waiting.element().hasLimitedRead())) {
                 Request request = waiting.remove();
                 Shards suspected = findSuspectedShards(request);
                 if (suspected == null
                         && (!conflictsWithOtherQueue(request) || (batch.isEmpty() && grantExemption(request)))) {
-                    batch.add(request);
+                    batch.add(request.command.isReadOnly() ? readOnlyCount++ : batch.size(), request);
                     byteCount += request.encoded.length;
                     extraTokenCount += request.command.getTokens().length - 1;
                 } else if (suspected != null && context.getPeers().isMajorityLost(suspected, request.arrivalMicros)) {

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class Proposal {
     /** Receives exactly one of the first three calls. */
     interface Listener {
+        /** The requests beyond the end of {@code results} did not run. */
         void onExecuted(List<Request> batch, List<byte[]> results, Event path);
 
         void onInvalidated(List<Request> batch);
@@ -68,6 +69,7 @@ final class Proposal {
     private final TxnId id;
     private final List<Request> batch;
     private final Listener listener;
+    private final long arrivalMicros;
     private final Shards[] shards;
     private final Tally voted;
     private final Tally votedYes;
@@ -90,6 +92,11 @@ final class Proposal {
         this.id = definition.id();
         this.batch = batch;
         this.listener = listener;
+        long oldestMicros = Long.MAX_VALUE;
+        for (int index = 0; index < batch.size(); index++) {
+            oldestMicros = Math.min(oldestMicros, batch.get(index).arrivalMicros);
+        }
+        this.arrivalMicros = oldestMicros;
         this.shards = context.getRing().getShards(definition.tokens(), id.getEpoch());
         this.voted = new Tally(definition.tokens(), shards);
         this.votedYes = new Tally(definition.tokens(), shards);
@@ -294,7 +301,7 @@ final class Proposal {
     }
 
     private long getDeadlineMicros() {
-        return batch.getFirst().arrivalMicros
+        return arrivalMicros
                 + context.getSettings().requestTimeoutMicros() * (hasTimedOut ? LIFETIME_IN_REQUEST_TIMEOUTS : 1);
     }
 

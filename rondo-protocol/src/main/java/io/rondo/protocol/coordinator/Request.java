@@ -20,7 +20,7 @@ final class Request {
     }
 
     /** A read with a limit is only right on the stored rows, not on those that earlier commands of a batch changed. */
-    boolean mustRunAlone() {
+    boolean hasLimitedRead() {
         for (Span span : command.getReads()) {
             if (span.hasLimit()) {
                 return true;

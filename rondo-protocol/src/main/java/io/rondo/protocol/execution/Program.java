@@ -21,6 +21,9 @@ import java.util.TreeSet;
 
 /** The decoded commands of a transaction, and the rows that they read on each token. */
 public final class Program {
+    /** Bounds an outcome, which travels as one message. The coordinator proposes the commands after this point again. */
+    private static final int MAX_RESULT_BYTES = 4 << 20;
+
     private static final Comparator<Span> SPAN_ORDER = Comparator.comparing(Span::start, Keys.ORDER)
             .thenComparing(Span::end, Comparator.nullsFirst(Keys.ORDER))
             .thenComparing(Span::isReversed)
@@ -75,8 +78,9 @@ public final class Program {
     Apply execute(Commit commit, List<TokenRows> inputs) {
         BatchWorkspace workspace = new BatchWorkspace(inputs);
         List<byte[]> results = new ArrayList<>(commands.size());
-        for (Command command : commands) {
-            results.add(command.execute(workspace, commit.micros()));
+        for (long resultBytes = 0; results.size() < commands.size() && resultBytes < MAX_RESULT_BYTES; ) {
+            results.add(commands.get(results.size()).execute(workspace, commit.micros()));
+            resultBytes += results.getLast().length;
         }
         List<List<Write>> writesByToken = createLists(tokens.length);
         workspace.forEachWrite(write -> writesByToken

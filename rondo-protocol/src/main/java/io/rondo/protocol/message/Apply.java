@@ -12,7 +12,7 @@ import java.util.List;
  * The outcome of a transaction that committed at {@code micros}.
  *
  * @param effects one for each of {@code tokens}, or none if this only announces {@code isReplicated}
- * @param results one for each command, or none if this is part of the outcome
+ * @param results one for each command that ran, or none if this is part of the outcome
  * @param isReplicated whether the transaction has one token, or a majority of every shard has synced the outcome. Until
  *     then the outcome only travels whole, because nobody can compute it again once one token has moved on.
  */

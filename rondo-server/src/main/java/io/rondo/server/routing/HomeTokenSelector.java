@@ -70,6 +70,11 @@ final class HomeTokenSelector {
         }
 
         @Override
+        public boolean isReadOnly() {
+            return original.isReadOnly();
+        }
+
+        @Override
         public byte[] encode() {
             return original.encode();
         }

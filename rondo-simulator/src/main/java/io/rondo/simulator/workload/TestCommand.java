@@ -79,6 +79,13 @@ public record TestCommand(int id, List<Statement> statements) implements Command
     }
 
     @Override
+    public boolean isReadOnly() {
+        return statements.stream()
+                .allMatch(
+                        statement -> statement.kind() == Statement.Kind.GET || statement.kind() == Statement.Kind.SCAN);
+    }
+
+    @Override
     public byte[] encode() {
         ByteBuf buffer = Unpooled.buffer(Long.SIZE).writeInt(id);
         for (Statement statement : statements) {
