@@ -36,9 +36,9 @@ public final class Context {
         this.settings = settings;
         this.ring = new Ring(topology);
         this.scheduler = new Scheduler(host.clock());
-        this.peers = new Peers(host, settings);
-        this.outbox = new Outbox(host, settings, scheduler, peers);
         this.address = new Address(host.nodeId(), host.loopIndex());
+        this.peers = new Peers(address, host.incarnation(), host.clock(), host.network(), settings);
+        this.outbox = new Outbox(host, settings, scheduler, peers);
         this.inbox = inbox;
     }
 

@@ -1,7 +1,7 @@
 package io.rondo.protocol.runtime;
 
 import io.rondo.protocol.Settings;
-import io.rondo.protocol.host.Host;
+import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
@@ -18,11 +18,16 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 public final class Peers {
     private static final long NEVER = Long.MAX_VALUE;
     private static final int PING_INTERVAL_IN_TIMEOUTS = 2;
+    private static final int OUTLIER_FACTOR = 2;
 
     private static final class Peer {
         long unansweredSinceMicros = NEVER;
         long nextPingMicros;
+        long lastPongMicros;
         long roundTripMicros;
+        /** The round trip without queueing: it falls to a lower sample at once, and rises slowly. */
+        long baseRoundTripMicros;
+
         long deviationMicros;
         long timeoutMicros;
         int incarnation;
@@ -32,21 +37,27 @@ public final class Peers {
         }
     }
 
-    private final Host host;
+    private final Address self;
+    private final int ownIncarnation;
+    private final Clock clock;
+    private final Network network;
     private final long minTimeoutMicros;
     private final long maxTimeoutMicros;
     private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
 
-    Peers(Host host, Settings settings) {
-        this.host = host;
+    Peers(Address self, int ownIncarnation, Clock clock, Network network, Settings settings) {
+        this.self = self;
+        this.ownIncarnation = ownIncarnation;
+        this.clock = clock;
+        this.network = network;
         this.minTimeoutMicros = settings.minRetryMicros();
         this.maxTimeoutMicros = Math.max(minTimeoutMicros, settings.requestTimeoutMicros() / 3);
     }
 
     void expectReply(int nodeId) {
-        if (nodeId != host.nodeId()) {
+        if (nodeId != self.nodeId()) {
             Peer peer = getPeer(nodeId);
-            long nowMicros = host.clock().getMonotonicMicros();
+            long nowMicros = clock.getMonotonicMicros();
             peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, nowMicros);
             pingIfDue(nodeId, peer, nowMicros);
         }
@@ -54,8 +65,8 @@ public final class Peers {
 
     /** Starts to find out whether {@code nodeId} is alive. */
     public void check(int nodeId) {
-        if (nodeId != host.nodeId()) {
-            pingIfDue(nodeId, getPeer(nodeId), host.clock().getMonotonicMicros());
+        if (nodeId != self.nodeId()) {
+            pingIfDue(nodeId, getPeer(nodeId), clock.getMonotonicMicros());
         }
     }
 
@@ -66,11 +77,17 @@ public final class Peers {
     /** Updates the timeout as TCP does. A sample is capped, so that one long pause does not inflate it for long. */
     public void onPong(int nodeId, Pong pong) {
         Peer peer = getPeer(nodeId);
-        long sampleMicros =
-                Math.clamp(host.clock().getMonotonicMicros() - pong.sentMicros(), 1, 3 * peer.timeoutMicros);
+        long nowMicros = clock.getMonotonicMicros();
+        long sampleMicros = Math.clamp(nowMicros - pong.sentMicros(), 1, 3 * peer.timeoutMicros);
         if (peer.roundTripMicros == 0) {
             peer.roundTripMicros = sampleMicros;
+            peer.baseRoundTripMicros = sampleMicros;
         }
+        // The pongs of a backlog arrive in a burst, and must not raise the base once each.
+        long baseMicros = peer.baseRoundTripMicros;
+        long increaseMicros = Math.min(baseMicros / 8 + 1, (nowMicros - peer.lastPongMicros) / 64);
+        peer.baseRoundTripMicros = Math.min(sampleMicros, baseMicros + increaseMicros);
+        peer.lastPongMicros = nowMicros;
         peer.deviationMicros += (Math.abs(sampleMicros - peer.roundTripMicros) - peer.deviationMicros) / 4;
         peer.roundTripMicros += (sampleMicros - peer.roundTripMicros) / 8;
         // A peer that answers is sampled often, so that a timeout inflated by a fault recovers within a second.
@@ -82,7 +99,7 @@ public final class Peers {
 
     public void onUnreachable(int nodeId) {
         Peer peer = getPeer(nodeId);
-        long suspectedSinceMicros = host.clock().getMonotonicMicros() - peer.timeoutMicros - 1;
+        long suspectedSinceMicros = clock.getMonotonicMicros() - peer.timeoutMicros - 1;
         peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, suspectedSinceMicros);
     }
 
@@ -108,8 +125,7 @@ public final class Peers {
                     (PING_INTERVAL_IN_TIMEOUTS + 2) * getPeer(shards.voters().get(index)).timeoutMicros);
         }
         return !shards.hasMajority(getAudibleMask(shards, maxTimeoutMicros))
-                && host.clock().getMonotonicMicros() - sinceMicros
-                        >= Math.min(confirmationMicros, 3 * maxTimeoutMicros / 2);
+                && clock.getMonotonicMicros() - sinceMicros >= Math.min(confirmationMicros, 3 * maxTimeoutMicros / 2);
     }
 
     public void onRestart(Notice notice) {
@@ -119,17 +135,25 @@ public final class Peers {
 
     /** Whether the coordinator of {@code id} is suspected, or is known to have restarted since. */
     public boolean isCoordinatorGone(TxnId id) {
-        int incarnation = id.getNodeId() == host.nodeId() ? host.incarnation() : getPeer(id.getNodeId()).incarnation;
+        int incarnation = id.getNodeId() == self.nodeId() ? ownIncarnation : getPeer(id.getNodeId()).incarnation;
         return incarnation > id.getIncarnation() || isSuspected(id.getNodeId());
     }
 
-    /** The time in which every voter should answer a request. */
+    /**
+     * The time in which every voter should answer a request. A voter that is much slower than a majority counts only
+     * with its network distance, so that requests do not wait for one that is processing a backlog.
+     */
     public long getTimeoutMicros(Shards shards) {
         long timeoutMicros = minTimeoutMicros;
         for (int index = 0; index < shards.voters().size(); index++) {
             int nodeId = shards.voters().get(index);
-            if (nodeId != host.nodeId() && !isSuspected(nodeId)) {
-                timeoutMicros = Math.max(timeoutMicros, getPeer(nodeId).timeoutMicros);
+            if (nodeId != self.nodeId() && !isSuspected(nodeId)) {
+                Peer peer = getPeer(nodeId);
+                timeoutMicros = Math.max(
+                        timeoutMicros,
+                        hasMajorityWithin(shards, peer.timeoutMicros / OUTLIER_FACTOR)
+                                ? Math.min(peer.timeoutMicros, 2 * peer.baseRoundTripMicros)
+                                : peer.timeoutMicros);
             }
         }
         return timeoutMicros;
@@ -155,7 +179,7 @@ public final class Peers {
         for (int index = 0; index < shards.voters().size(); index++) {
             if ((mask & 1 << index) != 0) {
                 int nodeId = shards.voters().get(index);
-                long cost = nodeId == host.nodeId()
+                long cost = nodeId == self.nodeId()
                         ? -1
                         : isSuspected(nodeId)
                                 ? Long.MAX_VALUE - 1
@@ -167,6 +191,21 @@ public final class Peers {
             }
         }
         return nearestNodeId;
+    }
+
+    /** Whether a majority has a timeout of at most {@code limitMicros}. One late reply does not exclude a voter. */
+    private boolean hasMajorityWithin(Shards shards, long limitMicros) {
+        if (limitMicros < minTimeoutMicros) {
+            return false;
+        }
+        int mask = getAudibleMask(shards, maxTimeoutMicros / 2);
+        for (int index = 0; index < shards.voters().size(); index++) {
+            int nodeId = shards.voters().get(index);
+            if (nodeId != self.nodeId() && getPeer(nodeId).timeoutMicros > limitMicros) {
+                mask &= ~(1 << index);
+            }
+        }
+        return shards.hasMajority(mask);
     }
 
     private int getAudibleMask(Shards shards, long minSilenceMicros) {
@@ -182,7 +221,7 @@ public final class Peers {
         if (peer == null || peer.unansweredSinceMicros == NEVER) {
             return false;
         }
-        long nowMicros = host.clock().getMonotonicMicros();
+        long nowMicros = clock.getMonotonicMicros();
         if (nowMicros - peer.unansweredSinceMicros <= Math.max(peer.timeoutMicros, minSilenceMicros)) {
             return false;
         }
@@ -194,7 +233,7 @@ public final class Peers {
         if (nowMicros >= peer.nextPingMicros) {
             peer.nextPingMicros = nowMicros + PING_INTERVAL_IN_TIMEOUTS * peer.timeoutMicros;
             peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, nowMicros);
-            host.network().send(nodeId, Network.ROUTED, new Ping(host.loopIndex(), nowMicros));
+            network.send(nodeId, Network.ROUTED, new Ping(self.loopIndex(), nowMicros));
         }
     }
 
