@@ -5,17 +5,23 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a slow request may be hedged. Hedges from a silent node to one that answers are always allowed. All
  * others are rate-limited: when the whole cluster is slow, copies of a write only conflict with each other and add load.
+ * The rate is a fixed minimum plus a share of the answers, so that it covers a node that answers only some requests in time.
  */
 final class HedgeLimiter {
     static final int BURST_SIZE = 8;
     static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    static final int ANSWERS_PER_HEDGE = 10;
+    static final int MAX_EARNED_HEDGE_COUNT = 256;
 
     private final Map<Node, AtomicLong> lastAnswerTimesNanos = new ConcurrentHashMap<>();
+    private final AtomicInteger unspentAnswerCount = new AtomicInteger();
     /** The time at which the token bucket is full again. Guarded by this. */
     private long refillTimeNanos;
 
@@ -27,14 +33,25 @@ final class HedgeLimiter {
         lastAnswerTimesNanos
                 .computeIfAbsent(node, key -> new AtomicLong(nowNanos))
                 .lazySet(nowNanos);
+        if (unspentAnswerCount.get() < ANSWERS_PER_HEDGE * MAX_EARNED_HEDGE_COUNT) {
+            unspentAnswerCount.incrementAndGet();
+        }
     }
 
-    /** Returns whether an attempt sent to {@code slowNode} at {@code sendNanos} may now be copied to {@code target}. */
-    boolean tryAcquire(Node slowNode, long sendNanos, Node target, long nowNanos) {
+    /**
+     * Returns the node to which an attempt sent to {@code slowNode} at {@code sendNanos} may now be copied, or null if it
+     * must wait. That is the first of the non-empty {@code candidates} that is answering, or else the first of all.
+     */
+    @Nullable
+    Node acquireTarget(Node slowNode, long sendNanos, Collection<Node> candidates, long nowNanos) {
         // Answers from the first half of the wait may have left before the node failed.
         long midpointNanos = sendNanos + (nowNanos - sendNanos) / 2;
-        return (!hasAnsweredSince(slowNode, midpointNanos) && hasAnsweredSince(target, midpointNanos))
-                || takeToken(nowNanos);
+        for (Node candidate : candidates) {
+            if (hasAnsweredSince(candidate, midpointNanos)) {
+                return !hasAnsweredSince(slowNode, midpointNanos) || takeToken(nowNanos) ? candidate : null;
+            }
+        }
+        return takeToken(nowNanos) ? candidates.iterator().next() : null;
     }
 
     void retainNodes(Collection<Node> nodes) {
@@ -47,6 +64,10 @@ final class HedgeLimiter {
     }
 
     private synchronized boolean takeToken(long nowNanos) {
+        if (unspentAnswerCount.get() >= ANSWERS_PER_HEDGE) {
+            unspentAnswerCount.addAndGet(-ANSWERS_PER_HEDGE);
+            return true;
+        }
         long deficitNanos = Math.max(0, refillTimeNanos - nowNanos) + INTERVAL_NANOS;
         if (deficitNanos > BURST_SIZE * INTERVAL_NANOS) {
             return false;

@@ -113,16 +113,17 @@ final class HedgedRequest {
             return null;
         }
         round.removeAll(pendingNodes);
-        Node node = round.peek();
-        if (node != null) {
+        if (!round.isEmpty()) {
             scheduleNextAttempt(context.hedgeDelay().getDelayNanos());
-            if (!pendingNodes.isEmpty()
-                    && !context.hedgeLimiter()
-                            .tryAcquire(pendingNodes.get(pendingNodes.size() - 1), lastSendNanos, node, nowNanos)) {
-                return null;
+            Node node = pendingNodes.isEmpty()
+                    ? round.element()
+                    : context.hedgeLimiter()
+                            .acquireTarget(pendingNodes.get(pendingNodes.size() - 1), lastSendNanos, round, nowNanos);
+            if (node != null) {
+                lastSendNanos = nowNanos;
+                round.remove(node);
+                pendingNodes.add(node);
             }
-            lastSendNanos = nowNanos;
-            pendingNodes.add(round.remove());
             return node;
         }
         round.addAll(context.nodeSelector().selectNodes(statement));
@@ -146,7 +147,10 @@ final class HedgedRequest {
     private void handleResult(Node node, AsyncResultSet resultSet, long sendNanos) {
         long nowNanos = System.nanoTime();
         context.hedgeLimiter().recordAnswer(node, nowNanos);
-        context.nodeSelector().clearSuspicion(node);
+        // A resumed node answers its backlog long before it can serve new requests in time.
+        if (nowNanos - sendNanos <= context.hedgeDelay().getDelayNanos()) {
+            context.nodeSelector().clearSuspicion(node);
+        }
         synchronized (this) {
             if (!finish()) {
                 return;

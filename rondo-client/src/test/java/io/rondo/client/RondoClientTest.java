@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
-import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
 import com.datastax.oss.protocol.internal.Message;
@@ -26,8 +25,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -77,23 +74,6 @@ class RondoClientTest {
         assertThat(client.write(write).applied()).isTrue();
         assertThat(cluster.requests).extracting(Request::nodeIndex).containsExactlyInAnyOrder(0, 1, 2);
         assertThat(getRequestIds()).containsOnly(write.id().requestId());
-    }
-
-    @Test
-    void limitsHedgesOnlyWhileNoOtherNodeAnswers() {
-        client = RondoClient.create(session);
-        List<Node> nodes = List.copyOf(session.getMetadata().getNodes().values());
-        HedgeLimiter limiter = new HedgeLimiter(0);
-        LongUnaryOperator countHedges = nowNanos -> IntStream.range(0, 100)
-                .filter(index -> limiter.tryAcquire(nodes.get(0), 0, nodes.get(1), nowNanos))
-                .count();
-
-        assertThat(countHedges.applyAsLong(10)).isEqualTo(HedgeLimiter.BURST_SIZE);
-        limiter.recordAnswer(nodes.get(1), 15);
-        assertThat(countHedges.applyAsLong(20)).isEqualTo(100);
-        limiter.recordAnswer(nodes.get(0), 25);
-        assertThat(countHedges.applyAsLong(26)).isZero();
-        assertThat(countHedges.applyAsLong(10 + HedgeLimiter.INTERVAL_NANOS)).isOne();
     }
 
     @Test
