@@ -38,11 +38,18 @@ public final class TestCluster implements AutoCloseable {
     private static final int RESERVATION_PORT = 7001;
 
     private final Path directory;
+    private final String subnet;
     private final ServerSocket reservation;
 
     public TestCluster(Path directory) throws IOException {
+        this(directory, "127.0.14");
+    }
+
+    /** @param subnet the first three octets of the addresses of the nodes */
+    TestCluster(Path directory, String subnet) throws IOException {
+        this.subnet = subnet;
         this.directory = directory;
-        reservation = reserveAddresses();
+        reservation = reserveAddresses(subnet);
     }
 
     public static CommandResult runRondo(String... arguments) {
@@ -81,7 +88,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public String getHost(int nodeNumber) {
-        return "127.0.14." + (Byte.toUnsignedInt(reservation.getInetAddress().getAddress()[3]) + nodeNumber - 1);
+        return subnet + "." + (Byte.toUnsignedInt(reservation.getInetAddress().getAddress()[3]) + nodeNumber - 1);
     }
 
     Address getAdminAddress(int nodeNumber) {
@@ -129,10 +136,10 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
-    private static ServerSocket reserveAddresses() throws IOException {
+    private static ServerSocket reserveAddresses(String subnet) throws IOException {
         for (int octet = FIRST_OCTET; ; octet += BLOCK_LENGTH) {
             try {
-                return new ServerSocket(RESERVATION_PORT, 1, InetAddress.ofLiteral("127.0.14." + octet));
+                return new ServerSocket(RESERVATION_PORT, 1, InetAddress.ofLiteral(subnet + "." + octet));
             } catch (BindException e) {
                 if (octet + 2 * BLOCK_LENGTH > 255) {
                     throw e;

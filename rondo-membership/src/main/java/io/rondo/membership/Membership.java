@@ -6,6 +6,7 @@ import io.rondo.membership.change.InitClient;
 import io.rondo.membership.change.Joiner;
 import io.rondo.membership.change.MoveDriver;
 import io.rondo.membership.change.ProgressReporter;
+import io.rondo.membership.change.RangeRecovery;
 import io.rondo.membership.clock.ClockEstimator;
 import io.rondo.membership.clock.ClusterClock;
 import io.rondo.membership.gossip.Gossiper;
@@ -25,6 +26,8 @@ import io.rondo.membership.message.ControlMessage.ProgressReply;
 import io.rondo.membership.message.ControlMessage.ProgressRequest;
 import io.rondo.membership.message.ControlMessage.RevisionReply;
 import io.rondo.membership.message.ControlMessage.RevisionRequest;
+import io.rondo.membership.message.ControlMessage.SurveyReply;
+import io.rondo.membership.message.ControlMessage.SurveyRequest;
 import io.rondo.membership.message.Envelope;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.register.RegisterWrite;
@@ -37,9 +40,11 @@ import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.ClusterStateCodec;
+import io.rondo.membership.state.LossReport;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.ring.NodeSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -69,6 +74,7 @@ public final class Membership {
     private final Directory directory;
     private final ProgressReporter reporter;
     private final MoveDriver driver;
+    private final RangeRecovery rangeRecovery;
     private final Set<Hint> recentHints = ConcurrentHashMap.newKeySet();
     private boolean isStarted;
     private boolean isRemoved;
@@ -90,6 +96,7 @@ public final class Membership {
         founder = new Founder(context, registers);
         directory = new Directory(context, registers, gossiper);
         reporter = new ProgressReporter(context, gossiper);
+        rangeRecovery = new RangeRecovery(context, registers, gossiper.getTable());
         Register cluster = registers.get(RegisterName.CLUSTER);
         driver = new MoveDriver(context, cluster, gossiper.getTable(), config.maxLearnersPerNode());
         cluster.addListener(value -> installState(ClusterStateCodec.decode(value)));
@@ -204,6 +211,14 @@ public final class Membership {
         directory.cancel(nodeId, callback);
     }
 
+    /**
+     * Lists the ranges that have no majority without the nodes {@code lostIds}. With {@code isLossAccepted}, each of them
+     * continues from one survivor, and those nodes are removed.
+     */
+    public void recoverRanges(NodeSet lostIds, boolean isLossAccepted, Consumer<LossReport> callback) {
+        rangeRecovery.recoverRanges(lostIds, isLossAccepted, callback);
+    }
+
     /** Runs with the first input, so that the constructor calls no listener. */
     private void start() {
         if (!isStarted) {
@@ -233,7 +248,7 @@ public final class Membership {
             driver.onStateChange(state);
             reporter.answerDrivers();
         }
-        if (state.findNode(context.getNodeId()) == null) {
+        if (state.findNode(context.getNodeId()) == null || state.topology().isLost(context.getNodeId())) {
             stop();
         } else if (isFirst) {
             gossiper.start();
@@ -277,6 +292,16 @@ public final class Membership {
     }
 
     private void dispatch(Envelope envelope) {
+        ClusterState state = context.findState();
+        if (state != null
+                && state.clusterId().equals(envelope.clusterId())
+                && state.topology().isLost(envelope.nodeId())) {
+            // Its registers may have versions that the cluster has since reused. The state makes it stop.
+            if (envelope.message() instanceof Ping) {
+                context.send(envelope.address(), registers.createReply(List.of()));
+            }
+            return;
+        }
         switch (envelope.message()) {
             case Ping _ when context.findState() == null -> founder.onEarlyPing(envelope);
             case Ping ping -> gossiper.onPing(envelope, ping);
@@ -290,6 +315,8 @@ public final class Membership {
             case JoinRefusal refusal -> joiner.onRefusal(refusal);
             case ProgressRequest request -> reporter.onRequest(envelope, request);
             case ProgressReply reply -> driver.onReply(envelope, reply);
+            case SurveyRequest request -> rangeRecovery.onRequest(envelope, request);
+            case SurveyReply reply -> rangeRecovery.onReply(envelope, reply);
             case InitRequest request -> founder.onRequest(envelope, request);
             case InitReply reply -> initClient.onReply(reply);
             case IdentityRequest request -> founder.onIdentityRequest(envelope, request);

@@ -33,7 +33,9 @@ import io.rondo.protocol.message.ForwardedResult;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NewerEpoch;
+import io.rondo.protocol.message.NoOutcome;
 import io.rondo.protocol.message.NoticeStored;
+import io.rondo.protocol.message.OutcomeQuery;
 import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
@@ -51,6 +53,7 @@ import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Scrub;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.read.Reader;
+import io.rondo.protocol.recovery.OutcomeSearch;
 import io.rondo.protocol.recovery.Resolver;
 import io.rondo.protocol.replica.Acceptor;
 import io.rondo.protocol.replica.DecisionSource;
@@ -93,6 +96,7 @@ public final class Engine implements Database {
     private final OutcomeReplicator replicator;
     private final Executor executor;
     private final Resolver resolver;
+    private final OutcomeSearch outcomeSearch;
     private final Coordinator coordinator;
     private final Batcher batcher;
     private final Reader reader;
@@ -118,6 +122,7 @@ public final class Engine implements Database {
         learner = new Learner(context, state, waits);
         rowSource = new RowSource(context, state, waits, decisions);
         executor = new Executor(context, state, rowSource, replicator);
+        outcomeSearch = new OutcomeSearch(context, state, decisions, executor::executeAsNoOp);
         coordinator = new Coordinator(context, state, handshake, executor, resolver);
         batcher = new Batcher(context, state, coordinator);
         reader = new Reader(context, state, handshake, waits, watermarks);
@@ -261,6 +266,7 @@ public final class Engine implements Database {
             case Recover recover -> acceptor.onRecover(sender, recover);
             case ReadRows readRows -> rowSource.onReadRows(sender, readRows);
             case ForwardedRead forwarded -> reader.onForwardedRead(sender, forwarded);
+            case OutcomeQuery query -> outcomeSearch.onQuery(sender, query);
             case Fetch fetch -> onFetch(sender, fetch);
             case Ping ping ->
                 context.getOutbox()
@@ -304,6 +310,7 @@ public final class Engine implements Database {
             }
             case Rows rows -> executor.onRows(rows);
             case OutcomeStored stored -> replicator.onStored(sender, stored);
+            case NoOutcome reply -> outcomeSearch.onNoOutcome(sender, reply);
             case Promise promise -> resolver.onPromise(sender, promise);
             case Refusal refusal -> onRefusal(sender, refusal);
             case ForwardedResult result -> reader.onForwardedResult(result);
@@ -349,7 +356,11 @@ public final class Engine implements Database {
     }
 
     private void executeForCoordinator(Commit commit) {
-        executor.execute(commit);
+        if (context.getRing().predatesLoss(commit.id(), commit.tokens())) {
+            outcomeSearch.start(commit);
+        } else {
+            executor.execute(commit);
+        }
     }
 
     /** Creates the ranges that the topology gives to this engine, and drops those that it takes away. */
@@ -360,6 +371,16 @@ public final class Engine implements Database {
                 index += host.loopCount()) {
             Placement placement = context.getRing().getPlacement(index);
             RangeState range = state.findRange(index);
+            int lossEpoch = context.getRing().getLossEpoch(index);
+            if (range != null && range.getFenceEpoch() < lossEpoch) {
+                if (placement.source().contains(host.nodeId())) {
+                    state.acceptLoss(range, lossEpoch);
+                } else {
+                    // This copy may have writes that the survivor lacks, so it cannot be caught up.
+                    state.dropRange(range);
+                    range = null;
+                }
+            }
             if (range == null && placement.isHolder(host.nodeId())) {
                 state.createRange(index, placement);
             } else if (range != null && !placement.isHolder(host.nodeId())) {

@@ -2,7 +2,9 @@ package io.rondo.cli.admin;
 
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.LossReport;
 import io.rondo.server.admin.ClusterStatus;
+import io.rondo.server.admin.RecoverRangeRequest;
 import io.rondo.server.admin.RingStatus;
 import io.rondo.server.format.Json;
 import io.rondo.server.metrics.NodeStatus;
@@ -61,6 +63,10 @@ public final class AdminClient {
     public String runOperation(Address node, String name, Object request) throws IOException {
         return exchange(node, "/admin/" + name, request, OPERATION_TIMEOUT, AdminResult.class)
                 .message();
+    }
+
+    public LossReport recoverRanges(Address node, RecoverRangeRequest request) throws IOException {
+        return exchange(node, "/admin/recover-range", request, OPERATION_TIMEOUT, LossReport.class);
     }
 
     /** Statuses of all members, for those that answer. */

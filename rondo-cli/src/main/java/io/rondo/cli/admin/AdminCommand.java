@@ -5,8 +5,11 @@ import io.rondo.cli.Poller;
 import io.rondo.cli.Table;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.LossReport;
+import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.admin.InitRequest;
 import io.rondo.server.admin.NodeRequest;
+import io.rondo.server.admin.RecoverRangeRequest;
 import io.rondo.server.admin.RingStatus;
 import io.rondo.server.admin.SuperuserRequest;
 import io.rondo.server.format.Json;
@@ -15,6 +18,8 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -130,6 +135,36 @@ public final class AdminCommand {
         changeNode("cancel", target, subject);
     }
 
+    @Command(
+            name = "recover-range",
+            description = "Rebuilds the ranges that have lost a majority of their disks from one survivor each.")
+    void recoverRanges(
+            @Mixin Target target,
+            @Option(
+                            names = "--lost-nodes",
+                            required = true,
+                            split = ",",
+                            paramLabel = "ID|ADDRESS",
+                            description = "Every node that is lost for good.")
+                    List<String> lostNodes,
+            @Option(names = "--accept-data-loss", description = "Without it, the command only lists what may be lost.")
+                    boolean isLossAccepted)
+            throws IOException {
+        LossReport report = target.options
+                .createClient()
+                .recoverRanges(target.getAddress(), new RecoverRangeRequest(lostNodes, isLossAccepted));
+        if (target.isJson) {
+            getOutput().println(Json.format(report));
+        } else if (!report.ranges().isEmpty()) {
+            printLosses(report.ranges());
+        }
+        if (!report.result().isAccepted()) {
+            throw new CommandException(report.result().message());
+        } else if (!target.isJson) {
+            getOutput().println(report.result().message());
+        }
+    }
+
     @Command(name = "superuser", description = "Creates a superuser for CQL login, or resets its password.")
     void setSuperuser(
             @Mixin Target target,
@@ -143,6 +178,22 @@ public final class AdminCommand {
                     Path passwordFile)
             throws IOException {
         runOperation("superuser", target, new SuperuserRequest(name, readPassword(passwordFile)));
+    }
+
+    private void printLosses(List<LossReport.RangeLoss> losses) {
+        Table table = new Table("RANGE", "FIRST_TOKEN", "LAST_TOKEN", "SURVIVOR", "DROPPED", "MAY_BE_LOST");
+        for (LossReport.RangeLoss loss : losses) {
+            table.addRow(
+                    loss.firstToken() == Ranges.METADATA_TOKEN ? "metadata" : loss.range(),
+                    loss.firstToken(),
+                    loss.lastToken(),
+                    loss.survivorId(),
+                    loss.droppedCount(),
+                    loss.completeMicros() == 0
+                            ? "any write"
+                            : "writes after " + Instant.EPOCH.plus(loss.completeMicros(), ChronoUnit.MICROS));
+        }
+        table.print(getOutput());
     }
 
     private static String readPassword(@Nullable Path file) throws IOException {

@@ -6,7 +6,9 @@ import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.row.KeySpace;
 import io.rondo.cql.type.Uuids;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.row.Keys;
+import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,15 @@ public record RequestId(byte[] uuid) {
         }
         if (millis > timestampMicros / 1000 + RETENTION_MILLIS) {
             throw invalid("Request ID " + this + " is more than 24 hours ahead of the cluster's clock");
+        }
+    }
+
+    /** Refuses an ID that has no outcome in {@code token}, if the outcome may have been lost with the token's replicas. */
+    void checkAbsenceIsProof(Workspace workspace, long token) {
+        long lossMicros = workspace.getLossMicros(token);
+        if (lossMicros > 0 && Uuids.getUnixMillis(uuid) <= lossMicros / 1000) {
+            throw invalid("Request ID " + this + " is older than the recovery of token " + token + " with data loss at "
+                    + Instant.ofEpochMilli(lossMicros / 1000) + ", so its outcome is unknown");
         }
     }
 

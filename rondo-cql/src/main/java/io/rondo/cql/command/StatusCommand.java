@@ -58,6 +58,7 @@ public record StatusCommand(long token, RequestId requestId) implements Command 
         Status status =
                 outcome == null ? Status.ABORTED : Outcome.decode(outcome).status();
         if (outcome == null) {
+            requestId.checkAbsenceIsProof(workspace, token);
             // A late copy of the request finds this until it expires, and is refused for its age from then on.
             workspace.write(new Write.Put(outcomeKey, Outcome.ABORTED.encode()));
         }

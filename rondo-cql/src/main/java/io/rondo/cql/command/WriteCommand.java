@@ -103,6 +103,9 @@ public final class WriteCommand implements Command {
                     return getFirstResult(Outcome.decode(stored));
                 }
             }
+            for (long token : tokens) {
+                requestId.checkAbsenceIsProof(workspace, token);
+            }
         } catch (CqlException e) {
             return CommandResult.encodeError(e);
         }

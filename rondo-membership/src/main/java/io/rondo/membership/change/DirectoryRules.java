@@ -81,6 +81,9 @@ record DirectoryRules(Liveness liveness) {
             case ACTIVE, CANCELLED -> AdminResult.accept(node + " is " + node.state() + "; there is nothing to cancel");
             case PENDING, JOINING -> retireNode(editor, node, NodeState.CANCELLED);
             case LEAVING, REMOVING -> {
+                if (editor.getBase().topology().isLost(nodeId)) {
+                    yield AdminResult.refuse(node + " was declared lost by 'recover-range'");
+                }
                 if (editor.getNodes().stream()
                         .anyMatch(other ->
                                 other.id() > nodeId && other.getAddress().equals(node.getAddress()))) {

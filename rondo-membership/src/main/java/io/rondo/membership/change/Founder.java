@@ -140,7 +140,7 @@ public final class Founder {
                 return AdminResult.refuse(
                         "the hosts " + current.request.hosts() + " do not include " + context.descriptor.address());
             }
-            registers.installFirstState(createFirstState(identities, parameters));
+            registers.installState(createFirstState(identities, parameters));
         }
         ClusterState state = context.findState();
         if (state != null) {

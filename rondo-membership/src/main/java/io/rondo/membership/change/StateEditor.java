@@ -7,12 +7,14 @@ import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.membership.state.Plan;
+import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.txn.TxnId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +27,8 @@ final class StateEditor {
 
     private final ClusterState base;
     private final long clusterMicros;
+    private final int epoch;
+    private final List<Loss> losses;
     private final Map<Integer, Node> nodes = new TreeMap<>();
     private final List<Placement> placements;
     private final ArrayDeque<UUID> departedHostIds;
@@ -33,6 +37,12 @@ final class StateEditor {
     private boolean isChanged;
 
     StateEditor(ClusterState base, long clusterMicros) {
+        this(base, clusterMicros, base.getEpoch() + 1);
+    }
+
+    StateEditor(ClusterState base, long clusterMicros, int epoch) {
+        this.epoch = epoch;
+        this.losses = new ArrayList<>(base.topology().losses());
         this.base = base;
         this.clusterMicros = clusterMicros;
         base.nodes().forEach(node -> nodes.put(node.id(), node));
@@ -46,7 +56,7 @@ final class StateEditor {
     }
 
     int getEpoch() {
-        return base.getEpoch() + 1;
+        return epoch;
     }
 
     /** Ordered by ID. */
@@ -87,6 +97,11 @@ final class StateEditor {
         isChanged |= !placements.set(range, placement).equals(placement);
     }
 
+    void addLoss(NodeSet nodeIds, BitSet ranges) {
+        losses.add(new Loss(epoch, clusterMicros, nodeIds, ranges));
+        requestPlan();
+    }
+
     /** Has {@link #build} plan the ring anew, with every pending node. A change of the owners does so by itself. */
     void requestPlan() {
         isPlanStale = true;
@@ -99,7 +114,8 @@ final class StateEditor {
 
     ClusterState build() {
         Plan plan = isPlanStale ? createPlan() : base.plan();
-        Topology topology = new Topology(getEpoch(), base.topology().ranges(), List.copyOf(placements));
+        Topology topology =
+                new Topology(getEpoch(), base.topology().ranges(), List.copyOf(placements), List.copyOf(losses));
         return new ClusterState(
                 base.clusterId(),
                 base.replicationFactor(),

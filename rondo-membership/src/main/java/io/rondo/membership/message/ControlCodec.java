@@ -14,6 +14,8 @@ import io.rondo.membership.message.ControlMessage.ProgressReply;
 import io.rondo.membership.message.ControlMessage.ProgressRequest;
 import io.rondo.membership.message.ControlMessage.RevisionReply;
 import io.rondo.membership.message.ControlMessage.RevisionRequest;
+import io.rondo.membership.message.ControlMessage.SurveyReply;
+import io.rondo.membership.message.ControlMessage.SurveyRequest;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.Encoding;
@@ -132,7 +134,21 @@ public final class ControlCodec {
                             buffer.readLong(),
                             buffer.readInt(),
                             Encoding.readUuid(buffer),
-                            Encoding.readDescriptor(buffer))));
+                            Encoding.readDescriptor(buffer))),
+            new Format<>(
+                    SurveyRequest.class,
+                    (buffer, request) -> buffer.writeLong(request.requestId()),
+                    buffer -> new SurveyRequest(buffer.readLong())),
+            new Format<>(
+                    SurveyReply.class,
+                    (buffer, reply) -> {
+                        writeVersions(buffer.writeLong(reply.requestId()), reply.versions());
+                        Wire.writeList(buffer, reply.statuses(), ControlCodec::writeRangeStatus);
+                    },
+                    buffer -> new SurveyReply(
+                            buffer.readLong(),
+                            readVersions(buffer),
+                            Wire.readList(buffer, ControlCodec::readRangeStatus))));
 
     private static final List<Class<?>> TYPES =
             FORMATS.stream().<Class<?>>map(Format::type).toList();
@@ -197,10 +213,17 @@ public final class ControlCodec {
         Wire.writeVarint(buffer, status.range());
         buffer.writeBoolean(status.hasRows()).writeBoolean(status.isCurrent());
         Wire.writeVarint(buffer, status.drainedEpoch());
+        Wire.writeVarint(buffer, status.completeMicros());
+        Wire.writeVarint(buffer, status.pendingCount());
     }
 
     private static RangeStatus readRangeStatus(ByteBuf buffer) {
         return new RangeStatus(
-                Wire.readIntVarint(buffer), buffer.readBoolean(), buffer.readBoolean(), Wire.readIntVarint(buffer));
+                Wire.readIntVarint(buffer),
+                buffer.readBoolean(),
+                buffer.readBoolean(),
+                Wire.readIntVarint(buffer),
+                Wire.readVarint(buffer),
+                Wire.readIntVarint(buffer));
     }
 }

@@ -38,6 +38,11 @@ public sealed interface ControlMessage {
     /** Answers {@link ProgressRequest}. The engines had installed at least {@code epoch} when they reported. */
     record ProgressReply(int epoch, List<RangeStatus> statuses) implements ControlMessage {}
 
+    /** Asks for the statuses of all ranges, before some are forced. */
+    record SurveyRequest(long requestId) implements ControlMessage {}
+
+    record SurveyReply(long requestId, List<Long> versions, List<RangeStatus> statuses) implements ControlMessage {}
+
     /** Asks the founder, which is the lowest of {@code hosts}, to found a cluster. */
     record InitRequest(long requestId, List<Address> hosts, ClusterParameters parameters) implements ControlMessage {}
 

@@ -63,7 +63,8 @@ public record RegisterWrite(RegisterName name, Revision revision) implements Com
         byte[] head = workspace.get(headKey);
         long currentVersion =
                 head == null ? name.getInitialVersion() : ByteBuffer.wrap(head).getLong();
-        if (revision.version() != currentVersion + 1) {
+        // The writer's cache proves that the preceding version is committed. The head lags it only after a loss.
+        if (revision.version() <= currentVersion) {
             return new byte[] {0};
         }
         byte[] key = createKey(name, revision.version());

@@ -68,8 +68,8 @@ public final class Registers {
         }
     }
 
-    /** Makes the first state of a new cluster durable at its founder. */
-    public void installFirstState(ClusterState state) {
+    /** Makes {@code state} durable without consensus: the first state of a cluster, or one that forces the metadata range. */
+    public void installState(ClusterState state) {
         Register.Value value = new Register.Value(state.getEpoch(), ClusterStateCodec.encode(state));
         caches.get(RegisterName.CLUSTER.ordinal()).advance(List.of(RegisterCache.createSnapshot(value)));
     }

@@ -3,12 +3,14 @@ package io.rondo.membership.state;
 import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -34,6 +36,7 @@ public final class ClusterStateCodec {
             writeRuns(buffer, state.plan().goals(), ClusterStateCodec::writeNodeSet);
             Wire.writeVarint(buffer, state.plan().moveCount());
             Wire.writeVarint(buffer, state.plan().createdMicros());
+            Wire.writeList(buffer, state.topology().losses(), ClusterStateCodec::writeLoss);
         });
     }
 
@@ -48,14 +51,16 @@ public final class ClusterStateCodec {
             List<UUID> departedHostIds = List.copyOf(Wire.readList(buffer, Encoding::readUuid));
             List<Placement> placements = readRuns(buffer, ranges.getCount(), ClusterStateCodec::readPlacement);
             List<NodeSet> goals = readRuns(buffer, ranges.getCount(), ClusterStateCodec::readNodeSet);
+            Plan plan = new Plan(goals, Wire.readIntVarint(buffer), Wire.readVarint(buffer));
+            List<Loss> losses = List.copyOf(Wire.readList(buffer, ClusterStateCodec::readLoss));
             return new ClusterState(
                     clusterId,
                     parameters.replicationFactor(),
                     nextNodeId,
                     nodes,
                     departedHostIds,
-                    new Topology(Math.toIntExact(value.version()), ranges, placements),
-                    new Plan(goals, Wire.readIntVarint(buffer), Wire.readVarint(buffer)));
+                    new Topology(Math.toIntExact(value.version()), ranges, placements, losses),
+                    plan);
         });
     }
 
@@ -88,6 +93,24 @@ public final class ClusterStateCodec {
         Placement.Phase phase = Placement.Phase.values()[buffer.readByte()];
         NodeSet source = readNodeSet(buffer);
         return new Placement(epoch, phase, source, phase == Placement.Phase.STABLE ? source : readNodeSet(buffer));
+    }
+
+    private static void writeLoss(ByteBuf buffer, Loss loss) {
+        Wire.writeVarint(buffer, loss.epoch());
+        Wire.writeVarint(buffer, loss.micros());
+        Wire.writeList(
+                buffer, loss.nodeIds().stream().boxed().toList(), (output, nodeId) -> Wire.writeVarint(output, nodeId));
+        Wire.writeBytes(buffer, loss.ranges().toByteArray());
+    }
+
+    private static Loss readLoss(ByteBuf buffer) {
+        return new Loss(
+                Wire.readIntVarint(buffer),
+                Wire.readVarint(buffer),
+                NodeSet.of(Wire.readList(buffer, Wire::readIntVarint).stream()
+                        .mapToInt(Integer::intValue)
+                        .toArray()),
+                BitSet.valueOf(Wire.readBytes(buffer)));
     }
 
     private static void writeNodeSet(ByteBuf buffer, NodeSet nodes) {

@@ -12,7 +12,7 @@ class ReplicaProgressTest {
     @Test
     void ignoresStatusFromOlderTopology() {
         ReplicaProgress progress = new ReplicaProgress(7);
-        List<RangeStatus> statuses = List.of(new RangeStatus(0, true, true, 5));
+        List<RangeStatus> statuses = List.of(new RangeStatus(0, true, true, 5, 0, 0));
 
         assertThat(progress.add(1, new ProgressReply(6, statuses))).isFalse();
         assertThat(progress.add(2, new ProgressReply(7, statuses))).isTrue();

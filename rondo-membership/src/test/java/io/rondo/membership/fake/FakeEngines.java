@@ -43,12 +43,12 @@ final class FakeEngines {
                 continue;
             }
             statuses.putIfAbsent(
-                    range, new RangeStatus(range, placement.source().contains(nodeId), false, 0));
+                    range, new RangeStatus(range, placement.source().contains(nodeId), false, 0, 0, 0));
             Step step = steps.get(range);
             if (step == null || !step.placement.equals(placement)) {
                 steps.put(range, new Step(placement, nowMicros + cluster.random.nextLong(MAX_STEP_MICROS)));
             } else if (step.finishMicros <= nowMicros && !isStalled) {
-                statuses.put(range, new RangeStatus(range, true, true, placement.epoch()));
+                statuses.put(range, new RangeStatus(range, true, true, placement.epoch(), nowMicros, 0));
             }
             cluster.checker.recordStatus(nodeId, topology.epoch(), statuses.get(range));
         }

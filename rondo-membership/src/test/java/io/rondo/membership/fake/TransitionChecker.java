@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Move;
+import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
@@ -48,7 +49,10 @@ public final class TransitionChecker {
         } else if (previous != null) {
             for (int range = 0; range < state.topology().ranges().getCount(); range++) {
                 Placement after = state.topology().getPlacement(range);
-                checkTransition(range, previous.topology().getPlacement(range), after, state.getEpoch());
+                Loss loss = state.topology().findLoss(range);
+                if (loss == null || loss.epoch() != state.getEpoch()) {
+                    checkTransition(range, previous.topology().getPlacement(range), after, state.getEpoch());
+                }
                 after.source().union(after.target()).stream().forEach(state::getNode);
             }
         }

@@ -16,4 +16,9 @@ public interface Workspace {
     Page scan(Span span);
 
     void write(Write write);
+
+    /** The time before which writes to {@code token} may have been lost with a majority of its replicas, or 0. */
+    default long getLossMicros(long token) {
+        return 0;
+    }
 }

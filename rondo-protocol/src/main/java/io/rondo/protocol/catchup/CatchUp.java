@@ -109,6 +109,7 @@ public final class CatchUp {
         final long timeoutMicros;
         final long fromMicros;
         final long requiredMicros;
+        final int lossEpoch;
         Scheduler.Timer timer = Scheduler.Timer.NONE;
         long deadlineMicros;
         long copyId;
@@ -120,6 +121,7 @@ public final class CatchUp {
             this.attempts = attempts;
             this.sourceNodeId = sourceNodeId;
             this.timeoutMicros = timeoutMicros;
+            this.lossEpoch = context.getRing().getLossEpoch(range.getIndex());
             this.fromMicros = range.hasRows() ? range.getCompleteMicros() : CatchUpRequest.NO_ROWS;
             this.requiredMicros = Math.max(range.getCompleteMicros(), range.getAppliedBoundMicros());
         }
@@ -140,6 +142,10 @@ public final class CatchUp {
         void storeChunk(CatchUpChunk chunk) {
             timer.cancel();
             isAwaitingChunk = false;
+            if (lossEpoch != context.getRing().getLossEpoch(range.getIndex())) {
+                abort();
+                return;
+            }
             if (range.isDropped() || (chunkIndex > 0 && chunk.copyId() != copyId)) {
                 abort();
                 return;

@@ -1,6 +1,7 @@
 package io.rondo.protocol.execution;
 
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
@@ -20,7 +21,10 @@ final class BatchWorkspace implements Workspace {
     private final NavigableMap<byte[], Write> keyWrites = new TreeMap<>(Keys.ORDER);
     private final List<Write> intervalDeletes = new ArrayList<>(0);
 
-    BatchWorkspace(List<TokenRows> inputs) {
+    private final Ring ring;
+
+    BatchWorkspace(List<TokenRows> inputs, Ring ring) {
+        this.ring = ring;
         for (TokenRows input : inputs) {
             for (Row row : input.rows()) {
                 rows.put(row.key(), row.value());
@@ -47,6 +51,12 @@ final class BatchWorkspace implements Workspace {
         } else {
             keyWrites.put(write.key(), write);
         }
+    }
+
+    /** Equal at all engines: each knows the transaction's epoch, and one that knows a later loss does not execute. */
+    @Override
+    public long getLossMicros(long token) {
+        return ring.getLossMicros(token);
     }
 
     /** Visits writes that, in this order, have the effect of all that were made. */

@@ -95,6 +95,20 @@ public final class Executor {
         }
     }
 
+    /** Like {@link #execute}, without the commands: the transaction only takes its position on each token. */
+    public void executeAsNoOp(Commit commit) {
+        Execution execution = executions.get(commit.id());
+        TxnState txn = state.findTxn(commit.id());
+        if (execution != null && execution.program.isNoOp()) {
+            execution.requestMissingRows();
+        } else if (txn != null && !txn.hasOutcome()) {
+            cancel(commit.id());
+            execution = new Execution(commit.id(), Program.createNoOp(commit.tokens()), Role.SUBSTITUTE);
+            executions.put(commit.id(), execution);
+            execution.start(commit);
+        }
+    }
+
     public void onRows(Rows message) {
         Execution execution = executions.get(message.id());
         if (execution != null) {
@@ -168,7 +182,10 @@ public final class Executor {
             commit = decision;
             for (int index = 0; index < inputs.length; index++) {
                 TokenRows early = inputs[index];
-                if (early == null || !isUpToDate(early.label(), decision, index)) {
+                long token = program.getTokens()[index];
+                if (program.isNoOp() && context.getRing().predatesLoss(id, token)) {
+                    inputs[index] = new TokenRows(token, Timestamp.ZERO, List.of());
+                } else if (early == null || !isUpToDate(early.label(), decision, index)) {
                     inputs[index] = null;
                     missingCount++;
                 }
@@ -266,11 +283,14 @@ public final class Executor {
 
         private void finish(Commit decision) {
             cancel(id);
+            if (!program.isNoOp() && context.getRing().predatesLoss(id, decision.tokens())) {
+                return; // This engine may have answered an OutcomeQuery since it read the rows.
+            }
             List<TokenRows> rows = new ArrayList<>(inputs.length);
             for (TokenRows input : inputs) {
                 rows.add(requireNonNull(input));
             }
-            Apply outcome = program.execute(decision, rows);
+            Apply outcome = program.execute(decision, rows, context.getRing());
             context.getObserver().onExecuted(id, outcome.effects(), outcome.results());
             if (!outcome.isReplicated()) {
                 replicator.replicate(outcome);

@@ -4,6 +4,7 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -57,6 +58,17 @@ public final class Program {
         }
     }
 
+    private Program(long[] tokens) {
+        this.commands = List.of();
+        this.tokens = tokens;
+        this.spansByToken = createLists(tokens.length);
+    }
+
+    /** A program that reads and writes nothing on {@code tokens}, and has no results. */
+    static Program createNoOp(long[] tokens) {
+        return new Program(tokens);
+    }
+
     static Program decode(Definition definition, CommandDecoder decoder) {
         List<Command> commands = new ArrayList<>(definition.commands().size());
         for (byte[] encoded : definition.commands()) {
@@ -70,13 +82,17 @@ public final class Program {
         return tokens;
     }
 
+    boolean isNoOp() {
+        return commands.isEmpty();
+    }
+
     List<Span> getSpans(int tokenIndex) {
         return spansByToken.get(tokenIndex);
     }
 
     /** Runs the commands in order on {@code inputs}, which has an element for each token. */
-    Apply execute(Commit commit, List<TokenRows> inputs) {
-        BatchWorkspace workspace = new BatchWorkspace(inputs);
+    Apply execute(Commit commit, List<TokenRows> inputs, Ring ring) {
+        BatchWorkspace workspace = new BatchWorkspace(inputs, ring);
         List<byte[]> results = new ArrayList<>(commands.size());
         for (long resultBytes = 0; results.size() < commands.size() && resultBytes < MAX_RESULT_BYTES; ) {
             results.add(commands.get(results.size()).execute(workspace, commit.micros()));

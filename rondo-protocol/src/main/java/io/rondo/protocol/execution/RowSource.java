@@ -112,7 +112,7 @@ public final class RowSource {
         long token = request.token();
         RangeState range = findReadableRange(token);
         Timestamp timestamp = request.id().toTimestamp(request.micros());
-        if (range == null) {
+        if (range == null || context.getRing().predatesLoss(request.id(), token)) {
             consumer.accept(null);
             return;
         }

@@ -43,7 +43,9 @@ public final class MessageCodec {
             new Type(NewerEpoch.class, NewerEpoch::readFrom),
             new Type(Ping.class, Ping::readFrom),
             new Type(Pong.class, Pong::readFrom),
-            new Type(Scrub.class, Scrub::readFrom));
+            new Type(Scrub.class, Scrub::readFrom),
+            new Type(OutcomeQuery.class, OutcomeQuery::readFrom),
+            new Type(NoOutcome.class, NoOutcome::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

@@ -10,6 +10,7 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
 import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenDependencies;
 import java.util.Arrays;
@@ -53,9 +54,16 @@ public final class AcceptRound {
         if (request.value().isInvalidation()) {
             return accepted.hasMajorityOnAnyToken() ? new Invalidate(request.id(), request.tokens()) : null;
         }
-        return accepted.hasMajorityOnEveryToken()
-                ? new Commit(
-                        requireNonNull(request.definition()), request.value().micros(), List.of(dependencies))
-                : null;
+        return accepted.hasMajorityOnEveryToken() ? createCommit(requireNonNull(request.definition())) : null;
+    }
+
+    /** The round leaves out the tokens of ranges that were forced after the transaction's epoch. */
+    private Commit createCommit(Definition definition) {
+        Dependencies[] byToken = new Dependencies[definition.tokens().length];
+        Arrays.fill(byToken, Dependencies.NONE);
+        for (int index = 0; index < dependencies.length; index++) {
+            byToken[definition.indexOf(request.tokens()[index])] = dependencies[index];
+        }
+        return new Commit(definition, request.value().micros(), List.of(byToken));
     }
 }

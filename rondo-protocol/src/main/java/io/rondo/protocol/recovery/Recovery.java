@@ -108,7 +108,8 @@ final class Recovery {
 
     /** The coordinator's bit, if it voted in this shard, has not answered, and is not known to have lost that vote. */
     private int getImplicitYes(Definition definition, int index) {
-        boolean hasVote = definition.isMember()[index] && disowned.getMask(index) == 0;
+        boolean isMember = definition.isMember()[definition.indexOf(request.tokens()[index])];
+        boolean hasVote = isMember && disowned.getMask(index) == 0;
         return hasVote ? shards[index].getBit(definition.id().getNodeId()) & ~promised.getMask(index) : 0;
     }
 }

@@ -388,7 +388,12 @@ public final class Resolver implements Waits.Unblocker {
                 resolution);
     }
 
-    private void startRecovery(TxnId id, long[] tokens, Resolution resolution) {
+    private void startRecovery(TxnId id, long[] knownTokens, Resolution resolution) {
+        // A transaction that committed left evidence of that in every shard, so forced ranges can be left out.
+        long[] tokens = context.getRing().getRetainedTokens(id, knownTokens);
+        if (tokens.length == 0) {
+            return;
+        }
         long timeoutMicros =
                 context.getPeers().getTimeoutMicros(context.getRing().getShards(tokens, id.getEpoch()));
         long backoffMicros =

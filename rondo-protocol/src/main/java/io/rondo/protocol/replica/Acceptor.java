@@ -176,7 +176,7 @@ public final class Acceptor {
         RangeState range = state.findRange(rangeIndex);
         Shards shards = ring.getShards(rangeIndex, id.getEpoch());
         TxnState txn = state.findTxn(id);
-        if (range == null || !shards.voters().contains(context.getNodeId())) {
+        if (range == null || !shards.voters().contains(context.getNodeId()) || ring.predatesLoss(id, token)) {
             int placementEpoch = ring.getPlacement(rangeIndex).epoch();
             if (placementEpoch > id.getEpoch()) {
                 refuse(sender, id, ballot, token, Refusal.Reason.STALE_EPOCH, ring.getEpoch());

@@ -37,7 +37,10 @@ public final class DecisionSource {
         for (long token : tokens) {
             RangeState range = state.findRangeOfToken(token);
             // Above the watermark, a transaction that was applied here would still be in memory.
-            isInvalid |= range != null && range.isSettled(id) && id.micros() >= range.getWatermarkMicros();
+            isInvalid |= range != null
+                    && range.isSettled(id)
+                    && id.micros() >= range.getWatermarkMicros()
+                    && !context.getRing().predatesLoss(id, token);
         }
         if (isInvalid) {
             context.getOutbox().send(receiver, new Invalidate(id, tokens));

@@ -7,5 +7,8 @@ package io.rondo.protocol.ring;
  * @param isCurrent whether the replica serves reads from its own rows
  * @param drainedEpoch every transaction of an older epoch is applied here or can never commit. The replica has drained a
  *     {@link Placement} when this is at least the placement's epoch.
+ * @param completeMicros the rows include every write that finished before this time; 0 without {@code hasRows}
+ * @param pendingCount the transactions that are witnessed and neither applied nor invalid, counted once per token
  */
-public record RangeStatus(int range, boolean hasRows, boolean isCurrent, int drainedEpoch) {}
+public record RangeStatus(
+        int range, boolean hasRows, boolean isCurrent, int drainedEpoch, long completeMicros, int pendingCount) {}

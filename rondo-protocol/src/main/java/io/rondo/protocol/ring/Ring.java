@@ -1,5 +1,6 @@
 package io.rondo.protocol.ring;
 
+import io.rondo.protocol.txn.TxnId;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -93,6 +94,36 @@ public final class Ring {
     /** The shards whose majorities intersect every transaction of {@code range} that can still commit. */
     public Shards getBarrierShards(int range) {
         return getPlacement(range).phase() == Placement.Phase.CLEANUP ? getShards(range, 0) : getShards(range);
+    }
+
+    /** The epoch in which {@code range} was last forced onto one replica, or 0. */
+    public int getLossEpoch(int range) {
+        Loss loss = topology.findLoss(range);
+        return loss == null ? 0 : loss.epoch();
+    }
+
+    /** The time at which the range of {@code token} was last forced onto one replica, or 0. */
+    public long getLossMicros(long token) {
+        Loss loss = topology.findLoss(getRange(token));
+        return loss == null ? 0 : loss.micros();
+    }
+
+    public boolean isLost(int nodeId) {
+        return topology.isLost(nodeId);
+    }
+
+    /** Whether the range of {@code token} was forced after the epoch of {@code id}, and so knows nothing of it. */
+    public boolean predatesLoss(TxnId id, long token) {
+        return !topology.losses().isEmpty() && id.getEpoch() < getLossEpoch(getRange(token));
+    }
+
+    public boolean predatesLoss(TxnId id, long[] tokens) {
+        return !topology.losses().isEmpty() && getRetainedTokens(id, tokens).length < tokens.length;
+    }
+
+    /** Those of {@code tokens} whose ranges have not been forced since the epoch of {@code id}. */
+    public long[] getRetainedTokens(TxnId id, long[] tokens) {
+        return Arrays.stream(tokens).filter(token -> !predatesLoss(id, token)).toArray();
     }
 
     /** The epoch of a new transaction. It ignores changes to other ranges, so that those delay nobody. */

@@ -1,14 +1,35 @@
 package io.rondo.protocol.ring;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The placement of every range in one epoch. A node may skip epochs.
  *
  * @param epoch starts at 1. The replicas of a range in placement epoch 1 start with no rows and need no copy.
  * @param placements indexed by range
+ * @param losses oldest first
  */
-public record Topology(int epoch, Ranges ranges, List<Placement> placements) {
+public record Topology(int epoch, Ranges ranges, List<Placement> placements, List<Loss> losses) {
+
+    public Topology(int epoch, Ranges ranges, List<Placement> placements) {
+        this(epoch, ranges, placements, List.of());
+    }
+
+    /** The newest loss that forced {@code range}, or null. */
+    public @Nullable Loss findLoss(int range) {
+        for (int index = losses.size() - 1; index >= 0; index--) {
+            if (losses.get(index).ranges().get(range)) {
+                return losses.get(index);
+            }
+        }
+        return null;
+    }
+
+    public boolean isLost(int nodeId) {
+        return losses.stream().anyMatch(loss -> loss.nodeIds().contains(nodeId));
+    }
+
     public Placement getPlacement(int range) {
         return placements.get(range);
     }

@@ -35,6 +35,7 @@ public final class RangeState {
     long appliedBoundMicros;
     long highestMicros;
     int copyCount;
+    int pendingCount;
     long oldestPosition = ReplicaState.NO_POSITION;
     long statusPosition;
     boolean isDropped;

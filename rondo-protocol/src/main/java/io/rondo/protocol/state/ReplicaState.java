@@ -94,8 +94,14 @@ public final class ReplicaState {
 
     public RangeStatus getStatus(RangeState range) {
         return range.statusPosition < context.getHost().journal().getSyncedPosition()
-                ? new RangeStatus(range.index, range.hasRows, range.isCurrent(), range.drainedEpoch)
-                : new RangeStatus(range.index, false, false, 0);
+                ? new RangeStatus(
+                        range.index,
+                        range.hasRows,
+                        range.isCurrent(),
+                        range.drainedEpoch,
+                        range.hasRows ? range.completeMicros : 0,
+                        range.pendingCount)
+                : new RangeStatus(range.index, false, false, 0, 0, range.pendingCount);
     }
 
     /** Reads rows of {@code range}. The result is null unless the replica was current throughout. */
@@ -141,7 +147,9 @@ public final class ReplicaState {
         TxnState txn = null;
         for (long token : tokens) {
             RangeState range = findRangeOfToken(token);
-            if (range != null && id.micros() >= range.getWatermarkMicros()) {
+            if (range != null
+                    && id.micros() >= range.getWatermarkMicros()
+                    && !context.getRing().predatesLoss(id, token)) {
                 txn = witness(range, id, token).txn;
             }
         }
@@ -226,6 +234,24 @@ public final class ReplicaState {
 
     public void dropRange(RangeState range) {
         records.appendDrop(range);
+    }
+
+    /**
+     * Declares the rows of this replica, whatever they lack, to be the outcome of all epochs before {@code lossEpoch}, and
+     * evicts every transaction. It takes one journal record, so that a crash cannot leave half of it.
+     */
+    public void acceptLoss(RangeState range, int lossEpoch) {
+        long micros = 1
+                + Math.max(
+                        Math.max(range.highestMicros, range.appliedBoundMicros),
+                        Math.max(range.fenceMicros, context.getClusterMicros()));
+        range.hasRows = true;
+        range.fenceEpoch = lossEpoch;
+        range.drainedEpoch = lossEpoch;
+        range.completeMicros = micros;
+        range.history.raiseFloor(micros);
+        tables.evictBelow(range, micros);
+        range.statusPosition = records.appendRange(range);
     }
 
     public void saveNotice(RangeState range, Notice notice) {

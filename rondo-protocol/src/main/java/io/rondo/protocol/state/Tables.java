@@ -70,6 +70,7 @@ final class Tables {
         if (!txn.isInvalid()) {
             entry.nextPending = tokenState.firstPending;
             tokenState.firstPending = entry;
+            range.pendingCount++;
         }
         txn.witnessedMicros = Math.max(txn.witnessedMicros, id.micros());
         raiseHighest(tokenState, txn.witnessedMicros);

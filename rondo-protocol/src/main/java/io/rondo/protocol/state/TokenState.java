@@ -105,6 +105,7 @@ public final class TokenState {
                     previous.nextPending = entry.nextPending;
                 }
                 entry.nextPending = null;
+                range.pendingCount--;
                 return;
             }
         }

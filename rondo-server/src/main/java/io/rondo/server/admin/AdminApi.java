@@ -9,7 +9,9 @@ import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.LossReport;
 import io.rondo.membership.state.Node;
+import io.rondo.protocol.ring.NodeSet;
 import io.rondo.server.config.Addresses;
 import io.rondo.server.fault.FaultInjector;
 import io.rondo.server.format.Json;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** The paths of the HTTP interface. Its methods block, so they do not run on an event loop. */
 public final class AdminApi {
     private static final long OPERATION_TIMEOUT_SECONDS = 50;
+    private static final String TIMEOUT_MESSAGE =
+            "no result after " + OPERATION_TIMEOUT_SECONDS + " s; the operation may still take effect";
+    private static final String NODE_ID_PATTERN = "\\d{1,9}";
 
     @FunctionalInterface
     private interface NodeOperation {
@@ -72,6 +77,7 @@ public final class AdminApi {
             case "POST /admin/decommission" -> changeNode(body, membership::decommission);
             case "POST /admin/remove" -> changeNode(body, membership::remove);
             case "POST /admin/cancel" -> changeNode(body, membership::cancel);
+            case "POST /admin/recover-range" -> recoverRanges(parseBody(body, RecoverRangeRequest.class));
             case "POST /admin/superuser" -> setSuperuser(parseBody(body, SuperuserRequest.class));
             case "POST /admin/reload-faults" -> reloadFaults();
             default -> HttpAnswer.ofRefusal(HttpResponseStatus.NOT_FOUND, "no such operation: " + method + " " + path);
@@ -104,13 +110,39 @@ public final class AdminApi {
         if (state == null) {
             return refuseAsNonMember();
         }
-        Node node = name.matches("\\d{1,9}")
+        Node node = getNode(state, name);
+        return runOperation(callback -> operation.start(node.id(), callback));
+    }
+
+    /** A refusal has status 200 too, because its body may list ranges. */
+    private HttpAnswer recoverRanges(RecoverRangeRequest request) {
+        ClusterState state = membership.getState();
+        if (state == null) {
+            return refuseAsNonMember();
+        }
+        NodeSet lostIds = NodeSet.of(request.lostNodes().stream()
+                .mapToInt(name ->
+                        name.matches(NODE_ID_PATTERN) && state.topology().isLost(Integer.parseInt(name))
+                                ? Integer.parseInt(name)
+                                : getNode(state, name).id())
+                .toArray());
+        CompletableFuture<LossReport> report = new CompletableFuture<>();
+        membershipExecutor.execute(() -> membership.recoverRanges(lostIds, request.isLossAccepted(), report::complete));
+        return HttpAnswer.ofJson(
+                HttpResponseStatus.OK,
+                report.completeOnTimeout(
+                                LossReport.refuse(TIMEOUT_MESSAGE), OPERATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .join());
+    }
+
+    private static Node getNode(ClusterState state, String name) {
+        Node node = name.matches(NODE_ID_PATTERN)
                 ? state.findNode(Integer.parseInt(name))
                 : state.findNode(Addresses.parse(name, Addresses.PEER_PORT));
         if (node == null) {
             throw new IllegalArgumentException("the cluster has no node '" + name + "'");
         }
-        return runOperation(callback -> operation.start(node.id(), callback));
+        return node;
     }
 
     private HttpAnswer setSuperuser(SuperuserRequest request) {
@@ -144,8 +176,7 @@ public final class AdminApi {
     }
 
     private static HttpAnswer awaitResult(CompletableFuture<AdminResult> result) {
-        AdminResult timeout = AdminResult.refuse(
-                "no result after " + OPERATION_TIMEOUT_SECONDS + " s; the operation may still take effect");
+        AdminResult timeout = AdminResult.refuse(TIMEOUT_MESSAGE);
         return toAnswer(result.completeOnTimeout(timeout, OPERATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join());
     }

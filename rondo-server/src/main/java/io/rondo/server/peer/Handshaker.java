@@ -77,6 +77,7 @@ public final class Handshaker {
     }
 
     static boolean isRemoved(ClusterState state, int nodeId) {
-        return nodeId > 0 && nodeId < state.nextNodeId() && state.findNode(nodeId) == null;
+        return (nodeId > 0 && nodeId < state.nextNodeId() && state.findNode(nodeId) == null)
+                || state.topology().isLost(nodeId);
     }
 }

@@ -2,6 +2,7 @@ package io.rondo.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Dependencies;
@@ -48,9 +49,23 @@ public final class ProtocolChecker {
     private final Map<ReplicaToken, Timestamp> lastApplied = new HashMap<>();
     private final Map<Integer, Completeness> completenessByRange = new HashMap<>();
 
+    private final List<Loss> losses = new ArrayList<>();
+
     public ProtocolChecker(Ranges ranges, Trace trace) {
         this.ranges = ranges;
         this.trace = trace;
+    }
+
+    /**
+     * Forgets the order of older transactions on the forced ranges. Agreement must still hold for them, and so must their
+     * order on other ranges, but an execution that only the lost nodes saw may be repeated with another outcome.
+     */
+    public void acceptLoss(Loss loss) {
+        losses.add(loss);
+        commitsByToken.keySet().removeIf(token -> loss.ranges().get(ranges.getRange(token)));
+        lastExecutedByToken.keySet().removeIf(token -> loss.ranges().get(ranges.getRange(token)));
+        unexecuted.removeIf(transaction ->
+                LongStream.of(transaction.tokens).allMatch(token -> predatesLoss(transaction.id, token)));
     }
 
     public void checkProposal(TxnId id) {
@@ -71,6 +86,9 @@ public final class ProtocolChecker {
             throw createViolation(Invariant.AGREEMENT, id, "commits at", transaction.timestamp, "and at", timestamp);
         }
         for (int index = 0; index < tokens.length; index++) {
+            if (predatesLoss(id, tokens[index])) {
+                continue;
+            }
             Dependencies set = dependencies.get(index);
             transaction
                     .dependencySets
@@ -105,7 +123,7 @@ public final class ProtocolChecker {
                 transaction.writes.put(effect.token(), List.copyOf(effect.writes()));
                 lastExecutedByToken.merge(effect.token(), transaction.timestamp, Timestamp::max);
             }
-        } else if (!Arrays.deepEquals(transaction.results.toArray(), results.toArray())) {
+        } else if (!predatesAnyLoss(id) && !Arrays.deepEquals(transaction.results.toArray(), results.toArray())) {
             throw createViolation(Invariant.EQUAL_EXECUTIONS, id, "has different results in two executions");
         }
         effects.forEach(effect -> checkWrites(transaction, effect));
@@ -139,7 +157,9 @@ public final class ProtocolChecker {
                         Math.max(first.drainedEpoch(), second.drainedEpoch())));
         for (CommittedTransaction transaction : unexecuted) {
             if (completeness.covers(transaction)
-                    && LongStream.of(transaction.tokens).anyMatch(token -> ranges.getRange(token) == range)) {
+                    && LongStream.of(transaction.tokens)
+                            .anyMatch(
+                                    token -> ranges.getRange(token) == range && !predatesLoss(transaction.id, token))) {
                 throw createViolation(
                         Invariant.COMPLETENESS,
                         transaction.id,
@@ -171,6 +191,9 @@ public final class ProtocolChecker {
         commits.put(transaction.id, transaction);
         unexecuted.add(transaction);
         for (long token : transaction.tokens) {
+            if (predatesLoss(transaction.id, token)) {
+                continue;
+            }
             Completeness completeness = completenessByRange.get(ranges.getRange(token));
             if (completeness != null && completeness.covers(transaction)) {
                 throw createViolation(
@@ -218,6 +241,9 @@ public final class ProtocolChecker {
     }
 
     private void checkPredecessor(CommittedTransaction transaction, Effect effect) {
+        if (predatesLoss(transaction.id, effect.token())) {
+            return;
+        }
         Map.Entry<Timestamp, CommittedTransaction> previous =
                 getCommits(effect.token()).lowerEntry(transaction.timestamp);
         boolean skipsPrevious = previous != null && previous.getKey().isAfter(effect.predecessor());
@@ -237,6 +263,9 @@ public final class ProtocolChecker {
     }
 
     private void checkWrites(CommittedTransaction transaction, Effect effect) {
+        if (predatesAnyLoss(transaction.id)) {
+            return;
+        }
         List<Write> expected = transaction.writes.get(effect.token());
         if (expected == null || !Arrays.deepEquals(toArrays(expected), toArrays(effect.writes()))) {
             throw createViolation(
@@ -252,6 +281,17 @@ public final class ProtocolChecker {
                     case Write.DeleteInterval interval -> new Object[] {interval.key(), null, interval.end()};
                 })
                 .toArray();
+    }
+
+    private boolean predatesLoss(TxnId id, long token) {
+        return !losses.isEmpty()
+                && losses.stream()
+                        .anyMatch(loss ->
+                                id.getEpoch() < loss.epoch() && loss.ranges().get(ranges.getRange(token)));
+    }
+
+    private boolean predatesAnyLoss(TxnId id) {
+        return !losses.isEmpty() && id.getEpoch() < losses.getLast().epoch();
     }
 
     private CommittedTransaction getCommit(TxnId id) {

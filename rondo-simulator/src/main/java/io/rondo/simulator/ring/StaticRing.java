@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Topology;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A control plane without gossip or clock correction. The node ID is the machine number, and the engines read the
@@ -81,7 +83,17 @@ public final class StaticRing implements ControlPlane {
     public void publish(int range, Placement placement) {
         List<Placement> placements = new ArrayList<>(topology.placements());
         placements.set(range, placement);
-        topology = new Topology(topology.epoch() + 1, topology.ranges(), List.copyOf(placements));
+        topology = new Topology(topology.epoch() + 1, topology.ranges(), List.copyOf(placements), topology.losses());
+    }
+
+    /** Creates the epoch of {@code loss}, in which {@code survivorId} alone has its ranges. No node knows it yet. */
+    public void publishLoss(Loss loss, int survivorId) {
+        List<Placement> placements = new ArrayList<>(topology.placements());
+        loss.ranges().stream()
+                .forEach(range -> placements.set(range, Placement.createStable(loss.epoch(), NodeSet.of(survivorId))));
+        List<Loss> losses =
+                Stream.concat(topology.losses().stream(), Stream.of(loss)).toList();
+        topology = new Topology(loss.epoch(), topology.ranges(), List.copyOf(placements), losses);
     }
 
     /** Gives {@code newTopology} to {@code machine}, unless it knows that epoch. */

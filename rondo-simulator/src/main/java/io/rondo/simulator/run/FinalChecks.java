@@ -2,6 +2,7 @@ package io.rondo.simulator.run;
 
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.ring.Topology;
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.simulator.check.HistoryChecker;
@@ -20,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -72,6 +74,29 @@ public final class FinalChecks {
 
     /** Requires that a healthy cluster without clients becomes idle, with a correct history and equal replicas. */
     public void checkHealedCluster() {
+        checkSettledCluster(() -> HistoryChecker.checkHistory(clients.getHistory(), checker.getSerialOrder()));
+    }
+
+    /** Like {@link #checkHealedCluster}, after a loss of data: the history has gaps, but the replicas must be equal. */
+    public void checkRecoveredCluster() {
+        checkSettledCluster(this::collectStoredRows);
+    }
+
+    private NavigableMap<byte[], byte[]> collectStoredRows() {
+        NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+        for (NodeProcess process : cluster.getServingProcesses()) {
+            for (long token : parameters.tokens()) {
+                process.getMachine()
+                        .getDataDirectory()
+                        .readRows(parameters.ranges(), TestRows.getTokenSpan(token))
+                        .rows()
+                        .forEach(row -> rows.put(row.key(), row.value()));
+            }
+        }
+        return rows;
+    }
+
+    private void checkSettledCluster(Supplier<NavigableMap<byte[], byte[]>> expectedRows) {
         environment.trace().log("check", "healed cluster");
         Invariant.SINGLE_CALLBACK.require(
                 waitUntil(() -> clients.findUnanswered() == null), "%s has no answer", clients.findUnanswered());
@@ -88,7 +113,7 @@ public final class FinalChecks {
                 "the ring does not settle: %s",
                 cluster.getControlPlane());
         checkQuiescence();
-        checkConvergence(HistoryChecker.checkHistory(clients.getHistory(), checker.getSerialOrder()));
+        checkConvergence(expectedRows.get());
         cluster.getServingProcesses().forEach(this::checkResources);
     }
 

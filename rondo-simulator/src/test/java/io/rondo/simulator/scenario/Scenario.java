@@ -9,6 +9,7 @@ import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
@@ -28,6 +29,7 @@ import io.rondo.simulator.workload.History;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
 import io.rondo.simulator.workload.TestRows;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -63,6 +65,7 @@ final class Scenario {
     private final Environment environment;
     private final StaticRing ring;
     private final Cluster cluster;
+    private final ProtocolChecker checker;
     private final History history = new History();
     private final Clients clients;
     private final FinalChecks finalChecks;
@@ -90,7 +93,7 @@ final class Scenario {
                 .map(replicas -> Placement.createStable(1, replicas))
                 .toList();
         ring = new StaticRing(new Topology(1, ranges, placements));
-        ProtocolChecker checker = new ProtocolChecker(ranges, environment.trace());
+        checker = new ProtocolChecker(ranges, environment.trace());
         cluster = new Cluster(environment, ring, checker);
         clients = new Clients(cluster, history);
         finalChecks = new FinalChecks(cluster, clients, checker);
@@ -193,32 +196,72 @@ final class Scenario {
 
     /** Publishes a phase of the move of range 0 to {@code target}, which only {@code informedNodeIds} learn of. */
     void publish(Placement.Phase phase, NodeSet target, int... informedNodeIds) {
+        publish(0, phase, target, informedNodeIds);
+    }
+
+    private void publish(int range, Placement.Phase phase, NodeSet target, int... informedNodeIds) {
         Topology topology = ring.getTopology();
-        Placement current = topology.getPlacement(0);
+        Placement current = topology.getPlacement(range);
         boolean hasNewQuorums = phase == Placement.Phase.JOINT || current.phase() == Placement.Phase.JOINT;
         int epoch = hasNewQuorums ? topology.epoch() + 1 : current.epoch();
         ring.publish(
-                0, new Placement(epoch, phase, phase == Placement.Phase.STABLE ? target : current.source(), target));
-        IntStream.of(informedNodeIds).forEach(nodeId -> ring.install(getMachine(nodeId), ring.getTopology()));
+                range,
+                new Placement(epoch, phase, phase == Placement.Phase.STABLE ? target : current.source(), target));
+        inform(informedNodeIds);
     }
 
     /** Waits until each of {@code nodeIds} has rows of range 0 and, after the learning phase, has drained its placement. */
     void awaitPhase(int... nodeIds) {
-        int epoch = ring.getTopology().getPlacement(0).epoch();
+        awaitPhaseOfRange(0, nodeIds);
+    }
+
+    private void awaitPhaseOfRange(int range, int... nodeIds) {
+        int epoch = ring.getTopology().getPlacement(range).epoch();
         runUntil(() -> IntStream.of(nodeIds)
                 .allMatch(nodeId -> getEngine(nodeId).getRangeStatuses().stream()
-                        .anyMatch(
-                                status -> status.range() == 0 && status.hasRows() && status.drainedEpoch() >= epoch)));
+                        .anyMatch(status ->
+                                status.range() == range && status.hasRows() && status.drainedEpoch() >= epoch)));
     }
 
     /** Takes range 0 through every phase of its move to {@code target}, with the participation of {@code nodeIds}. */
     void moveRange(NodeSet target, int... nodeIds) {
+        moveRange(0, target, nodeIds);
+    }
+
+    void moveRange(int range, NodeSet target, int... nodeIds) {
         for (Placement.Phase phase :
                 List.of(Placement.Phase.LEARNING, Placement.Phase.JOINT, Placement.Phase.CLEANUP)) {
-            publish(phase, target, nodeIds);
-            awaitPhase(IntStream.of(nodeIds).filter(target::contains).toArray());
+            publish(range, phase, target, nodeIds);
+            awaitPhaseOfRange(
+                    range, IntStream.of(nodeIds).filter(target::contains).toArray());
         }
-        publish(Placement.Phase.STABLE, target, nodeIds);
+        publish(range, Placement.Phase.STABLE, target, nodeIds);
+    }
+
+    /** Ends {@code nodeIds} for good. */
+    void loseNodes(int... nodeIds) {
+        IntStream.of(nodeIds).forEach(nodeId -> getMachine(nodeId).setEnabled(false));
+    }
+
+    /** Forces range 0 and the metadata range onto {@code survivorId}, which only {@code informedNodeIds} learn of. */
+    void forceRange(int survivorId, int... informedNodeIds) {
+        BitSet ranges = new BitSet();
+        ranges.set(0);
+        ranges.set(ring.getTopology().ranges().getMetadataRange());
+        NodeSet lostIds = NodeSet.of(cluster.getMachines().stream()
+                .filter(machine -> !machine.isEnabled())
+                .mapToInt(Machine::getNumber)
+                .toArray());
+        Loss loss =
+                new Loss(ring.getTopology().epoch() + 1, getMachine(survivorId).getWallMicros(), lostIds, ranges);
+        checker.acceptLoss(loss);
+        ring.publishLoss(loss, survivorId);
+        inform(informedNodeIds);
+    }
+
+    /** Gives the newest topology to {@code nodeIds}. */
+    void inform(int... nodeIds) {
+        IntStream.of(nodeIds).forEach(nodeId -> ring.install(getMachine(nodeId), ring.getTopology()));
     }
 
     // Inspection
@@ -267,6 +310,15 @@ final class Scenario {
         finalChecks.checkHealedCluster();
         finalChecks.checkProgress();
         finalChecks.checkHealedCluster();
+    }
+
+    /** The final checks of a scenario that has forced a range. */
+    void finishAfterLoss() {
+        healNetwork();
+        inform(IntStream.rangeClosed(1, cluster.getMachines().size()).toArray());
+        finalChecks.checkRecoveredCluster();
+        finalChecks.checkProgress();
+        finalChecks.checkRecoveredCluster();
     }
 
     private Operation send(int nodeId, Operation operation) {

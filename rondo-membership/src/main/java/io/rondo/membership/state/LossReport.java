@@ -1,0 +1,25 @@
+package io.rondo.membership.state;
+
+import java.util.List;
+
+/**
+ * The answer to {@code admin recover-range}.
+ *
+ * @param result accepted only if the ranges have been forced
+ * @param ranges the ranges that were forced, or that would be with the operator's consent
+ */
+public record LossReport(AdminResult result, List<RangeLoss> ranges) {
+
+    /**
+     * What one range may lose.
+     *
+     * @param completeMicros the survivor has every write that finished before this time; 0 if it can vouch for none
+     * @param droppedCount the transactions that the survivor has witnessed and not applied, counted once per token
+     */
+    public record RangeLoss(
+            int range, long firstToken, long lastToken, int survivorId, long completeMicros, int droppedCount) {}
+
+    public static LossReport refuse(String reason) {
+        return new LossReport(AdminResult.refuse(reason), List.of());
+    }
+}

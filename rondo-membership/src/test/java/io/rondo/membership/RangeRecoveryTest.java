@@ -1,0 +1,132 @@
+package io.rondo.membership;
+
+import static io.rondo.membership.fake.FakeCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.membership.fake.Answer;
+import io.rondo.membership.fake.FakeCluster;
+import io.rondo.membership.fake.FakeNode;
+import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.LossReport;
+import io.rondo.membership.state.Node;
+import io.rondo.protocol.api.Register;
+import io.rondo.protocol.ring.NodeSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RangeRecoveryTest {
+
+    @Test
+    void refusesUnlessOnlyTheNamedNodesAreDownAndMajorityIsLost() {
+        FakeCluster cluster = FakeCluster.start(6);
+        assertRefused(cluster, "is up", 1, 2);
+        cluster.getNode(1).kill();
+        cluster.waitUntil(
+                10 * SECOND, () -> !cluster.getNode(3).membership.getHealth(1).isUp());
+        assertRefused(cluster, "down for less than 5 s", 1);
+        loseNodes(cluster);
+        assertRefused(cluster, "use 'remove'", 1);
+        loseNodes(cluster, 2);
+        assertRefused(cluster, "start it, or name it too", 1);
+
+        LossReport preview = recover(cluster, 3, false, 1, 2);
+        assertThat(preview.result().isAccepted()).isFalse();
+        assertThat(preview.ranges()).isNotEmpty();
+        assertThat(cluster.getNewestState().getEpoch()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesRangeWithoutSurvivor() {
+        FakeCluster cluster = FakeCluster.start(6);
+        int[] replicas = cluster.getNewestState().getReplicas(0).stream().toArray();
+        loseNodes(cluster, replicas);
+        int contact = cluster.getRunningNodes().getFirst().nodeId;
+        assertThat(recover(cluster, contact, true, replicas).result().message()).contains("no survivor");
+    }
+
+    @Test
+    void forcesOnlyRangesWithoutMajorityAndBansLostNodes() {
+        FakeCluster cluster = FakeCluster.start(6);
+        ClusterState before = cluster.getNewestState();
+        loseNodes(cluster, 1, 2);
+        cluster.getRunningNodes().forEach(node -> node.isStalled = true);
+
+        LossReport report = recover(cluster, 4, true, 1, 2);
+
+        assertThat(report.result().isAccepted()).isTrue();
+        assertThat(report.ranges())
+                .map(LossReport.RangeLoss::range)
+                .containsExactlyElementsOf(IntStream.range(0, FakeCluster.PARAMETERS.dataRangeCount())
+                        .filter(range -> before.getReplicas(range).contains(1)
+                                && before.getReplicas(range).contains(2))
+                        .boxed()
+                        .toList());
+        assertThat(recover(cluster, 4, true, 1, 2).result().message()).contains("already");
+        assertThat(cluster.request(cluster.getNode(4), (membership, callback) -> membership.cancel(1, callback))
+                        .isAccepted())
+                .isFalse();
+        cluster.getNode(1).start();
+        cluster.waitUntil(10 * SECOND, () -> cluster.getNode(1).isRemoved);
+        cluster.getRunningNodes().forEach(node -> node.isStalled = false);
+        cluster.waitUntilStable();
+        assertThat(cluster.getNewestState().topology().placements())
+                .allMatch(placement -> placement.source().size() == 3);
+    }
+
+    @Test
+    void registersContinueFromCachesWhenMetadataRangeIsLost() {
+        FakeCluster cluster = FakeCluster.start(4);
+        assertThat(cluster.getNewestState().getMetadataPlacement().source()).isEqualTo(NodeSet.of(1, 2, 3));
+        writeSchema(cluster, 4, 1);
+        loseNodes(cluster, 1, 2);
+        cluster.database.isAvailable = false;
+        cluster.database.rows.clear();
+
+        assertThat(recover(cluster, 4, true, 1, 2).result().message()).contains("only node 3");
+        assertThat(recover(cluster, 3, true, 1, 2).result().isAccepted()).isTrue();
+        cluster.database.isAvailable = true;
+        writeSchema(cluster, 3, 2);
+        cluster.getNode(1).wipe();
+        cluster.getNode(1).start();
+        cluster.waitUntilStable();
+
+        assertThat(cluster.getNewestState().nodes()).map(Node::id).containsExactly(3, 4, 5);
+        assertThat(cluster.getNewestState().topology().placements())
+                .allMatch(placement -> placement.source().size() == 3);
+        assertThat(cluster.getNode(1)
+                        .membership
+                        .getRegister(RegisterName.SCHEMA)
+                        .getCached()
+                        .bytes())
+                .containsExactly(2);
+    }
+
+    private static void writeSchema(FakeCluster cluster, int nodeNumber, int version) {
+        Register schema = cluster.getNode(nodeNumber).membership.getRegister(RegisterName.SCHEMA);
+        schema.compareAndSet(version - 1, new byte[] {(byte) version}, new Answer<>());
+        cluster.waitUntil(SECOND, () -> schema.getCached().version() == version);
+    }
+
+    private static void loseNodes(FakeCluster cluster, int... nodeNumbers) {
+        IntStream.of(nodeNumbers).forEach(number -> cluster.getNode(number).kill());
+        cluster.events.runFor(15 * SECOND);
+    }
+
+    private static void assertRefused(FakeCluster cluster, String reason, int... lostIds) {
+        AdminResult result = recover(cluster, 3, true, lostIds).result();
+        assertThat(result.isAccepted()).isFalse();
+        assertThat(result.message()).contains(reason);
+    }
+
+    private static LossReport recover(FakeCluster cluster, int nodeNumber, boolean isLossAccepted, int... lostIds) {
+        List<LossReport> reports = new ArrayList<>();
+        FakeNode node = cluster.getNode(nodeNumber);
+        node.run(() -> node.membership.recoverRanges(NodeSet.of(lostIds), isLossAccepted, reports::add));
+        cluster.waitUntil(30 * SECOND, () -> !reports.isEmpty());
+        return reports.getFirst();
+    }
+}

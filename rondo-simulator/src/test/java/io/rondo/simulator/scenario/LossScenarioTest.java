@@ -1,0 +1,199 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.decisions;
+import static io.rondo.simulator.scenario.Packets.involving;
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentBy;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.rondo.membership.state.Move;
+import io.rondo.protocol.message.CatchUpChunk;
+import io.rondo.protocol.message.Fetch;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.RangeStatus;
+import io.rondo.simulator.workload.Operation;
+import io.rondo.simulator.workload.TestRows;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Range 0 is on the nodes 1, 2 and 3, and loses the first two for good. Range 1 keeps its majority. */
+class LossScenarioTest {
+    private static final NodeSet REPLICAS_OF_A = NodeSet.of(1, 2, 3);
+    private static final int[] REMAINING_NODE_IDS = {3, 4, 5, 6};
+    private static final List<NodeSet> REPLICAS_OF_B =
+            List.of(NodeSet.of(4, 5, 6), NodeSet.of(3, 4, 5), NodeSet.of(2, 4, 5), NodeSet.of(2, 3, 4));
+
+    private final Scenario scenario = new Scenario(6, REPLICAS_OF_A, NodeSet.of(4, 5, 6));
+
+    @Test
+    void survivorKeepsWhatItAppliedAndDropsTheRest() {
+        Operation retained = scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.runFor(SECOND);
+        Interception partition = scenario.block(involving(3));
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.runFor(MILLISECOND);
+        scenario.block(ofType(Fetch.class));
+        partition.remove();
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.runFor(MILLISECOND);
+        scenario.loseNodes(1, 2);
+        scenario.runFor(5 * SECOND);
+        assertThat(getStatus(3).pendingCount()).isEqualTo(1);
+
+        scenario.forceRange(3, REMAINING_NODE_IDS);
+        assertThat(scenario.readVersion(4, TOKEN_A)).isEqualTo(retained.getId());
+        assertThat(getStatus(3).pendingCount()).isZero();
+        scenario.restart(3);
+        assertThat(scenario.readVersion(4, TOKEN_A)).isEqualTo(retained.getId());
+        regrow(scenario);
+        assertThat(scenario.readVersion(5, TOKEN_A)).isEqualTo(retained.getId());
+        scenario.finishAfterLoss();
+    }
+
+    @Test
+    void survivorThatTheWatermarkHasPassedServesItsOldRows() {
+        Operation retained = scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.runFor(SECOND);
+        Interception partition = scenario.block(involving(3));
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.runFor(2 * SECOND);
+        scenario.block(ofType(CatchUpChunk.class));
+        partition.remove();
+        scenario.runUntil(() -> !getStatus(3).isCurrent());
+        scenario.loseNodes(1, 2);
+        scenario.runFor(5 * SECOND);
+
+        scenario.forceRange(3, REMAINING_NODE_IDS);
+        assertThat(scenario.readVersion(3, TOKEN_A)).isEqualTo(retained.getId());
+        scenario.finishAfterLoss();
+    }
+
+    @Test
+    void transactionWhoseOutcomeIsLostIsNoOpOnItsOtherRange() {
+        Operation retained = scenario.awaitSuccess(scenario.append(4, TOKEN_B));
+        scenario.runFor(SECOND);
+        scenario.block(decisions().and(sentBy(1)));
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
+        scenario.loseNodes(1, 2);
+        scenario.runFor(5 * SECOND);
+        assertThat(scenario.awaitAnswer(scenario.read(4, TOKEN_B))).isInstanceOf(Operation.Answer.Failed.class);
+
+        scenario.forceRange(3, REMAINING_NODE_IDS);
+        assertThat(scenario.readVersion(4, TOKEN_B)).isEqualTo(retained.getId());
+        assertThat(scenario.readVersion(4, TOKEN_A)).isEqualTo(TestRows.NO_WRITER);
+        scenario.finishAfterLoss();
+    }
+
+    @Test
+    void outcomeAtOneReplicaOfOtherRangeIsNotReplacedByNoOp() {
+        scenario.block(decisions().and(sentBy(1)).and(sentTo(3, 4, 5)));
+        Operation write = scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
+        scenario.runFor(MILLISECOND);
+        Interception partition = scenario.block(involving(6));
+        scenario.loseNodes(1, 2);
+        scenario.runFor(5 * SECOND);
+
+        scenario.forceRange(3, REMAINING_NODE_IDS);
+        scenario.runFor(5 * SECOND);
+        partition.remove();
+        assertThat(scenario.readVersion(4, TOKEN_B)).isEqualTo(write.getId());
+        scenario.finishAfterLoss();
+    }
+
+    @Test
+    void learnerThatSkipsTheForcedEpochDiscardsItsNewerCopy() {
+        scenario.block(involving(3).and(involving(1).or(involving(2))));
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.runFor(2 * SECOND);
+        scenario.block(involving(3).and(involving(4)));
+        scenario.publish(Placement.Phase.LEARNING, NodeSet.of(2, 3, 4), 1, 2, 4);
+        scenario.awaitPhase(4);
+        scenario.loseNodes(1, 2);
+        scenario.crash(4);
+        scenario.healNetwork();
+
+        scenario.forceRange(3, 3);
+        scenario.publish(Placement.Phase.LEARNING, NodeSet.of(3, 4), 3, 4);
+        Interception chunks = scenario.block(ofType(CatchUpChunk.class));
+        scenario.restart(4);
+        assertThat(getStatus(4).hasRows()).isFalse();
+        chunks.remove();
+        scenario.awaitPhase(4);
+        regrow(scenario);
+        assertThat(scenario.readVersion(4, TOKEN_A)).isEqualTo(TestRows.NO_WRITER);
+        scenario.finishAfterLoss();
+    }
+
+    @Test
+    void randomLoadAndFaultsEndWithEqualReplicasThatServe() {
+        for (int seed = 0; seed < Integer.getInteger("rondo.lossSeeds", 60); seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            assertThatCode(() -> runRandomLoss(random)).as("seed %d", seed).doesNotThrowAnyException();
+        }
+    }
+
+    private static void runRandomLoss(SplittableRandom random) {
+        NodeSet replicasOfB = REPLICAS_OF_B.get(random.nextInt(REPLICAS_OF_B.size()));
+        Scenario run = new Scenario(6, REPLICAS_OF_A, replicasOfB);
+        submitLoad(run, random, 1, 20);
+        // The connections of the lost nodes end at different times.
+        for (int count = random.nextInt(8); count > 0; count--) {
+            run.block(sentBy(random.nextInt(1, 3)).and(sentTo(random.nextInt(3, 7))));
+            submitLoad(run, random, 1, random.nextInt(5));
+            run.runFor(random.nextInt(8) == 0 ? random.nextLong(SECOND) : 0);
+        }
+        run.loseNodes(1, 2);
+        submitLoad(run, random, 3, 5);
+        if (random.nextBoolean()) {
+            run.restart(random.nextInt(3, 7));
+        }
+        run.runFor(5 * SECOND);
+        submitLoad(run, random, 3, 5);
+
+        run.forceRange(3);
+        for (int count = 0; count < 6; count++) {
+            run.inform(random.nextInt(3, 7));
+            submitLoad(run, random, 3, 3);
+            run.runFor(random.nextLong(50 * MILLISECOND));
+            if (random.nextInt(6) == 0) {
+                run.restart(random.nextInt(3, 7));
+            }
+        }
+        run.inform(REMAINING_NODE_IDS);
+        submitLoad(run, random, 3, 5);
+        regrow(run);
+        if (replicasOfB.contains(2)) {
+            run.moveRange(1, new Move(6, 2).applyTo(replicasOfB), REMAINING_NODE_IDS);
+        }
+        run.finishAfterLoss();
+    }
+
+    private static void submitLoad(Scenario run, SplittableRandom random, int firstNodeId, int requestCount) {
+        long[][] choices = {{TOKEN_A}, {TOKEN_B}, {TOKEN_A, TOKEN_B}, {TOKEN_B, TOKEN_A2}, {TOKEN_A, TOKEN_A2}};
+        for (int index = 0; index < requestCount; index++) {
+            run.append(random.nextInt(firstNodeId, 7), choices[random.nextInt(choices.length)]);
+            run.runFor(random.nextLong(MILLISECOND));
+        }
+    }
+
+    private static void regrow(Scenario run) {
+        run.moveRange(NodeSet.of(3, 4), REMAINING_NODE_IDS);
+        run.moveRange(NodeSet.of(3, 4, 5), REMAINING_NODE_IDS);
+    }
+
+    private RangeStatus getStatus(int nodeId) {
+        return scenario.getEngine(nodeId).getRangeStatuses().stream()
+                .filter(status -> status.range() == 0)
+                .findFirst()
+                .orElseThrow();
+    }
+}
