@@ -46,6 +46,8 @@ All on a machine with a load average of 60 to 100 on 16 to 32 cores, which turne
 | Finding | Scenario |
 |---|---|
 | After one 8 s partition, recovery of the backlog on hot tokens kept every event loop busy for minutes with no client load: 305,000 recoveries started on one node, 830 reached a verdict. The simulator had passed, because its messages cost no CPU time. | `majority`, `trade`, `ring`, `rejoin` |
+| With that fixed, hot tokens of trades still kept about 1,000 unapplied transactions and served almost nothing until the load stopped. See [contention](contention.md). | `trade`, `rejoin`, `ring` |
+| Up to 22% of the requests on a range without a majority timed out instead of being refused, once peer timeouts had grown. | `majority` |
 | A node crashed when a resumed peer made it read two catch-up chunks at once. | `snapshot` |
 | A decommissioned node kept its clients for 1.5 s after its peers had banned it, and refused about 400 requests. That is under the 1% tolerance; only the printed count showed it. | `resize` |
 | After a step of the cluster's time, about 0.1% of writes through a coordinator that is not a replica timed out. | `skew` |

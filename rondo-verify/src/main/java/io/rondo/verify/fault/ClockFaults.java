@@ -24,14 +24,16 @@ public final class ClockFaults {
         Set<Integer> nodes = injector.chooseNodes(1, random);
         boolean wholeZone = random.nextBoolean();
         String selector = wholeZone ? "--zone" : "--node";
-        Object target = wholeZone ? "z" + LocalCluster.getZone(nodes.iterator().next()) : nodes;
+        String zone = "z" + LocalCluster.getZone(nodes.iterator().next());
+        Object target = wholeZone ? zone : nodes;
         injector.recordFault(
                 "skew " + selector + " " + target + " by " + offsetMillis + " ms",
                 Fault.Effect.NONE,
                 nodes,
                 () -> cluster.runCommand("skew", selector, target, "--ms=" + offsetMillis),
                 () -> Thread.sleep(2L * FaultInjector.chooseHoldMillis(random)),
-                () -> cluster.runCommand("skew", selector, target, "--ms=0"));
+                // The node may have left by now, and its zone always exists.
+                () -> cluster.runCommand("skew", "--zone", zone, "--ms=0"));
     }
 
     /** Makes the clocks of all zones jump independently, so that no two agree. */

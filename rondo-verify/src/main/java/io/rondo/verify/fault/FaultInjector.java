@@ -32,6 +32,7 @@ public final class FaultInjector {
     private final List<Fault> faults = new CopyOnWriteArrayList<>();
     private final List<String> incidents = new CopyOnWriteArrayList<>();
     private final Set<Integer> reservedNodes = new HashSet<>();
+    private final Set<Integer> joiningOrLeavingNodes = ConcurrentHashMap.newKeySet();
     private final Set<Integer> corruptedNodes = ConcurrentHashMap.newKeySet();
 
     public FaultInjector(LocalCluster cluster, Timeline timeline) {
@@ -96,12 +97,13 @@ public final class FaultInjector {
             throws IOException, InterruptedException {
         long startMicros = timeline.getMicros();
         cluster.appendToLog("at " + startMicros + " us: " + description + " " + nodes);
-        long injectedMicros = Long.MAX_VALUE / 2;
-        long healingMicros = startMicros;
+        if (!injectUnlessNodeIsAbsent(inject)) {
+            return;
+        }
+        long injectedMicros = timeline.getMicros();
+        long healingMicros = injectedMicros;
         long endMicros = Long.MAX_VALUE;
         try {
-            inject.run();
-            injectedMicros = timeline.getMicros();
             hold.run();
             healingMicros = timeline.getMicros();
             heal.run();
@@ -147,12 +149,35 @@ public final class FaultInjector {
 
     synchronized Set<Integer> reserveNewNodes(int count) throws IOException {
         Set<Integer> nodes = cluster.addMembers(count);
+        joiningOrLeavingNodes.addAll(nodes);
         reservedNodes.addAll(nodes);
         return nodes;
     }
 
+    void markLeaving(Set<Integer> nodes) {
+        joiningOrLeavingNodes.addAll(nodes);
+    }
+
     synchronized void releaseNodes(Set<Integer> nodes) {
         reservedNodes.removeAll(nodes);
+    }
+
+    /**
+     * A fault may name a joining node before the cluster directory lists it, or a leaving one after. The command then
+     * changes nothing, so the fault is not recorded and excuses no request.
+     */
+    private boolean injectUnlessNodeIsAbsent(Task inject) throws IOException, InterruptedException {
+        try {
+            inject.run();
+            return true;
+        } catch (IOException e) {
+            if (joiningOrLeavingNodes.stream()
+                    .noneMatch(node -> e.toString().contains("there is no node " + node + ";"))) {
+                throw e;
+            }
+            cluster.appendToLog("not injected: " + e.getMessage());
+            return false;
+        }
     }
 
     private Set<Integer> chooseNodes(int count, Predicate<Integer> filter, RandomGenerator random) {

@@ -111,6 +111,7 @@ public final class RingFaults {
     private static void removeNode(FaultInjector injector, Set<Integer> leaver)
             throws IOException, InterruptedException {
         LocalCluster cluster = injector.getCluster();
+        injector.markLeaving(leaver);
         injector.recordFault(
                 "remove",
                 Fault.Effect.NONE,
