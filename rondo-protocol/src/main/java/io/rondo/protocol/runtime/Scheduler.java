@@ -4,10 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.host.Clock;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Runs an engine's timers and deferred tasks. */
+/**
+ * Runs an engine's timers and deferred tasks. Nearly every timer is cancelled long before its deadline, so new timers stay
+ * in an unsorted list until the earliest of them is due, and only those that are still scheduled then enter the heap.
+ */
 public final class Scheduler {
     /** A task that runs once, unless it is cancelled. */
     public static final class Timer {
@@ -36,7 +41,9 @@ public final class Scheduler {
     private final Clock clock;
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>((first, second) -> Long.compare(first.deadlineMicros, second.deadlineMicros));
+    private final List<Timer> newTimers = new ArrayList<>();
     private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+    private long earliestNewDeadlineMicros = Long.MAX_VALUE;
 
     public Scheduler(Clock clock) {
         this.clock = clock;
@@ -44,7 +51,8 @@ public final class Scheduler {
 
     public Timer schedule(long delayMicros, Runnable task) {
         Timer timer = new Timer(clock.getMonotonicMicros() + Math.max(1, delayMicros), task);
-        timers.add(timer);
+        newTimers.add(timer);
+        earliestNewDeadlineMicros = Math.min(earliestNewDeadlineMicros, timer.deadlineMicros);
         return timer;
     }
 
@@ -57,7 +65,10 @@ public final class Scheduler {
     public void runDueTasks() {
         runDeferredTasks();
         long nowMicros = clock.getMonotonicMicros();
-        while (getNextDeadlineMicros() <= nowMicros) {
+        if (earliestNewDeadlineMicros <= nowMicros) {
+            moveNewTimersToHeap();
+        }
+        while (getHeapDeadlineMicros() <= nowMicros) {
             Timer timer = timers.remove();
             Runnable task = requireNonNull(timer.task);
             timer.cancel();
@@ -66,7 +77,22 @@ public final class Scheduler {
         }
     }
 
+    /** When {@link #runDueTasks} must run next. This can be the deadline of a cancelled timer. */
     public long getNextDeadlineMicros() {
+        return Math.min(earliestNewDeadlineMicros, getHeapDeadlineMicros());
+    }
+
+    private void moveNewTimersToHeap() {
+        for (Timer timer : newTimers) {
+            if (timer.isScheduled()) {
+                timers.add(timer);
+            }
+        }
+        newTimers.clear();
+        earliestNewDeadlineMicros = Long.MAX_VALUE;
+    }
+
+    private long getHeapDeadlineMicros() {
         while (!timers.isEmpty() && !timers.element().isScheduled()) {
             timers.remove();
         }
