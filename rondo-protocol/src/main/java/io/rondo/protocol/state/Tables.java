@@ -7,7 +7,6 @@ import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
-import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -138,7 +137,7 @@ final class Tables {
         entry.outcome = null;
         entry.appliedPosition = position;
         token.removePending(entry);
-        token.lastApplied = Timestamp.max(token.lastApplied, apply.getTimestamp());
+        token.raiseLastApplied(apply.getTimestamp());
         token.range.appliedBoundMicros = Math.max(token.range.appliedBoundMicros, apply.micros() + 1);
         token.range.oldestPosition = Math.min(token.range.oldestPosition, position);
     }

@@ -12,12 +12,16 @@ public final class TokenState {
     final long token;
     final RangeState range;
     long highestMicros;
-    Timestamp lastApplied = Timestamp.ZERO;
 
     @Nullable
     Entry firstPending;
 
     int entryCount;
+
+    // The fields of the last applied timestamp. As a separate object, it would cost each vote and read a cache miss.
+    private long lastAppliedMicros;
+    private long lastAppliedOrigin;
+    private long lastAppliedSequence;
 
     TokenState(long token, RangeState range) {
         this.token = token;
@@ -44,8 +48,8 @@ public final class TokenState {
 
     /** What this replica tells others that it has applied. */
     public Timestamp getFrontier() {
-        return lastApplied.micros() >= range.watermarkMicros
-                ? lastApplied
+        return lastAppliedMicros >= range.watermarkMicros
+                ? getLastApplied()
                 : Timestamp.createBound(range.watermarkMicros);
     }
 
@@ -93,6 +97,18 @@ public final class TokenState {
             count += entry.txn.id.micros() < range.fenceMicros ? 1 : 0;
         }
         return count;
+    }
+
+    void raiseLastApplied(Timestamp timestamp) {
+        if (timestamp.isAfter(getLastApplied())) {
+            lastAppliedMicros = timestamp.micros();
+            lastAppliedOrigin = timestamp.origin();
+            lastAppliedSequence = timestamp.sequence();
+        }
+    }
+
+    private Timestamp getLastApplied() {
+        return new Timestamp(lastAppliedMicros, lastAppliedOrigin, lastAppliedSequence);
     }
 
     void removePending(Entry entry) {

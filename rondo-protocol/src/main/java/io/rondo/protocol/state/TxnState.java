@@ -52,7 +52,9 @@ public final class TxnState {
     long firstPosition = ReplicaState.NO_POSITION;
 
     TxnState(TxnId id) {
-        this.id = id;
+        // The copy is allocated next to this object, which saves a cache miss in each later lookup, barrier and
+        // eviction.
+        this.id = new TxnId(id.micros(), id.origin(), id.sequence());
     }
 
     public TxnId getId() {
