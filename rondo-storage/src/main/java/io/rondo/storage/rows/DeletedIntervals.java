@@ -27,9 +27,9 @@ final class DeletedIntervals {
         }
     }
 
-    /** Removes the parts of an added interval that no later change has deleted again. */
-    void remove(byte[] start, byte[] end, long sequence) {
-        intervalsByStart.subMap(start, end).values().removeIf(interval -> interval.sequence() <= sequence);
+    /** Removes the intervals that no change after {@code sequence} has deleted again. */
+    void removeThrough(long sequence) {
+        intervalsByStart.values().removeIf(interval -> interval.sequence() <= sequence);
     }
 
     @Nullable

@@ -96,11 +96,13 @@ public final class LoopRowStore implements RowStore {
     /** Removes the changes that the database holds and no read needs. Runs on the event loop. */
     void trimOverlay() {
         long sequence = reader.getRemovableSequence();
+        if (changes.isEmpty() || changes.getFirst().sequence() > sequence) {
+            return;
+        }
+        overlay.removeThrough(sequence);
         long byteCount = backlogBytes.getPlain();
         while (!changes.isEmpty() && changes.getFirst().sequence() <= sequence) {
-            Change change = changes.removeFirst();
-            overlay.remove(change);
-            byteCount -= change.sizeBytes();
+            byteCount -= changes.removeFirst().sizeBytes();
         }
         backlogBytes.setRelease(byteCount);
     }

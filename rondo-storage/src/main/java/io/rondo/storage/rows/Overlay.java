@@ -24,6 +24,9 @@ final class Overlay {
     private final @Nullable TreeMap<byte[], Entry>[] trees =
             (@Nullable TreeMap<byte[], Entry>[]) new TreeMap<?, ?>[TokenBuckets.COUNT];
 
+    /** For each tree, the sequence of the last entry that was put into it. */
+    private final long[] lastSequences = new long[TokenBuckets.COUNT];
+
     private final DeletedIntervals deletedIntervals = new DeletedIntervals();
 
     void add(Change change) {
@@ -44,6 +47,7 @@ final class Overlay {
             trees[bucket] = tree;
         }
         tree.put(entry.key(), entry);
+        lastSequences[bucket] = entry.sequence();
     }
 
     private void deleteInterval(Write.DeleteInterval interval, long sequence) {
@@ -56,20 +60,18 @@ final class Overlay {
         deletedIntervals.add(interval.key(), interval.end(), sequence);
     }
 
-    /** Removes what remains of {@code change}, which must be the oldest one. */
-    void remove(Change change) {
-        for (Write write : change.writes()) {
-            if (write instanceof Write.DeleteInterval interval) {
-                deletedIntervals.remove(interval.key(), interval.end(), change.sequence());
+    /** Removes what remains of the changes up to {@code sequence}. Most trees are dropped whole, without a visit. */
+    void removeThrough(long sequence) {
+        deletedIntervals.removeThrough(sequence);
+        for (int bucket = 0; bucket < trees.length; bucket++) {
+            TreeMap<byte[], Entry> tree = trees[bucket];
+            if (tree == null) {
                 continue;
             }
-            int bucket = getBucket(write.key());
-            TreeMap<byte[], Entry> tree = trees[bucket];
-            if (tree != null) {
-                tree.computeIfPresent(write.key(), (_, entry) -> entry.sequence() > change.sequence() ? entry : null);
-                if (tree.isEmpty()) {
-                    trees[bucket] = null;
-                }
+            if (lastSequences[bucket] <= sequence) {
+                trees[bucket] = null;
+            } else {
+                tree.values().removeIf(entry -> entry.sequence() <= sequence);
             }
         }
     }
