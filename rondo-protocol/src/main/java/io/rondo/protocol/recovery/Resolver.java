@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Resolver implements Waits.Unblocker {
     private static final int TIMEOUTS_BEFORE_PREEMPTING = 6;
+    private static final int TIMEOUTS_BEFORE_PREEMPTING_LAGGING = 2;
     private static final int TIMEOUTS_PER_RECOVERY = 3;
 
     private final class Resolution {
@@ -367,8 +368,10 @@ public final class Resolver implements Waits.Unblocker {
         boolean isCoordinatorGone = context.getPeers().isCoordinatorGone(id);
         int candidates = context.getPeers().getLiveMask(shards) & ~shards.getBit(id.getNodeId());
         int rank = Integer.bitCount(candidates & (shards.getBit(context.getNodeId()) - 1));
-        return context.getPeers().getTimeoutMicros(shards)
-                * (rank + (isCoordinatorGone ? 0 : TIMEOUTS_BEFORE_PREEMPTING));
+        int timeoutCount = context.getPeers().isLagging(id.getNodeId(), shards)
+                ? TIMEOUTS_BEFORE_PREEMPTING_LAGGING
+                : TIMEOUTS_BEFORE_PREEMPTING;
+        return context.getPeers().getTimeoutMicros(shards) * (rank + (isCoordinatorGone ? 0 : timeoutCount));
     }
 
     private void recover(Resolution resolution, @Nullable TxnState txn) {

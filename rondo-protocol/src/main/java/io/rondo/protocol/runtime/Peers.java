@@ -159,6 +159,14 @@ public final class Peers {
         return timeoutMicros;
     }
 
+    /** Whether {@code nodeId} answers much later than both a majority of {@code shards} and its distance explain. */
+    public boolean isLagging(int nodeId, Shards shards) {
+        Peer peer = peers.get(nodeId);
+        return peer != null
+                && peer.roundTripMicros > OUTLIER_FACTOR * peer.baseRoundTripMicros
+                && hasMajorityWithin(shards, peer.timeoutMicros / OUTLIER_FACTOR);
+    }
+
     public long getTimeoutMicros(Shards[] shards) {
         long timeoutMicros = 0;
         for (Shards element : shards) {

@@ -35,6 +35,7 @@ class PeersTest {
         receivePongs(3, 5_000_000, 250);
 
         assertThat(peers.getTimeoutMicros(SHARDS)).isEqualTo(SETTINGS.minRetryMicros());
+        assertThat(peers.isLagging(3, SHARDS)).isTrue();
         assertThat(peers.selectNearest(SHARDS, SHARDS.getBit(2) | SHARDS.getBit(3)))
                 .isEqualTo(2);
     }
@@ -50,6 +51,7 @@ class PeersTest {
         }
 
         assertThat(peers.getTimeoutMicros(SHARDS)).isGreaterThan(80_000);
+        assertThat(peers.isLagging(3, SHARDS)).isFalse();
     }
 
     @Test
@@ -61,6 +63,7 @@ class PeersTest {
         receivePongs(3, 100_000, 10);
 
         assertThat(peers.getTimeoutMicros(SHARDS)).isGreaterThan(100_000);
+        assertThat(peers.isLagging(3, SHARDS)).isFalse();
     }
 
     @Test
