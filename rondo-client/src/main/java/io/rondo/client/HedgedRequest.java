@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class HedgedRequest {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int STALL_IN_HEDGE_DELAYS = 20;
 
     /** The state that all requests of one client share. */
     record Context(
@@ -62,9 +63,10 @@ final class HedgedRequest {
         this.context = context;
         // Otherwise the driver retries by itself and reports an unanswered attempt like one that was never sent.
         this.statement = statement.setIdempotent(false);
-        this.deadlineNanos = System.nanoTime() + context.timeout().toNanos();
+        long nowNanos = System.nanoTime();
+        this.deadlineNanos = nowNanos + context.timeout().toNanos();
         this.lastAttemptDeadlineNanos = deadlineNanos - context.timeout().toNanos() / 4;
-        this.round = new ArrayDeque<>(context.nodeSelector().selectNodes(statement));
+        this.round = new ArrayDeque<>(context.nodeSelector().selectNodes(statement, nowNanos));
     }
 
     CompletableFuture<AsyncResultSet> start() {
@@ -126,7 +128,7 @@ final class HedgedRequest {
             }
             return node;
         }
-        round.addAll(context.nodeSelector().selectNodes(statement));
+        round.addAll(context.nodeSelector().selectNodes(statement, nowNanos));
         scheduleNextAttempt(ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos));
         backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
         return null;
@@ -147,20 +149,25 @@ final class HedgedRequest {
     private void handleResult(Node node, AsyncResultSet resultSet, long sendNanos) {
         long nowNanos = System.nanoTime();
         context.hedgeLimiter().recordAnswer(node, nowNanos);
-        // A resumed node answers its backlog long before it can serve new requests in time.
-        if (nowNanos - sendNanos <= context.hedgeDelay().getDelayNanos()) {
-            context.nodeSelector().clearSuspicion(node);
+        long latencyNanos = nowNanos - sendNanos;
+        long delayNanos = context.hedgeDelay().getDelayNanos();
+        if (latencyNanos <= delayNanos) {
+            context.nodeSelector().clearSuspicion(node, nowNanos);
         }
         synchronized (this) {
             if (!finish()) {
+                // A resumed node answers its backlog long before it has caught up with its peers.
+                if (latencyNanos > STALL_IN_HEDGE_DELAYS * delayNanos) {
+                    context.nodeSelector().quarantineNode(node, latencyNanos, nowNanos);
+                }
                 return;
             }
             // Nodes that were asked earlier and have not answered are slower than this one by the hedge delay.
             for (int index = 0; !pendingNodes.get(index).equals(node); index++) {
-                context.nodeSelector().suspectNode(pendingNodes.get(index));
+                context.nodeSelector().suspectNode(pendingNodes.get(index), nowNanos);
             }
         }
-        context.hedgeDelay().recordLatency(nowNanos - sendNanos);
+        context.hedgeDelay().recordLatency(latencyNanos);
         result.complete(resultSet);
     }
 
@@ -171,7 +178,7 @@ final class HedgedRequest {
             lastError = error;
         }
         if (Errors.isRetryable(error)) {
-            context.nodeSelector().suspectNode(node);
+            context.nodeSelector().suspectNode(node, System.nanoTime());
             sendNextAttempt();
         } else {
             fail(error);

@@ -27,10 +27,26 @@ import org.jspecify.annotations.Nullable;
 final class NodeSelector {
     private static final int MAX_CANDIDATE_COUNT = 3;
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MAX_QUARANTINE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /**
+     * @param probeTimeNanos when one request tries the node first again
+     * @param quarantineEndNanos until when the node is neither probed nor cleared
+     */
+    private record Suspicion(long probeTimeNanos, long quarantineEndNanos) {
+        Suspicion merge(Suspicion other) {
+            return new Suspicion(
+                    getLater(probeTimeNanos, other.probeTimeNanos),
+                    getLater(quarantineEndNanos, other.quarantineEndNanos));
+        }
+
+        private static long getLater(long firstNanos, long secondNanos) {
+            return firstNanos - secondNanos > 0 ? firstNanos : secondNanos;
+        }
+    }
 
     private final CqlSession session;
-    /** For each suspected node, the time after which one request tries it first again. */
-    private final Map<Node, Long> probeTimesNanos = new ConcurrentHashMap<>();
+    private final Map<Node, Suspicion> suspicions = new ConcurrentHashMap<>();
 
     NodeSelector(CqlSession session) {
         this.session = session;
@@ -52,7 +68,7 @@ final class NodeSelector {
     }
 
     /** Returns the nodes to try, in order. A node set on the statement comes first. */
-    List<Node> selectNodes(Statement<?> statement) {
+    List<Node> selectNodes(Statement<?> statement, long nowNanos) {
         Metadata metadata = session.getMetadata();
         List<Node> nodes = new ArrayList<>(MAX_CANDIDATE_COUNT + 1);
         if (statement.getNode() != null) {
@@ -62,24 +78,31 @@ final class NodeSelector {
         if (nodes.size() < MAX_CANDIDATE_COUNT) {
             addCandidates(nodes, metadata.getNodes().values());
         }
-        if (!probeTimesNanos.isEmpty()) {
-            moveSuspectsToEnd(nodes);
+        if (!suspicions.isEmpty()) {
+            moveSuspectsToEnd(nodes, nowNanos);
         }
         return nodes;
     }
 
-    void suspectNode(Node node) {
-        probeTimesNanos.put(node, System.nanoTime() + PROBE_INTERVAL_NANOS);
+    void suspectNode(Node node, long nowNanos) {
+        suspicions.merge(node, new Suspicion(nowNanos + PROBE_INTERVAL_NANOS, nowNanos), Suspicion::merge);
     }
 
-    void clearSuspicion(Node node) {
-        if (!probeTimesNanos.isEmpty()) {
-            probeTimesNanos.remove(node);
+    /** Keeps {@code node} suspected for as long as it has stalled, up to a limit, whatever it answers meanwhile. */
+    void quarantineNode(Node node, long stallNanos, long nowNanos) {
+        long endNanos = nowNanos + Math.min(stallNanos, MAX_QUARANTINE_NANOS);
+        suspicions.merge(node, new Suspicion(endNanos, endNanos), Suspicion::merge);
+    }
+
+    void clearSuspicion(Node node, long nowNanos) {
+        Suspicion suspicion = suspicions.get(node);
+        if (suspicion != null && nowNanos - suspicion.quarantineEndNanos() >= 0) {
+            suspicions.remove(node, suspicion);
         }
     }
 
     void retainNodes(Collection<Node> nodes) {
-        probeTimesNanos.keySet().retainAll(nodes);
+        suspicions.keySet().retainAll(nodes);
     }
 
     private Set<Node> findReplicas(Metadata metadata, Statement<?> statement) {
@@ -101,19 +124,18 @@ final class NodeSelector {
         }
     }
 
-    private void moveSuspectsToEnd(List<Node> nodes) {
+    private void moveSuspectsToEnd(List<Node> nodes, long nowNanos) {
         for (int index = nodes.size() - 1; index >= 0; index--) {
             Node node = nodes.get(index);
-            Long probeTimeNanos = probeTimesNanos.get(node);
-            if (probeTimeNanos != null && !(index == 0 && claimProbe(node, probeTimeNanos))) {
+            Suspicion suspicion = suspicions.get(node);
+            if (suspicion != null && !(index == 0 && claimProbe(node, suspicion, nowNanos))) {
                 nodes.add(nodes.remove(index));
             }
         }
     }
 
-    private boolean claimProbe(Node node, Long probeTimeNanos) {
-        long nowNanos = System.nanoTime();
-        return nowNanos - probeTimeNanos >= 0
-                && probeTimesNanos.replace(node, probeTimeNanos, nowNanos + PROBE_INTERVAL_NANOS);
+    private boolean claimProbe(Node node, Suspicion suspicion, long nowNanos) {
+        return nowNanos - suspicion.probeTimeNanos() >= 0
+                && suspicions.replace(node, suspicion, new Suspicion(nowNanos + PROBE_INTERVAL_NANOS, nowNanos));
     }
 }
