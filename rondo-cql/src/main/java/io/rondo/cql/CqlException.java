@@ -57,6 +57,10 @@ public class CqlException extends RuntimeException {
         return new CqlException(ErrorCode.TRUNCATE_ERROR, message);
     }
 
+    public static CqlException writeTimeout(String message) {
+        return new CqlException(ErrorCode.WRITE_TIMEOUT, message);
+    }
+
     /** A defect in this node. Some drivers resend after it, so the request must not have been applied. */
     public static CqlException serverError(String message) {
         return new CqlException(ErrorCode.SERVER_ERROR, message);
@@ -78,7 +82,8 @@ public class CqlException extends RuntimeException {
             case UNAVAILABLE ->
                 new CqlException(ErrorCode.UNAVAILABLE, "No majority of replicas is reachable; nothing was applied");
             case OVERLOADED -> new CqlException(ErrorCode.OVERLOADED, "The node is overloaded; nothing was applied");
-            case TIMEOUT -> new CqlException(ErrorCode.WRITE_TIMEOUT, "The write timed out and may still be applied");
+            case TIMEOUT -> writeTimeout("The write timed out and may still be applied");
+            case STALE_SCHEMA -> new StaleSchemaException();
         };
     }
 }

@@ -7,6 +7,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** An immutable value kept in a {@link Register}, decoded once for each version. Thread-safe. */
@@ -35,12 +36,24 @@ public final class StoredValue<T> {
     private final Codec<T> codec;
     private final Executor executor;
     private volatile Snapshot<T> snapshot;
+    private volatile CompletableFuture<Snapshot<T>> sharedRefresh;
 
     public StoredValue(Register register, Codec<T> codec, Executor executor) {
         this.register = register;
         this.codec = codec;
         this.executor = executor;
         snapshot = new Snapshot<>(0, codec.getInitialValue());
+        sharedRefresh = CompletableFuture.completedFuture(snapshot);
+        addListener(() -> sharedRefresh.complete(getSnapshot()));
+    }
+
+    /** Reads the first byte of a stored value, and throws unless it is {@code expectedVersion}. */
+    public static void checkFormatVersion(ByteReader reader, int expectedVersion) {
+        int formatVersion = reader.readByte();
+        if (formatVersion != expectedVersion) {
+            throw new IllegalStateException("The metadata has format version " + formatVersion
+                    + ", but this node reads only version " + expectedVersion);
+        }
     }
 
     /** The newest version that this node knows. Decodes nothing. */
@@ -72,19 +85,38 @@ public final class StoredValue<T> {
     }
 
     /**
+     * Unless this node has {@code version}, waits for the next advance or for a {@link #refresh} that all callers share.
+     * That refresh may have started before the version existed.
+     */
+    public synchronized CompletableFuture<Snapshot<T>> refreshIfBelow(long version) {
+        if (getVersion() >= version) {
+            return CompletableFuture.completedFuture(getSnapshot());
+        }
+        if (sharedRefresh.isDone()) {
+            sharedRefresh = refresh();
+        }
+        return sharedRefresh;
+    }
+
+    /**
      * Applies {@code edit} atomically to the cluster's current value. It runs on the executor, possibly several times,
      * and may throw to fail the update. An unchanged value is not written.
      */
     public CompletableFuture<Change<T>> update(UnaryOperator<T> edit) {
+        return updateSnapshot(current -> edit.apply(current.value()));
+    }
+
+    /** Like {@link #update}. A changed value gets the version after that of the snapshot. */
+    public CompletableFuture<Change<T>> updateSnapshot(Function<Snapshot<T>, T> edit) {
         return refresh().thenComposeAsync(_ -> attemptUpdate(edit, MAX_ATTEMPT_COUNT), executor);
     }
 
-    private CompletableFuture<Change<T>> attemptUpdate(UnaryOperator<T> edit, int remainingAttemptCount) {
+    private CompletableFuture<Change<T>> attemptUpdate(Function<Snapshot<T>, T> edit, int remainingAttemptCount) {
         if (remainingAttemptCount == 0) {
             throw CqlException.ofWriteFailure(Failure.OVERLOADED);
         }
         Snapshot<T> current = getSnapshot();
-        Change<T> change = new Change<>(current.value(), edit.apply(current.value()));
+        Change<T> change = new Change<>(current.value(), edit.apply(current));
         if (change.after().equals(change.before())) {
             return CompletableFuture.completedFuture(change);
         }
@@ -109,11 +141,7 @@ public final class StoredValue<T> {
 
     private T decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
-        int formatVersion = reader.readByte();
-        if (formatVersion != codec.getFormatVersion()) {
-            throw new IllegalStateException("The metadata has format version " + formatVersion
-                    + ", but this node reads only version " + codec.getFormatVersion());
-        }
+        checkFormatVersion(reader, codec.getFormatVersion());
         return codec.read(reader);
     }
 

@@ -9,15 +9,20 @@ import io.rondo.membership.ring.RingTokens;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeState;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.Register;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.loop.EventLoop;
+import io.rondo.server.peer.SchemaFence;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -33,15 +38,22 @@ final class DriverView implements ClusterView {
 
     private final Membership membership;
     private final EventLoop controlLoop;
+    private final SchemaFence schemaFence;
     private final io.rondo.membership.state.Node localNode;
     private final List<BiConsumer<Change, InetSocketAddress>> listeners = new CopyOnWriteArrayList<>();
     private final Map<Integer, InetSocketAddress> announcedAddresses = new HashMap<>();
     private Map<Integer, List<Long>> announcedTokens = Map.of();
     private volatile Snapshot snapshot;
 
-    DriverView(Membership membership, EventLoop controlLoop, ClusterState state, int localNodeId) {
+    DriverView(
+            Membership membership,
+            EventLoop controlLoop,
+            SchemaFence schemaFence,
+            ClusterState state,
+            int localNodeId) {
         this.membership = membership;
         this.controlLoop = controlLoop;
+        this.schemaFence = schemaFence;
         localNode = state.getNode(localNodeId);
         snapshot = new Snapshot(state, Map.of());
         setState(state);
@@ -121,6 +133,32 @@ final class DriverView implements ClusterView {
                 .map(node ->
                         describe(node, current, membership.getHealth(node.id()).schemaVersion()))
                 .toList();
+    }
+
+    @Override
+    public long getSchemaFence() {
+        return schemaFence.getVersion();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
+        CompletableFuture<Boolean> isCovered = new CompletableFuture<>();
+        // A cached topology may list replicas that have since been replaced.
+        membership.getRegister(RegisterName.CLUSTER).refresh(new Callback<>() {
+            @Override
+            public void onSuccess(Register.Value value) {
+                isCovered.complete(snapshot.state()
+                        .topology()
+                        .intersectsEveryMajority(
+                                nodeId -> membership.getHealth(nodeId).schemaVersion() >= version));
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                isCovered.complete(false);
+            }
+        });
+        return isCovered;
     }
 
     @Override

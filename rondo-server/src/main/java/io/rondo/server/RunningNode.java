@@ -5,14 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.ChannelHandler;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.command.Commands;
+import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.membership.Membership;
 import io.rondo.membership.MembershipConfig;
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.host.MembershipListener;
+import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.protocol.Engine;
+import io.rondo.protocol.api.Register;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.server.admin.AdminApi;
@@ -38,6 +41,7 @@ import io.rondo.server.peer.Handshaker;
 import io.rondo.server.peer.LocalMember;
 import io.rondo.server.peer.PeerDirectory;
 import io.rondo.server.peer.RollbackCheck;
+import io.rondo.server.peer.SchemaFence;
 import io.rondo.server.routing.EngineGroup;
 import io.rondo.server.routing.RoutingDatabase;
 import io.rondo.server.security.TlsContexts;
@@ -189,16 +193,18 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         LOGGER.info("Starting as node {}, incarnation {}, in epoch {}", nodeId, incarnation, state.getEpoch());
         phase = Phase.STARTING;
         Progress run = new Progress(incarnation, new SecureRandom().nextLong(), storage.getRecoveredOffset());
+        Register schema = membership.getRegister(RegisterName.SCHEMA);
+        SchemaFence schemaFence = new SchemaFence(() -> SchemaCodec.readFenceVersion(schema.getCached()));
         LocalMember localMember;
         try {
             Identity updated = directory.recordRun(identity, membership.getHostId(), run);
-            localMember = new LocalMember(nodeId, updated, storage::getDurableOffset);
+            localMember = new LocalMember(nodeId, updated, storage::getDurableOffset, schemaFence);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         updatePeers(state);
         handshaker.setMember(localMember);
-        driverView = new DriverView(membership, controlLoop, state, nodeId);
+        driverView = new DriverView(membership, controlLoop, schemaFence, state, nodeId);
         var _ = RollbackCheck.run(controlLoop, connector, handshaker, state, nodeId)
                 .thenRun(() -> controlLoop.execute(() -> startEngines(localMember)));
     }

@@ -21,17 +21,24 @@ public final class WriteCommand implements Command {
     private final @Nullable RequestId requestId;
     private final long fingerprint;
     private final WriteProgram program;
+    private final long schemaVersion;
     private final byte[] encoded;
 
     /** The keys of the program's rows, then the outcome key of each token. */
     private final List<Span> reads;
 
     private WriteCommand(
-            long[] tokens, @Nullable RequestId requestId, long fingerprint, WriteProgram program, byte[] encoded) {
+            long[] tokens,
+            @Nullable RequestId requestId,
+            long fingerprint,
+            WriteProgram program,
+            long schemaVersion,
+            byte[] encoded) {
         this.tokens = tokens;
         this.requestId = requestId;
         this.fingerprint = fingerprint;
         this.program = program;
+        this.schemaVersion = schemaVersion;
         this.encoded = encoded;
         reads = new ArrayList<>(program.rows().size() + tokens.length);
         for (RowTarget row : program.rows()) {
@@ -52,7 +59,12 @@ public final class WriteCommand implements Command {
      * @param expectedLength the initial capacity of the encoding buffer
      */
     public static WriteCommand create(
-            long[] tokens, @Nullable RequestId requestId, long fingerprint, WriteProgram program, int expectedLength) {
+            long[] tokens,
+            @Nullable RequestId requestId,
+            long fingerprint,
+            WriteProgram program,
+            long schemaVersion,
+            int expectedLength) {
         ByteWriter writer =
                 new ByteWriter(expectedLength).writeByte(Commands.WRITE).writeVarint(tokens.length);
         for (long token : tokens) {
@@ -64,7 +76,7 @@ public final class WriteCommand implements Command {
         }
         program.write(writer);
         Limits.check("size in bytes of the request", writer.getLength(), Limits.MAX_REQUEST_BYTES);
-        return new WriteCommand(tokens, requestId, fingerprint, program, writer.toArray());
+        return new WriteCommand(tokens, requestId, fingerprint, program, schemaVersion, writer.toArray());
     }
 
     static WriteCommand read(ByteReader reader, byte[] encoded) {
@@ -72,7 +84,7 @@ public final class WriteCommand implements Command {
         Arrays.setAll(tokens, index -> reader.readLong());
         RequestId requestId = reader.readBoolean() ? new RequestId(reader.readRaw(RequestId.LENGTH)) : null;
         long fingerprint = requestId == null ? 0 : reader.readLong();
-        return new WriteCommand(tokens, requestId, fingerprint, WriteProgram.read(reader), encoded);
+        return new WriteCommand(tokens, requestId, fingerprint, WriteProgram.read(reader), ANY_SCHEMA_VERSION, encoded);
     }
 
     @Override
@@ -88,6 +100,11 @@ public final class WriteCommand implements Command {
     @Override
     public byte[] encode() {
         return encoded;
+    }
+
+    @Override
+    public long getSchemaVersion() {
+        return schemaVersion;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.rondo.cql.plan;
 
 import io.rondo.cql.CqlException;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
@@ -23,6 +24,11 @@ public interface Execution {
 
     /** The unvalidated custom payload {@code request-id}. */
     byte @Nullable [] getRequestId();
+
+    /** The version of the schema from which the plan was made. */
+    default long getSchemaVersion() {
+        return Command.ANY_SCHEMA_VERSION;
+    }
 
     Database getDatabase();
 

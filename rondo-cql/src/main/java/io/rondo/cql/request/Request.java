@@ -11,6 +11,7 @@ import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.StaleSchemaException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
@@ -18,6 +19,7 @@ import io.rondo.cql.plan.Result;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.system.SystemTables;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Clock;
@@ -35,23 +37,31 @@ import org.slf4j.LoggerFactory;
 final class Request implements Execution {
     private static final Logger LOG = LoggerFactory.getLogger(Request.class);
     private static final String REQUEST_ID_KEY = "request-id";
+    private static final int MAX_RESTART_COUNT = 8;
     private static final byte[] @Nullable [] NO_VALUES = {};
 
     private final Environment environment;
     private final Session session;
     private final Frame frame;
     private final QueryOptions options;
+    private final @Nullable String keyspace;
+    private final Consumer<Request> dispatcher;
     private Database database;
     private Ranges ranges;
     private byte[] @Nullable [] values = NO_VALUES;
     private @Nullable PlannedStatement statement;
+    private long schemaVersion = Command.ANY_SCHEMA_VERSION;
+    private int restartCount;
     private boolean mayHaveWritten;
     private boolean isAnswered;
 
-    Request(Environment environment, Session session, Frame frame) {
+    /** @param dispatcher plans and runs the request, again each time its schema turns out to be stale */
+    Request(Environment environment, Session session, Frame frame, Consumer<Request> dispatcher) {
         this.environment = environment;
         this.session = session;
         this.frame = frame;
+        this.dispatcher = dispatcher;
+        keyspace = session.getKeyspace();
         options = switch (frame.message) {
             case Execute execute -> execute.options;
             case Query query -> query.options;
@@ -65,6 +75,16 @@ final class Request implements Execution {
         return session;
     }
 
+    Message getMessage() {
+        return frame.message;
+    }
+
+    /** The session's keyspace when the request arrived. */
+    @Nullable
+    String getKeyspace() {
+        return keyspace;
+    }
+
     void executeStatement(PlannedStatement planned, Plan plan) {
         statement = planned;
         values = BoundValues.bind(plan.getVariables(), options);
@@ -73,12 +93,15 @@ final class Request implements Execution {
             database = SystemTables.generate(
                     generatedTable, environment.cluster(), environment.schema().getSnapshot(), environment.clock());
             ranges = SystemTables.RANGES;
+        } else {
+            schemaVersion = planned.getSchemaVersion();
         }
         mayHaveWritten = planned.isWrite();
         plan.execute(this);
     }
 
-    void executeBatch(Plan plan, List<ByteBuffer> batchValues) {
+    void executeBatch(Plan plan, long planSchemaVersion, List<ByteBuffer> batchValues) {
+        schemaVersion = planSchemaVersion;
         values = BoundValues.toArrays(batchValues);
         mayHaveWritten = true;
         plan.execute(this);
@@ -145,6 +168,10 @@ final class Request implements Execution {
 
     @Override
     public void complete(Result result) {
+        if (isStaleRead()) {
+            restart();
+            return;
+        }
         if (!(result instanceof Result.Rows rows)) {
             respond(com.datastax.oss.protocol.internal.response.result.Void.INSTANCE);
             return;
@@ -157,6 +184,32 @@ final class Request implements Execution {
 
     @Override
     public void fail(CqlException error) {
+        if (error instanceof StaleSchemaException || isStaleRead()) {
+            restart();
+        } else {
+            respondWithError(error);
+        }
+    }
+
+    /** Replicas refuse a stale write before it commits. A read has no effect, so it is checked after it has run. */
+    private boolean isStaleRead() {
+        return !mayHaveWritten && schemaVersion < environment.cluster().getSchemaFence();
+    }
+
+    /** Fetches the schema of the fence, and runs the request again. Nothing has been applied. */
+    private void restart() {
+        schemaVersion = Command.ANY_SCHEMA_VERSION;
+        mayHaveWritten = false;
+        if (++restartCount > MAX_RESTART_COUNT) {
+            respondWithError(new StaleSchemaException());
+        } else {
+            continueAfter(
+                    environment.schema().refreshIfBelow(environment.cluster().getSchemaFence()),
+                    _ -> dispatcher.accept(this));
+        }
+    }
+
+    private void respondWithError(CqlException error) {
         int consistency = frame.message instanceof Batch batch ? batch.consistency : options.consistency;
         // Drivers cannot decode an error with an unknown consistency level.
         int knownConsistency = consistency <= ConsistencyLevel.LOCAL_ONE ? consistency : ConsistencyLevel.QUORUM;
@@ -181,6 +234,11 @@ final class Request implements Execution {
     @Override
     public byte @Nullable [] getRequestId() {
         return BoundValues.toArray(frame.customPayload.get(REQUEST_ID_KEY));
+    }
+
+    @Override
+    public long getSchemaVersion() {
+        return schemaVersion;
     }
 
     @Override

@@ -32,6 +32,7 @@ import io.rondo.cql.syntax.StatementParser;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.system.Describer;
 import io.rondo.cql.system.SystemSchema;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
@@ -60,6 +61,7 @@ public final class RequestProcessor {
     private final Environment environment;
     private final SchemaCommands schemaCommands;
     private final PreparedStatements preparedStatements = new PreparedStatements();
+    private final Consumer<Request> dispatcher = this::dispatch;
     private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_REQUESTS);
 
     /** Creates the processor of a node whose clients need not log in. */
@@ -99,7 +101,7 @@ public final class RequestProcessor {
 
     /**
      * Fetches the schema and the roles. A starting node waits for this before it serves clients, because it would otherwise
-     * write to tables that were dropped while it was down. The future fails if the metadata is unavailable.
+     * accept logins that were revoked while it was down. The future fails if the metadata is unavailable.
      */
     public CompletableFuture<?> refreshMetadata() {
         AccessControl accessControl = environment.accessControl();
@@ -123,23 +125,13 @@ public final class RequestProcessor {
 
     /** Starts the request in {@code frame}. The session's responder gets exactly one response. */
     public void process(Session session, Frame frame) {
-        Request request = new Request(environment, session, frame);
+        Request request = new Request(environment, session, frame, dispatcher);
         try {
             AccessControl accessControl = environment.accessControl();
             if (accessControl != null && !session.isLoggedIn()) {
                 logIn(request, frame.message, accessControl);
-                return;
-            }
-            switch (frame.message) {
-                case Execute execute -> executePrepared(request, execute.queryId);
-                case Query query ->
-                    runBySize(
-                            request,
-                            query.query.length(),
-                            () -> planText(request, query.query, statement -> execute(request, statement)));
-                case Prepare prepare -> runOnExecutor(request, () -> prepare(request, prepare.cqlQuery));
-                case Batch batch -> runBySize(request, getTextLength(batch), () -> executeBatch(request, batch));
-                default -> throw CqlException.protocol("Unexpected message with opcode " + frame.message.opcode);
+            } else {
+                dispatch(request);
             }
         } catch (RuntimeException e) {
             request.failWith(e);
@@ -150,6 +142,20 @@ public final class RequestProcessor {
     public Message toError(CqlException error) {
         return Responses.toError(
                 error, ConsistencyLevel.QUORUM, environment.cluster().getReplicationFactor());
+    }
+
+    private void dispatch(Request request) {
+        switch (request.getMessage()) {
+            case Execute execute -> executePrepared(request, execute.queryId);
+            case Query query ->
+                runBySize(
+                        request,
+                        query.query.length(),
+                        () -> planText(request, query.query, statement -> execute(request, statement)));
+            case Prepare prepare -> runOnExecutor(request, () -> prepare(request, prepare.cqlQuery));
+            case Batch batch -> runBySize(request, getTextLength(batch), () -> executeBatch(request, batch));
+            default -> throw CqlException.protocol("Unexpected message with opcode " + request.getMessage().opcode);
+        }
     }
 
     /** The token is that of SASL PLAIN: an ignored authorization ID, the role and the password, separated by NUL. */
@@ -201,7 +207,7 @@ public final class RequestProcessor {
 
     private static void planText(Request request, String text, Consumer<PlannedStatement> action) {
         ParsedStatement parsed = StatementParser.parse(text);
-        String keyspace = request.getSession().getKeyspace();
+        String keyspace = request.getKeyspace();
         request.resolve(schema -> new PlannedStatement(parsed, keyspace, schema), action);
     }
 
@@ -275,7 +281,7 @@ public final class RequestProcessor {
         if (batch.type < 0 || batch.type >= BATCH_KINDS.size()) {
             throw CqlException.protocol("Unknown batch type " + batch.type);
         }
-        String keyspace = request.getSession().getKeyspace();
+        String keyspace = request.getKeyspace();
         List<Function<StoredValue.Snapshot<Schema>, PlannedStatement>> planners = new ArrayList<>();
         for (Object entry : batch.queriesOrIds) {
             if (entry instanceof byte[] id) {
@@ -312,10 +318,13 @@ public final class RequestProcessor {
             plans.add(plan);
         }
         Plan combined = Planner.combine(BATCH_KINDS.get(batch.type), plans);
+        long schemaVersion = statements.isEmpty()
+                ? Command.ANY_SCHEMA_VERSION
+                : statements.getFirst().getSchemaVersion();
         if (isPermitted(request, required)) {
-            request.executeBatch(combined, values);
+            request.executeBatch(combined, schemaVersion, values);
         } else {
-            authorize(request, required, () -> request.executeBatch(combined, values));
+            authorize(request, required, () -> request.executeBatch(combined, schemaVersion, values));
         }
     }
 

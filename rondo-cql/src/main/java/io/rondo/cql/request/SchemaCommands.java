@@ -5,6 +5,7 @@ import com.datastax.oss.protocol.internal.ProtocolConstants.SchemaChangeType;
 import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Identity;
 import io.rondo.cql.ddl.SchemaDiff;
@@ -16,19 +17,22 @@ import io.rondo.cql.syntax.QualifiedName;
 import io.rondo.cql.syntax.RoleStatement;
 import io.rondo.cql.syntax.SchemaStatement;
 import io.rondo.cql.syntax.Statement;
-import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.system.SystemSchema;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Runs DDL and TRUNCATE against the schema register. */
+/**
+ * Runs DDL and TRUNCATE against the schema register. A statement succeeds once the schema's fence has reached every
+ * majority of every range, after which no node can read or write with an older definition of a table.
+ */
 final class SchemaCommands {
-    private static final long AGREEMENT_POLL_MILLIS = 10;
-    private static final int AGREEMENT_POLL_COUNT = 800;
+    private static final long COVERAGE_POLL_MILLIS = 10;
+    private static final long COVERAGE_TIMEOUT_MICROS = 8_000_000;
 
     private final Environment environment;
 
@@ -39,7 +43,7 @@ final class SchemaCommands {
     void changeSchema(Request request, SchemaStatement statement, @Nullable String keyspace) {
         checkUserKeyspace(statement.getTarget(), keyspace);
         List<String> warnings = new ArrayList<>();
-        var update = environment.schema().update(current -> {
+        var update = updateSchema(current -> {
             SchemaEditor editor = createEditor(current, keyspace);
             Schema changed = editor.apply(statement);
             warnings.clear();
@@ -49,7 +53,12 @@ final class SchemaCommands {
         request.continueAfter(update, change -> {
             List<SchemaChangeEvent> events = SchemaDiff.compute(change.before(), change.after());
             if (events.isEmpty()) {
-                request.respond(com.datastax.oss.protocol.internal.response.result.Void.INSTANCE, warnings);
+                awaitFence(
+                        request,
+                        change.after(),
+                        CqlException::writeTimeout,
+                        () -> request.respond(
+                                com.datastax.oss.protocol.internal.response.result.Void.INSTANCE, warnings));
                 return;
             }
             SchemaChangeEvent event = events.getFirst();
@@ -57,20 +66,27 @@ final class SchemaCommands {
                 if (error != null) {
                     warnings.add("The schema changed, but its permissions may not have; check them with LIST ALL");
                 }
-                request.respond(
-                        new SchemaChange(event.changeType, event.target, event.keyspace, event.object, null), warnings);
+                SchemaChange response =
+                        new SchemaChange(event.changeType, event.target, event.keyspace, event.object, null);
+                awaitFence(
+                        request, change.after(), CqlException::writeTimeout, () -> request.respond(response, warnings));
             });
         });
     }
 
-    /** A node with the previous schema would still read and write the retired rows, so success waits for all nodes. */
     void truncate(Request request, Statement.Truncate statement, @Nullable String keyspace) {
         checkUserKeyspace(statement.table(), keyspace);
         request.continueAfter(
-                environment
-                        .schema()
-                        .update(current -> createEditor(current, keyspace).truncateTable(statement.table())),
-                _ -> awaitAgreement(request, environment.schema().getVersion(), AGREEMENT_POLL_COUNT));
+                updateSchema(current -> createEditor(current, keyspace).truncateTable(statement.table())),
+                change -> awaitFence(
+                        request, change.after(), CqlException::truncateError, () -> request.complete(Result.EMPTY)));
+    }
+
+    private CompletableFuture<StoredValue.Change<Schema>> updateSchema(UnaryOperator<Schema> edit) {
+        return environment
+                .schema()
+                .updateSnapshot(
+                        current -> edit.apply(current.value()).withFenceAfter(current.value(), current.version() + 1));
     }
 
     private CompletableFuture<?> resetGrants(SchemaChangeEvent event, Session session) {
@@ -85,20 +101,32 @@ final class SchemaCommands {
         return accessControl.resetGrants(new RoleStatement.Resource(event.keyspace, event.object), creator);
     }
 
-    private void awaitAgreement(Request request, long version, int remainingPollCount) {
-        List<InetSocketAddress> staleNodes = environment.cluster().getPeers().stream()
-                .filter(peer -> peer.schemaVersion() < version)
-                .map(ClusterView.Node::clientAddress)
-                .toList();
-        if (staleNodes.isEmpty()) {
-            request.complete(Result.EMPTY);
-        } else if (remainingPollCount == 0) {
-            request.fail(CqlException.truncateError("The table was truncated, but the nodes " + staleNodes
-                    + " have not confirmed it. Until they do, rows written through them are discarded."));
-        } else {
-            CompletableFuture.delayedExecutor(AGREEMENT_POLL_MILLIS, TimeUnit.MILLISECONDS, environment.executor())
-                    .execute(request.guard(() -> awaitAgreement(request, version, remainingPollCount - 1)));
-        }
+    /** Also waits for the fence of an earlier statement, because this one may reuse the name that it dropped. */
+    private void awaitFence(
+            Request request, Schema schema, Function<String, CqlException> errorFactory, Runnable onSuccess) {
+        long deadlineMicros = environment.clock().getMonotonicMicros() + COVERAGE_TIMEOUT_MICROS;
+        request.continueAfter(pollCoverage(schema.fenceVersion(), deadlineMicros), isCovered -> {
+            if (!isCovered) {
+                throw errorFactory.apply(
+                        "The statement was applied, but a majority of some range has not confirmed schema version "
+                                + schema.fenceVersion()
+                                + ". Until it does, its nodes may read and write a table's previous definition.");
+            }
+            onSuccess.run();
+        });
+    }
+
+    private CompletableFuture<Boolean> pollCoverage(long version, long deadlineMicros) {
+        return environment
+                .cluster()
+                .checkSchemaCoverage(version)
+                .thenCompose(isCovered -> isCovered || environment.clock().getMonotonicMicros() >= deadlineMicros
+                        ? CompletableFuture.completedFuture(isCovered)
+                        : CompletableFuture.completedFuture(version)
+                                .thenComposeAsync(
+                                        _ -> pollCoverage(version, deadlineMicros),
+                                        CompletableFuture.delayedExecutor(
+                                                COVERAGE_POLL_MILLIS, TimeUnit.MILLISECONDS, environment.executor())));
     }
 
     private SchemaEditor createEditor(Schema schema, @Nullable String keyspace) {

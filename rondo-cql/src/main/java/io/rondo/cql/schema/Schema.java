@@ -17,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nextTableId above the ID of every table that has ever existed
  * @param redefinedNames a Bloom filter of the table names whose columns have ever changed or been dropped. Not modified.
+ * @param fenceVersion the register version of the last change that altered, truncated or dropped a table. A plan from
+ *     an earlier version may name retired IDs, and must not run.
  */
-public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, BitSet redefinedNames) {
-    public static final Schema EMPTY = new Schema(Map.of(), 1, new BitSet());
+public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, BitSet redefinedNames, long fenceVersion) {
+    public static final Schema EMPTY = new Schema(Map.of(), 1, new BitSet(), 0);
 
     private static final int FILTER_BIT_COUNT = 1 << 14;
 
@@ -45,6 +47,14 @@ public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, BitSet re
         return id -> id > 0 && id < nextTableId && !liveIds.contains(id);
     }
 
+    /** Raises the fence to {@code version} unless every table of {@code previous} is unchanged in this schema. */
+    public Schema withFenceAfter(Schema previous, long version) {
+        Set<Table> tables = getTables().collect(Collectors.toSet());
+        return previous.getTables().allMatch(tables::contains)
+                ? this
+                : new Schema(keyspaces, nextTableId, redefinedNames, version);
+    }
+
     public Schema withKeyspace(Keyspace keyspace) {
         return replaceKeyspace(keyspace.name(), keyspace);
     }
@@ -66,7 +76,7 @@ public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, BitSet re
             }
         }
         int highestId = newTables.values().stream().mapToInt(Table::id).max().orElse(0);
-        return new Schema(newKeyspaces, Math.max(nextTableId, highestId + 1), newRedefinedNames);
+        return new Schema(newKeyspaces, Math.max(nextTableId, highestId + 1), newRedefinedNames, fenceVersion);
     }
 
     private static int getFilterIndex(Table table) {

@@ -10,6 +10,7 @@ import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.TupleType;
 import io.rondo.cql.type.UserType;
+import io.rondo.protocol.api.Register;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
 
 /** The stored form of a {@link Schema}. Enum ordinals are part of the format. */
 public final class SchemaCodec implements StoredValue.Codec<Schema> {
+    private static final int FORMAT_VERSION = 2;
     private static final int NATIVE = 0;
     private static final int LIST = 1;
     private static final int SET = 2;
@@ -25,9 +27,19 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     private static final int TUPLE = 4;
     private static final int USER = 5;
 
+    /** Reads {@link Schema#fenceVersion}, which follows the format version, without decoding the rest of {@code value}. */
+    public static long readFenceVersion(Register.Value value) {
+        if (value.version() == 0) {
+            return Schema.EMPTY.fenceVersion();
+        }
+        ByteReader reader = new ByteReader(value.bytes());
+        StoredValue.checkFormatVersion(reader, FORMAT_VERSION);
+        return reader.readLong();
+    }
+
     @Override
     public int getFormatVersion() {
-        return 1;
+        return FORMAT_VERSION;
     }
 
     @Override
@@ -37,17 +49,20 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
 
     @Override
     public void write(Schema schema, ByteWriter writer) {
-        writer.writeList(List.copyOf(schema.keyspaces().values()), SchemaCodec::writeKeyspace)
+        writer.writeLong(schema.fenceVersion())
+                .writeList(List.copyOf(schema.keyspaces().values()), SchemaCodec::writeKeyspace)
                 .writeVarint(schema.nextTableId())
                 .writeBytes(schema.redefinedNames().toByteArray());
     }
 
     @Override
     public Schema read(ByteReader reader) {
+        long fenceVersion = reader.readLong();
         return new Schema(
                 indexByName(reader.readList(SchemaCodec::readKeyspace), Keyspace::name),
                 reader.readVarint(),
-                BitSet.valueOf(reader.readBytes()));
+                BitSet.valueOf(reader.readBytes()),
+                fenceVersion);
     }
 
     private static void writeKeyspace(Keyspace keyspace, ByteWriter writer) {

@@ -5,6 +5,7 @@ import io.rondo.protocol.ring.Ranges;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /** What clients may know about the cluster. The server implements it. Thread-safe, and no method blocks. */
@@ -49,6 +50,15 @@ public interface ClusterView {
 
     /** Every node but the local one. */
     List<Node> getPeers();
+
+    /**
+     * The highest {@code Schema.fenceVersion} that this node or a peer has reported. When a database request succeeds, it
+     * is at least that of a majority of the request's replicas at its start.
+     */
+    long getSchemaFence();
+
+    /** Whether each majority of each range is known to have a node with schema {@code version} or a later one. */
+    CompletableFuture<Boolean> checkSchemaCoverage(long version);
 
     /** Calls {@code listener} with a peer's client address, on any thread, after {@link #getPeers} shows the change. */
     void addListener(BiConsumer<Change, InetSocketAddress> listener);

@@ -56,7 +56,8 @@ final class Submitter {
             expectedLength += value == null ? 0 : value.length;
         }
         long fingerprint = requestId == null ? 0 : getFingerprint(execution.getValues());
-        Command command = WriteCommand.create(tokens, requestId, fingerprint, program, expectedLength);
+        Command command = WriteCommand.create(
+                tokens, requestId, fingerprint, program, execution.getSchemaVersion(), expectedLength);
         execution.getDatabase().submit(command, new ResultCallback(execution, CqlException::ofWriteFailure, formatter));
     }
 

@@ -8,6 +8,9 @@ import java.util.List;
  * times, so it carries all that it needs and consults no schema, clock or random source.
  */
 public interface Command {
+    /** The schema version of a command that is valid under every schema. */
+    long ANY_SCHEMA_VERSION = Long.MAX_VALUE;
+
     /** The distinct tokens that the command reads or writes. */
     long[] getTokens();
 
@@ -29,4 +32,12 @@ public interface Command {
 
     /** The input of {@link CommandDecoder#decode}. */
     byte[] encode();
+
+    /**
+     * The version of the schema from which the submitter derived the command. Below the schema fence, it fails with
+     * {@link Failure#STALE_SCHEMA}. Execution does not depend on it, and it is not encoded.
+     */
+    default long getSchemaVersion() {
+        return ANY_SCHEMA_VERSION;
+    }
 }

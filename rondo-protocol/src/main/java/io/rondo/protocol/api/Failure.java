@@ -7,5 +7,7 @@ public enum Failure {
     /** A queue is full. The request was certainly not applied. */
     OVERLOADED,
     /** The deadline passed. A write may have been applied, or may be applied later. */
-    TIMEOUT
+    TIMEOUT,
+    /** {@link Command#getSchemaVersion} is below the schema fence. The command was certainly not applied. */
+    STALE_SCHEMA
 }

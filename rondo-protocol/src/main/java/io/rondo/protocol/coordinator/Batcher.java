@@ -262,6 +262,10 @@ public final class Batcher {
                             || waiting.element().command.isReadOnly()
                             || !waiting.element().hasLimitedRead())) {
                 Request request = waiting.remove();
+                if (context.isSchemaStale(request.command.getSchemaVersion())) {
+                    fail(request, Failure.STALE_SCHEMA);
+                    continue;
+                }
                 Shards suspected = findSuspectedShards(request);
                 if (suspected == null
                         && (!conflictsWithOtherQueue(request) || (batch.isEmpty() && grantExemption(request)))) {

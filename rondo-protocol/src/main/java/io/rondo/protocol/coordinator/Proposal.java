@@ -2,6 +2,7 @@ package io.rondo.protocol.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.execution.Program;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
@@ -178,7 +179,15 @@ final class Proposal {
         if (!needsOwnVote) {
             nodeIds.remove(context.getNodeId());
         }
-        context.getOutbox().sendToEach(nodeIds, new PreAccept(definition, readerNodeIds));
+        context.getOutbox().sendToEach(nodeIds, new PreAccept(definition, readerNodeIds, getSchemaVersion()));
+    }
+
+    private long getSchemaVersion() {
+        long schemaVersion = Command.ANY_SCHEMA_VERSION;
+        for (int index = 0; index < batch.size(); index++) {
+            schemaVersion = Math.min(schemaVersion, batch.get(index).command.getSchemaVersion());
+        }
+        return schemaVersion;
     }
 
     private void countOwnVotes() {

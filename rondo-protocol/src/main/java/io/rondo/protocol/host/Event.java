@@ -13,6 +13,8 @@ public enum Event {
     REQUEST_UNAVAILABLE,
     REQUEST_OVERLOADED,
     REQUEST_TIMED_OUT,
+    /** Client commands returned to be planned again, because a table had changed. */
+    REQUEST_STALE_SCHEMA,
     COMMIT_UNANIMOUS,
     COMMIT_QUORUM,
     COMMIT_SLOW,

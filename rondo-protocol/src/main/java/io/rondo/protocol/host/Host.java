@@ -1,6 +1,7 @@
 package io.rondo.protocol.host;
 
 import io.rondo.protocol.api.CommandDecoder;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -9,6 +10,8 @@ import java.util.random.RandomGenerator;
  * @param incarnation starts at 1 and rises durably with every start of the node
  * @param loopCount the number of engines in the node, 1 to 64, fixed for the life of its data directory
  * @param topologyRequests told when a peer has a newer topology; the answer is {@code Engine.setTopology}
+ * @param schemaFence the lowest schema version of a command that gets a vote. It never decreases, and when a message
+ *     arrives it is at least the value that the sender had.
  */
 public record Host(
         int nodeId,
@@ -22,6 +25,7 @@ public record Host(
         RowStore rowStore,
         CommandDecoder commandDecoder,
         TopologyRequests topologyRequests,
+        LongSupplier schemaFence,
         Observer observer) {
 
     /** Fetches topologies on demand. */

@@ -10,8 +10,9 @@ import io.rondo.protocol.txn.TxnId;
  * Asks for a vote on the proposed timestamp.
  *
  * @param readerNodeIds for each token, the replica that also sends its {@link Rows}, or 0
+ * @param schemaVersion the lowest schema version of the commands
  */
-public record PreAccept(Definition definition, long[] readerNodeIds)
+public record PreAccept(Definition definition, long[] readerNodeIds, long schemaVersion)
         implements Message.ForTransaction, Message.Request {
     @Override
     public TxnId id() {
@@ -27,9 +28,10 @@ public record PreAccept(Definition definition, long[] readerNodeIds)
     public void writeTo(ByteBuf buffer) {
         TxnCodec.writeDefinition(buffer, definition);
         Wire.writeLongs(buffer, readerNodeIds);
+        buffer.writeLong(schemaVersion);
     }
 
     static PreAccept readFrom(ByteBuf buffer) {
-        return new PreAccept(TxnCodec.readDefinition(buffer), Wire.readLongs(buffer));
+        return new PreAccept(TxnCodec.readDefinition(buffer), Wire.readLongs(buffer), buffer.readLong());
     }
 }

@@ -16,6 +16,8 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason, long v
         STALE_EPOCH,
         /** The replica has not finished its restart handshake. */
         NOT_READY,
+        /** A command was derived from a schema version below the replica's schema fence. */
+        STALE_SCHEMA,
         /** The transaction is below the watermark {@code value}: applied and evicted, or invalid. */
         NO_RECORD
     }

@@ -55,7 +55,7 @@ public final class Acceptor {
             long token = definition.tokens()[index];
             boolean hasVotedAsMember = definition.isMember()[index] && id.getNodeId() == context.getNodeId();
             RangeState range = hasVotedAsMember ? null : admit(sender, id, Ballot.ZERO, token, true);
-            Entry entry = range == null ? null : findOrCastVote(sender, range, id, token);
+            Entry entry = range == null ? null : findOrCastVote(sender, range, request, token);
             if (entry != null) {
                 txn = entry.getTxn();
                 votes.add(new Vote.TokenVote(
@@ -139,7 +139,8 @@ public final class Acceptor {
         }
     }
 
-    private @Nullable Entry findOrCastVote(Address sender, RangeState range, TxnId id, long token) {
+    private @Nullable Entry findOrCastVote(Address sender, RangeState range, PreAccept request, long token) {
+        TxnId id = request.id();
         Entry entry = state.findEntry(id, token);
         if (entry != null && entry.getVoteMicros() != Entry.NO_VOTE) {
             return entry;
@@ -149,6 +150,10 @@ public final class Acceptor {
                 || id.micros() < range.getFenceMicros()
                 || (notice != null && notice.supersedes(id))) {
             refuseFenced(sender, range, id, token);
+            return null;
+        }
+        if (context.isSchemaStale(request.schemaVersion())) {
+            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.STALE_SCHEMA, 0);
             return null;
         }
         return state.castVote(range, id, token);

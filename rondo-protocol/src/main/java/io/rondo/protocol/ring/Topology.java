@@ -2,6 +2,8 @@ package io.rondo.protocol.ring;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * The placement of every range in one epoch. A node may skip epochs.
@@ -32,5 +34,12 @@ public record Topology(int epoch, Ranges ranges, List<Placement> placements, Lis
 
     public Placement getPlacement(int range) {
         return placements.get(range);
+    }
+
+    /** Whether every majority of every replica set, before and after any move, has a node that matches {@code filter}. */
+    public boolean intersectsEveryMajority(IntPredicate filter) {
+        return placements.stream()
+                .flatMap(placement -> Stream.of(placement.source(), placement.target()))
+                .allMatch(replicas -> 2 * replicas.stream().filter(filter).count() >= replicas.size());
     }
 }

@@ -74,6 +74,10 @@ public final class Context {
         return host.nodeId();
     }
 
+    public boolean isSchemaStale(long schemaVersion) {
+        return schemaVersion < host.schemaFence().getAsLong();
+    }
+
     public long getNowMicros() {
         return host.clock().getMonotonicMicros();
     }
@@ -112,6 +116,7 @@ public final class Context {
                     case UNAVAILABLE -> Event.REQUEST_UNAVAILABLE;
                     case OVERLOADED -> Event.REQUEST_OVERLOADED;
                     case TIMEOUT -> Event.REQUEST_TIMED_OUT;
+                    case STALE_SCHEMA -> Event.REQUEST_STALE_SCHEMA;
                 });
         callback.onFailure(failure);
     }

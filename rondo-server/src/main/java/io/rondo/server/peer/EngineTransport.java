@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The connections of one event loop. Loop {@code i} sends to loop {@code i % loopCount} of each peer, through one
  * connection for both directions where the loop counts allow it, so that TCP acknowledgements travel with replies. A
- * frame holds the sender's durable journal offset, then each message after its destination loop. Confined to its loop.
+ * frame holds the sender's durable journal offset and schema fence, then each message after its destination loop.
+ * Confined to its loop.
  */
 public final class EngineTransport implements Network {
     /** The engines of this node. Called on the transport's loop. */
@@ -119,6 +120,7 @@ public final class EngineTransport implements Network {
 
     private void readFrame(Handshake sender, ByteBuf payload) {
         handshaker.recordProgress(sender, payload.readLong());
+        member.schemaFence().recordPeerVersion(payload.readLong());
         while (payload.isReadable()) {
             int destinationLoopIndex = payload.readByte();
             receiver.deliver(sender.nodeId(), sender.loopIndex(), destinationLoopIndex, MessageCodec.decode(payload));
@@ -162,12 +164,13 @@ public final class EngineTransport implements Network {
 
         @Override
         public int getFramePrefixBytes() {
-            return Long.BYTES;
+            return 2 * Long.BYTES;
         }
 
         @Override
         public void writeFramePrefix(ByteBuf frame, int index) {
             frame.setLong(index, member.durableOffset().getAsLong());
+            frame.setLong(index + Long.BYTES, member.schemaFence().getVersion());
         }
 
         @Override

@@ -28,7 +28,7 @@ record Handshake(
     static final int CONTROL = -1;
 
     private static final int MAGIC = 0x524f4e44;
-    private static final int TRANSPORT_VERSION = 1;
+    private static final int TRANSPORT_VERSION = 2;
 
     /** The order is part of the wire format. */
     enum Status {

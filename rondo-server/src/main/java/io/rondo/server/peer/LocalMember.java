@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
  * @param identity its last run is the current one
  * @param durableOffset the current durable offset of the journal; thread-safe
  */
-public record LocalMember(int nodeId, Identity identity, LongSupplier durableOffset) {
+public record LocalMember(int nodeId, Identity identity, LongSupplier durableOffset, SchemaFence schemaFence) {
     public Progress getRun() {
         return identity.runs().getLast();
     }

@@ -71,6 +71,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
                     environment.storage().getRowStore(index),
                     environment.decoder(),
                     membership::requestTopology,
+                    member.schemaFence()::getVersion,
                     environment.observers().get(index));
             transports.add(transport);
             engines.add(new Engine(host, environment.settings(), state.topology()));

@@ -78,5 +78,10 @@ final class HomeTokenSelector {
         public byte[] encode() {
             return original.encode();
         }
+
+        @Override
+        public long getSchemaVersion() {
+            return original.getSchemaVersion();
+        }
     }
 }

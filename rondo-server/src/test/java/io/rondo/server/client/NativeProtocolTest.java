@@ -117,13 +117,12 @@ class NativeProtocolTest {
     }
 
     @Test
-    void refreshedNodeWritesToTheRecreatedTable() throws Exception {
+    void staleNodeWritesToTheRecreatedTable() throws IOException {
         cluster.spreadsSchema = false;
         TestCluster.TestNode stale = cluster.nodes.getLast();
         stale.schemaRegister.catchUp();
         client.query("DROP TABLE ks.t");
         client.query("CREATE TABLE ks.t (k int PRIMARY KEY)");
-        stale.processor.refreshMetadata().get(30, TimeUnit.SECONDS);
         try (RawClient other = RawClient.start(stale.address)) {
             other.query("INSERT INTO ks.t (k) VALUES (1)");
         }
@@ -131,15 +130,36 @@ class NativeProtocolTest {
     }
 
     @Test
-    void truncateWaitsForEveryNode() throws Exception {
+    void staleNodeReadsTheTruncatedTable() throws IOException {
         cluster.spreadsSchema = false;
+        TestCluster.TestNode stale = cluster.nodes.getLast();
+        stale.schemaRegister.catchUp();
+        client.query("INSERT INTO ks.t (k) VALUES (1)");
+        client.query("TRUNCATE ks.t");
+        try (RawClient other = RawClient.start(stale.address)) {
+            assertThat(((Rows) other.query(SELECT)).getData()).isEmpty();
+        }
+    }
+
+    @Test
+    void onlyAChangeOfAnExistingTableRaisesTheFence() throws IOException {
+        client.query("CREATE TABLE ks.unrelated (k int PRIMARY KEY)");
+        assertThat(node.getSchemaFence()).isZero();
+        client.query("ALTER TABLE ks.unrelated ADD v int");
+        assertThat(node.getSchemaFence())
+                .isEqualTo(node.schemaRegister.getCached().version());
+    }
+
+    @Test
+    void truncateWaitsUntilEveryMajorityHasTheSchema() throws Exception {
+        cluster.isSchemaCovered = false;
         CompletableFuture<Object> written = new CompletableFuture<>();
         node.schemaRegister.addListener(written::complete);
         client.send(RawClient.encode(2, new Query("TRUNCATE ks.t")));
         written.get(30, TimeUnit.SECONDS);
         Thread.sleep(100);
         assertThat(client.call(Options.INSTANCE)).isInstanceOf(Supported.class);
-        cluster.nodes.getLast().schemaRegister.catchUp();
+        cluster.isSchemaCovered = true;
         assertThat(client.receive().message.opcode).isEqualTo(Opcode.RESULT);
     }
 

@@ -10,11 +10,13 @@ import com.datastax.oss.driver.api.core.config.ProgrammaticDriverConfigLoaderBui
 import io.netty.channel.Channel;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.request.RequestProcessor;
+import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.system.MemoryDatabase;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.host.Clock;
@@ -27,6 +29,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -54,6 +57,9 @@ final class TestCluster implements AutoCloseable {
 
     /** Whether a schema change reaches the other nodes without their asking. */
     volatile boolean spreadsSchema = true;
+
+    /** Whether every majority has confirmed the schema. */
+    volatile boolean isSchemaCovered = true;
 
     private final MemoryDatabase rows = new MemoryDatabase(CLOCK);
     private final AtomicReference<Register.Value> schema = new AtomicReference<>(MemoryRegister.INITIAL);
@@ -134,7 +140,11 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public void submit(Command command, Callback<byte[]> callback) {
-            interceptor.accept(() -> rows.submit(command, callback), callback);
+            if (command.getSchemaVersion() < getSchemaFence()) {
+                callback.onFailure(Failure.STALE_SCHEMA);
+            } else {
+                interceptor.accept(() -> rows.submit(command, callback), callback);
+            }
         }
 
         @Override
@@ -176,6 +186,16 @@ final class TestCluster implements AutoCloseable {
                     .filter(node -> node != this)
                     .map(TestNode::getLocalNode)
                     .toList();
+        }
+
+        @Override
+        public long getSchemaFence() {
+            return SchemaCodec.readFenceVersion(schema.get());
+        }
+
+        @Override
+        public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
+            return CompletableFuture.completedFuture(isSchemaCovered);
         }
 
         @Override

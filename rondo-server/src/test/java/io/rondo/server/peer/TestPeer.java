@@ -37,6 +37,7 @@ final class TestPeer implements EngineTransport.Receiver {
     final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     final AtomicLong durableOffset = new AtomicLong();
+    final SchemaFence schemaFence = new SchemaFence(() -> 0);
     final Observations observations;
 
     private final EventLoop controlLoop = new EventLoop("control", failure::complete);
@@ -77,7 +78,10 @@ final class TestPeer implements EngineTransport.Receiver {
     void join(ClusterState newState, int nodeId, Progress... runs) {
         state = newState;
         LocalMember member = new LocalMember(
-                nodeId, new Identity(loops.size(), new UUID(0, nodeId), List.of(runs)), durableOffset::get);
+                nodeId,
+                new Identity(loops.size(), new UUID(0, nodeId), List.of(runs)),
+                durableOffset::get,
+                schemaFence);
         handshaker.setMember(member);
         for (int index = 0; index < loops.size(); index++) {
             transports.add(new EngineTransport(loops.get(index), index, member, connector, handshaker, this, newState));

@@ -44,6 +44,7 @@ public final class EngineLoop {
                 new SimulatedRowStore(process, loopIndex),
                 context.commandDecoder(),
                 context.topologyRequests(),
+                () -> 0,
                 new EngineObserver(process, this));
         this.engine = new Engine(host, environment.parameters().settings(), topology);
         this.tasks = new TaskLoop(process, engine::poll);
