@@ -13,7 +13,7 @@ column that was created again under the same name.
 
 ## Options for TRUNCATE
 
-Compared on paper; only the last was built.
+Compared on paper; the last was built first, and then replaced by the schema fence.
 
 1. **Delete the rows through transactions.** Needs no agreement between nodes. But keys start with the token, so finding one
    table's rows means scanning every range, and drivers give up after 2 s.
@@ -24,6 +24,30 @@ Compared on paper; only the last was built.
 4. **A new ID, then wait until every node reports the new version.** Constant time and loses nothing after success. It fails
    while a node is down, as in Cassandra, although the rows are gone.
 
-DROP does not wait, because it would then outlast the driver's timeout whenever a node is down. Drivers wait for the
-nodes that they can reach. What remains is a node that is paused or cut off during DROP and CREATE of one name, and takes a write before
-gossip reaches it; the manual states that limit.
+DROP did not wait, because it would then outlast the driver's timeout whenever a node is down. We first documented what
+remained as a limit: a node that is paused or cut off during DROP and CREATE of one name, and takes a write before gossip
+reaches it. That is a lost write, and we guessed wrongly that its window was hard to hit. `StaleSchemaIT` failed in all six
+cases on its first run: two lost writes after a partition, two reads of dropped data after a pause, and two TRUNCATEs that
+failed after 8 s.
+
+## Options for a stale coordinator
+
+Compared on paper; only the last was built.
+
+1. **Fetch the schema at start.** Covers a restart, but no pause or partition. It stays, for revoked logins.
+2. **Leases.** Safety would depend on clocks, and requests would stop with the metadata partition.
+3. **Check after execution, and run the statement again.** Right for reads. A write has committed by then: a batch would be applied
+   twice to its other tables, and its request ID already says APPLIED, so even a timeout would turn into a false success.
+4. **Drop frames from nodes with an older schema.** A frame shows the sender's current version, not the one under which a
+   queued command was planned.
+5. **Refuse the vote.** Every commit, by any path or by recovery, needs votes from a majority. The refusal reuses the
+   invalidation that barriers need, so nothing is applied and no outcome is stored. Reads use option 3.
+
+It costs 8 bytes in each frame and in each `PreAccept`, a few volatile reads for each request, and no message. We did not
+measure the CPU time. Only a change to an existing table raises the fence, so that a migration of a thousand CREATEs
+disturbs no request. The fence is one number for all tables: a fence for each table would spare other tables one retry, but
+would not fit in a frame prefix.
+
+A fence that a node has only heard of is in memory. That matters in one case, which remains open: a replica joins a range
+after the change, misses all gossip of the schema although it gets the newer topology, restarts, and then forms a
+majority with the one old replica that is still stale, before either hears from another node.

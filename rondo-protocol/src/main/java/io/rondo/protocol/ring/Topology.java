@@ -1,9 +1,9 @@
 package io.rondo.protocol.ring;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The placement of every range in one epoch. A node may skip epochs.

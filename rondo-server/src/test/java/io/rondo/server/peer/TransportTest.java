@@ -163,6 +163,17 @@ class TransportTest {
     }
 
     @Test
+    void framesPassOnASchemaFenceThatTheSenderOnlyHeardOf() {
+        joinBoth();
+        first.schemaFence.recordPeerVersion(9);
+
+        first.send(1, 2, List.of(PING));
+
+        await().until(() -> !second.deliveries.isEmpty());
+        assertThat(second.schemaFence.getVersion()).isEqualTo(9);
+    }
+
+    @Test
     void rolledBackNodeLearnsItFromStartCheck() {
         joinWithRestartedFirstNode(699);
 

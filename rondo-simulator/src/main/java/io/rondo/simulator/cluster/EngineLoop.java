@@ -44,7 +44,7 @@ public final class EngineLoop {
                 new SimulatedRowStore(process, loopIndex),
                 context.commandDecoder(),
                 context.topologyRequests(),
-                () -> 0,
+                process.getMachine()::getSchemaFence,
                 new EngineObserver(process, this));
         this.engine = new Engine(host, environment.parameters().settings(), topology);
         this.tasks = new TaskLoop(process, engine::poll);
@@ -81,7 +81,11 @@ public final class EngineLoop {
         Machine receiver = cluster.findMachine(nodeId);
         if (receiver != null) {
             Packet packet = new Packet(process.getMachine(), receiver, decoded);
-            cluster.getNetwork().send(packet, () -> deliver(receiver, nodeId, receiverLoopIndex, decoded));
+            long schemaFence = process.getMachine().getSchemaFence();
+            cluster.getNetwork().send(packet, () -> {
+                receiver.raiseSchemaFence(schemaFence);
+                deliver(receiver, nodeId, receiverLoopIndex, decoded);
+            });
         }
     }
 

@@ -25,6 +25,7 @@ public final class Machine {
     private long clockOffsetMicros;
     private long extraSyncMicros;
     private long taskMicros;
+    private long schemaFence;
     private boolean isBacklogged;
     private boolean isEnabled = true;
 
@@ -114,6 +115,18 @@ public final class Machine {
     public void setBacklogged(boolean isBacklogged) {
         environment.trace().log(this, "has row store backlog:", isBacklogged);
         this.isBacklogged = isBacklogged;
+    }
+
+    /** Also the version of the schema under which the machine's node submits commands. */
+    public long getSchemaFence() {
+        return schemaFence;
+    }
+
+    public void raiseSchemaFence(long version) {
+        if (version > schemaFence) {
+            environment.trace().log(this, "has schema fence", version);
+            schemaFence = version;
+        }
     }
 
     long getExtraSyncMicros() {

@@ -13,6 +13,7 @@ import io.rondo.simulator.workload.History;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.RequestGenerator;
 import io.rondo.simulator.workload.TestCommand;
+import io.rondo.simulator.workload.VersionedCommand;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,10 +42,13 @@ public final class Clients {
     public void send(Operation operation, EngineLoop loop, Runnable onAnswer) {
         environment.trace().log(operation, "is sent to " + loop, operation.getRequest());
         unanswered.put(operation, loop.getProcess());
+        long schemaVersion = loop.getProcess().getMachine().getSchemaFence();
         loop.execute(engine -> {
             switch (operation.getRequest()) {
                 case Operation.Request.Submit(TestCommand command) ->
-                    engine.submit(command, createCallback(operation, Operation.Answer.Executed::new, onAnswer));
+                    engine.submit(
+                            new VersionedCommand(command, schemaVersion),
+                            createCallback(operation, Operation.Answer.Executed::new, onAnswer));
                 case Operation.Request.Read(List<Span> spans) ->
                     engine.read(spans, createCallback(operation, Operation.Answer.RowsRead::new, onAnswer));
             }

@@ -25,6 +25,8 @@ public enum Fault {
     DISK_FAILURE,
     ROW_STORE_BACKLOG,
     /** A clock jumps by up to a few barrier intervals. */
+    /** One node raises the schema fence, which spreads with its messages. */
+    SCHEMA_CHANGE,
     CLOCK_SKEW,
     /** A clock jumps by up to a year. */
     CLOCK_JUMP,

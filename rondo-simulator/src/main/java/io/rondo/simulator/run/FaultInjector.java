@@ -165,6 +165,11 @@ public final class FaultInjector {
                 machine.setBacklogged(true);
                 scheduleRepair(() -> machine.setBacklogged(false));
             }
+            case SCHEMA_CHANGE -> {
+                long version = environment.getNowMicros();
+                machine.raiseSchemaFence(version);
+                scheduleRepair(() -> cluster.getMachines().forEach(other -> other.raiseSchemaFence(version)));
+            }
             case CLOCK_SKEW -> skewClock(machine, 300 * roundMicros);
             case CLOCK_JUMP -> skewClock(machine, YEAR_MICROS);
             case CRASH -> crash(machine);

@@ -1,0 +1,34 @@
+package io.rondo.simulator.workload;
+
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.row.Span;
+import java.util.List;
+
+/** A command as a node with the schema {@code schemaVersion} submits it. */
+public record VersionedCommand(TestCommand command, long schemaVersion) implements Command {
+    @Override
+    public long[] getTokens() {
+        return command.getTokens();
+    }
+
+    @Override
+    public List<Span> getReads() {
+        return command.getReads();
+    }
+
+    @Override
+    public byte[] execute(Workspace workspace, long timestampMicros) {
+        return command.execute(workspace, timestampMicros);
+    }
+
+    @Override
+    public byte[] encode() {
+        return command.encode();
+    }
+
+    @Override
+    public long getSchemaVersion() {
+        return schemaVersion;
+    }
+}
