@@ -85,3 +85,5 @@ backlog: with the fixed window, 2,400 transactions at 0.3 ms took 157 messages e
 Still open when this was measured: transactions over 3 of 30 tokens at 333 per second, with 0.5 ms per message, have no
 goodput while the load lasts. Replicas that refuse to vote on a token with a long queue did not change that. At 0.2 ms they
 raised the successes among 2,000 writes from 774 to 850, and cut the timeouts from 982 to 255.
+
+`contention.md` has what solved it.

@@ -15,7 +15,7 @@ class CampaignTest {
 
     @Test
     void ringChangesKeepEveryPromise() {
-        assertSuccess(Campaign.run(1, Long.getLong("rondo.seeds", 100), true, THREAD_COUNT, 1));
+        assertSuccess(Campaign.run(1, Long.getLong("rondo.seeds", 300), true, THREAD_COUNT, 1));
     }
 
     @Test

@@ -29,8 +29,8 @@ public final class Batcher {
     /** Bounds the replica's memory while barriers cannot pass. */
     private static final int MAX_TXNS_IN_MEMORY = 1 << 20;
 
-    /** A token with this many overdue transactions accepts no more, which could only time out and lengthen its backlog. */
-    private static final int MAX_OVERDUE_TXNS = 32;
+    /** Commands wait while a token has this many overdue transactions, whose backlog they could only lengthen. */
+    private static final int MAX_OVERDUE_TXNS = 4;
 
     private final Context context;
     private final ReplicaState state;
@@ -58,8 +58,7 @@ public final class Batcher {
         int usedCount = requestCount + (queue == null ? 0 : queue.waiting.size() / 3);
         if (usedCount >= context.getSettings().maxRequests()
                 || state.getTxnCount() >= MAX_TXNS_IN_MEMORY
-                || context.getHost().rowStore().isBacklogged()
-                || hasStalledToken(command)) {
+                || context.getHost().rowStore().isBacklogged()) {
             context.fail(callback, Failure.OVERLOADED);
             return;
         }
@@ -268,6 +267,7 @@ public final class Batcher {
                 }
                 Shards suspected = findSuspectedShards(request);
                 if (suspected == null
+                        && !hasStalledToken(request.command)
                         && (!conflictsWithOtherQueue(request) || (batch.isEmpty() && grantExemption(request)))) {
                     batch.add(request.command.isReadOnly() ? readOnlyCount++ : batch.size(), request);
                     byteCount += request.encoded.length;
