@@ -18,19 +18,15 @@ enum Profile {
 
     List<String> getJvmOptions(int nodeCount) {
         return switch (this) {
-            case DEFAULT -> {
-                long initialMib = Math.min(getShareMib(nodeCount), MAX_HEAP_MIB / 2);
-                yield List.of(
-                        "-Xms" + initialMib + "m",
-                        "-XX:SoftMaxHeapSize=" + initialMib + "m",
+            case DEFAULT ->
+                List.of(
+                        "-Xms" + Math.min(getShareMib(nodeCount), MAX_HEAP_MIB / 2) + "m",
                         "-Xmx" + getShareMib(nodeCount) + "m");
-            }
             case SMALL ->
                 List.of(
                         "-Xms16m",
                         "-Xmx256m",
                         "-Xmn8m",
-                        "-XX:SoftMaxHeapSize=256m",
                         "-XX:-UseShenandoahGC",
                         "-XX:-UseTransparentHugePages",
                         "-XX:-AlwaysPreTouch",
