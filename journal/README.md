@@ -14,6 +14,7 @@ versions are measured against it.
 - [Fixed ranges instead of per-node random tokens](fixed-ranges.md)
 - [Gossip, registers and the cluster clock](gossip-and-clock.md)
 - [Checking client histories](history-checking.md)
+- [CPU per operation, and the tail below saturation](hot-path.md)
 - [The load generator](load-generator.md)
 - [Where the engine departs from the model-checked protocol](protocol-changes.md)
 - [Assigning ranges to nodes, and telling drivers](range-assignment.md)

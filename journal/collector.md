@@ -29,3 +29,6 @@ for ZGC, and paused for 3 to 5 ms six times a second.
 ZGC was the default for a few commits. Its heap is shared memory, which gets no huge pages on a stock kernel, and touching
 2 GB took over 10 s on a virtual machine. A restart has to be faster than that, and an untouched heap moved the page faults
 into requests. Shenandoah uses anonymous huge pages and compressed pointers. Its cost: Oracle's own JDK builds lack it.
+
+Only the first 2 GB of the heap are touched at the start; it grows to 4 GB within 20 s of peak load. [The hot path](hot-path.md)
+has the later changes to the collector's options.
