@@ -15,6 +15,7 @@ import io.rondo.server.loop.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -96,14 +97,24 @@ final class ClientService {
         return initializer.getConnectionCount();
     }
 
-    /** Refuses new connections, and closes each open one once its requests are answered. */
-    void drain() throws InterruptedException {
+    /**
+     * Refuses new connections, and closes each open one once its requests are answered.
+     *
+     * @param hasLeftCluster if true, drivers are about to close their connections, and get the time for it, because a
+     *     close from this side fails the requests that are on their way
+     */
+    void drain(boolean hasLeftCluster) throws InterruptedException {
         if (listener != null) {
             listener.close().await();
         }
-        initializer
-                .drain()
-                .thenApply(_ -> true)
+        if (hasLeftCluster) {
+            awaitBriefly(initializer.awaitDisconnection());
+        }
+        awaitBriefly(initializer.drain());
+    }
+
+    private static void awaitBriefly(CompletableFuture<?> future) {
+        future.thenApply(_ -> true)
                 .completeOnTimeout(false, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
     }

@@ -81,6 +81,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     private final EventLoop controlLoop;
     private final Storage storage;
     private final CompletableFuture<Boolean> termination;
+    private volatile boolean hasLeftCluster;
     private final @Nullable TlsContexts tls;
     private final FaultInjector faults;
     private final Observations observations;
@@ -182,7 +183,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         LOGGER.info("Stopping");
         phase = Phase.STOPPING;
         if (clients != null) {
-            clients.drain();
+            clients.drain(hasLeftCluster);
         }
         loops.stop();
         observations.save();
@@ -232,6 +233,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        hasLeftCluster = phase == Phase.SERVING;
         termination.complete(true);
     }
 

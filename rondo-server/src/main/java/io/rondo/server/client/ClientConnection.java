@@ -2,6 +2,7 @@ package io.rondo.server.client;
 
 import com.datastax.oss.protocol.internal.Frame;
 import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.response.Event;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -152,6 +153,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         loop.execute(() -> {
             isDraining = true;
             scheduleFlush();
+        });
+    }
+
+    /** Makes the Java driver learn the topology from another node. Its control connection carries no other requests. */
+    void drainIfControlConnection() {
+        loop.execute(() -> {
+            if (handshake.isJavaDriver() && handshake.isRegisteredFor(ProtocolConstants.EventType.TOPOLOGY_CHANGE)) {
+                drain();
+            }
         });
     }
 

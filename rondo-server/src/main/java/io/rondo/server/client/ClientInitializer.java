@@ -48,12 +48,18 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
         return connections.size();
     }
 
-    /** Refuses new connections and requests. The future completes when every connection has answered and closed. */
-    public synchronized CompletableFuture<?> drain() {
+    /** Refuses new connections, and goes on serving. The future completes when the clients have closed the others. */
+    public synchronized CompletableFuture<?> awaitDisconnection() {
         isDraining = true;
-        connections.forEach(ClientConnection::drain);
+        connections.forEach(ClientConnection::drainIfControlConnection);
         completeIfDrained();
         return drained;
+    }
+
+    /** Refuses new connections and requests. The future completes when every connection has answered and closed. */
+    public synchronized CompletableFuture<?> drain() {
+        connections.forEach(ClientConnection::drain);
+        return awaitDisconnection();
     }
 
     private synchronized void removeConnection(ClientConnection connection) {
