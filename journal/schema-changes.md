@@ -48,6 +48,8 @@ measure the CPU time. Only a change to an existing table raises the fence, so th
 disturbs no request. The fence is one number for all tables: a fence for each table would spare other tables one retry, but
 would not fit in a frame prefix.
 
-A fence that a node has only heard of is in memory. That matters in one case, which remains open: a replica joins a range
-after the change, misses all gossip of the schema although it gets the newer topology, restarts, and then forms a
-majority with the one old replica that is still stale, before either hears from another node.
+A fence that a node has only heard of is in memory, so later range moves needed one more rule. Otherwise a replica could
+join a range after the change, get the newer topology without the schema, restart, and form a majority with the one old
+replica that is still stale. Now a node fetches all registers together and stores the topology last, and the writer of an
+epoch reads all of them first. A move takes several epochs, and ends only when a majority of the new set has reported in
+them, so that majority has the schema on disk. A move that is already under way counts with both of its sets.

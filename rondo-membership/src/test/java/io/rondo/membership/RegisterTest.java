@@ -11,6 +11,7 @@ import io.rondo.membership.register.RegisterCache;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,22 @@ class RegisterTest {
         assertThat(write(cluster.getNode(3), 1, new byte[] {3}).result).isFalse();
         assertThat(write(cluster.getNode(4), 9, new byte[] {4}).result).isFalse();
         assertThat(getSchema(cluster.getNode(4)).getCached().bytes()).containsExactly(2);
+    }
+
+    @Test
+    void writerOfAnEpochFirstStoresTheSchema() {
+        cluster.isLinkCut = (sender, receiver) -> true;
+        write(cluster.getNode(6), 0, new byte[] {1});
+        FakeNode writer = cluster.getNode(2);
+        Register state = writer.membership.getRegister(RegisterName.CLUSTER);
+        List<Long> schemaVersions = new ArrayList<>();
+        state.addListener(
+                value -> schemaVersions.add(getSchema(writer).getCached().version()));
+
+        state.compareAndSet(state.getCached().version(), state.getCached().bytes(), new Answer<>());
+        cluster.waitUntil(SECOND, () -> !schemaVersions.isEmpty());
+
+        assertThat(schemaVersions).containsExactly(1L);
     }
 
     @Test

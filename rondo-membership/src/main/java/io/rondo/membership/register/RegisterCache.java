@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The durable copy of a register at one node. It holds only committed values. */
@@ -52,11 +51,6 @@ public final class RegisterCache {
 
     /** Applies those of {@code revisions} that continue the cached value. */
     void advance(List<Revision> revisions) {
-        advance(revisions, newValue -> true);
-    }
-
-    /** Like {@link #advance(List)}, but changes nothing unless the result passes {@code filter}. */
-    void advance(List<Revision> revisions, Predicate<Register.Value> filter) {
         Register.Value newest = value;
         List<Revision> patches = new ArrayList<>();
         for (Revision revision : revisions) {
@@ -70,11 +64,21 @@ public final class RegisterCache {
                 newest = new Register.Value(revision.version(), bytes);
             }
         }
-        if (!patches.isEmpty() && filter.test(newest)) {
+        if (!patches.isEmpty()) {
             history.addAll(patches);
             trimHistory(newest.bytes().length);
             publish(newest);
         }
+    }
+
+    /** The value that {@link #advance} would store. */
+    Register.Value computeValueAfter(List<Revision> revisions) {
+        Register.Value newest = value;
+        for (Revision revision : revisions) {
+            byte[] bytes = applyRevision(newest, revision);
+            newest = bytes == null ? newest : new Register.Value(revision.version(), bytes);
+        }
+        return newest;
     }
 
     /** What a peer at {@code version} needs: patches if the history has them, otherwise the whole value. */

@@ -1,18 +1,26 @@
 package io.rondo.membership.register;
 
 import io.rondo.membership.message.ControlMessage.RevisionReply;
+import io.rondo.membership.message.Revision;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.ClusterStateCodec;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** All registers of a node. Lists of versions and revisions follow the order of {@link RegisterName}. */
+/**
+ * All registers of a node. Lists of versions and revisions follow the order of {@link RegisterName}.
+ *
+ * <p>Registers are always fetched together, and the cluster state is stored last. The writer of an epoch first reads
+ * them all, so a node that has an epoch has every schema version that was written before the previous epoch.
+ */
 public final class Registers {
     /** A write whose writer timed out or died is in no cache, so the metadata replicas look for one at this interval. */
     private static final long REFRESH_INTERVAL_MICROS = 5_000_000;
@@ -27,7 +35,7 @@ public final class Registers {
         for (RegisterName name : RegisterName.values()) {
             RegisterCache cache = new RegisterCache(context.files, name);
             caches.add(cache);
-            registers.add(new ReplicatedRegister(context, name, cache, this::refreshAll));
+            registers.add(new ReplicatedRegister(context, name, cache, this));
         }
     }
 
@@ -56,16 +64,19 @@ public final class Registers {
 
     /** Applies {@code reply}. A node that has not joined accepts it only if it contains a state that lists the node. */
     public void apply(RevisionReply reply) {
-        for (int index = 0; index < Math.min(caches.size(), reply.revisions().size()); index++) {
-            if (context.findState() != null) {
-                caches.get(index).advance(reply.revisions().get(index));
-            } else if (index == RegisterName.CLUSTER.ordinal()) {
-                caches.get(index)
-                        .advance(
-                                reply.revisions().get(index),
-                                value -> ClusterStateCodec.decode(value).findNode(context.identity.hostId()) != null);
-            }
+        List<List<Revision>> revisions = reply.revisions();
+        int clusterIndex = RegisterName.CLUSTER.ordinal();
+        if (revisions.isEmpty() || (context.findState() == null && !listsThisNode(revisions.get(clusterIndex)))) {
+            return;
         }
+        for (int index = Math.min(caches.size(), revisions.size()) - 1; index >= clusterIndex; index--) {
+            caches.get(index).advance(revisions.get(index));
+        }
+    }
+
+    private boolean listsThisNode(List<Revision> clusterRevisions) {
+        Register.Value value = caches.get(RegisterName.CLUSTER.ordinal()).computeValueAfter(clusterRevisions);
+        return value.version() > 0 && ClusterStateCodec.decode(value).findNode(context.identity.hostId()) != null;
     }
 
     /** Makes {@code state} durable without consensus: the first state of a cluster, or one that forces the metadata range. */
@@ -89,6 +100,11 @@ public final class Registers {
             return;
         }
         isRefreshing = true;
+        readAll(() -> isRefreshing = false, failure -> isRefreshing = false);
+    }
+
+    /** Advances every cache from one read of the metadata partition. */
+    void readAll(Runnable onSuccess, Consumer<Failure> onFailure) {
         List<Span> spans = Stream.of(RegisterName.values())
                 .map(name -> RegisterWrite.createSpanAfter(
                         name, get(name).getCached().version()))
@@ -99,11 +115,11 @@ public final class Registers {
                         spans,
                         context.<ReadResult>createCallback(
                                 result -> {
-                                    isRefreshing = false;
                                     apply(new RevisionReply(result.pages().stream()
                                             .map(RegisterWrite::decodeRows)
                                             .toList()));
+                                    onSuccess.run();
                                 },
-                                failure -> isRefreshing = false));
+                                onFailure));
     }
 }

@@ -4,9 +4,7 @@ import io.rondo.membership.message.Revision;
 import io.rondo.membership.runtime.Context;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
-import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.Register;
-import io.rondo.protocol.row.Span;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -18,13 +16,13 @@ final class ReplicatedRegister implements Register {
     private final Context context;
     private final RegisterName name;
     private final RegisterCache cache;
-    private final Runnable onUnknownOutcome;
+    private final Registers registers;
 
-    ReplicatedRegister(Context context, RegisterName name, RegisterCache cache, Runnable onUnknownOutcome) {
+    ReplicatedRegister(Context context, RegisterName name, RegisterCache cache, Registers registers) {
         this.context = context;
         this.name = name;
         this.cache = cache;
-        this.onUnknownOutcome = onUnknownOutcome;
+        this.registers = registers;
     }
 
     @Override
@@ -39,7 +37,8 @@ final class ReplicatedRegister implements Register {
 
     @Override
     public void refresh(Callback<Value> callback) {
-        runWhenReady(callback, () -> readRevisions(() -> callback.onSuccess(cache.getValue()), callback::onFailure));
+        runWhenReady(
+                callback, () -> registers.readAll(() -> callback.onSuccess(cache.getValue()), callback::onFailure));
     }
 
     @Override
@@ -50,10 +49,10 @@ final class ReplicatedRegister implements Register {
         }
         Runnable write = () -> writeRevision(new Value(expectedVersion + 1, bytes), callback);
         runWhenReady(callback, () -> {
-            if (cache.getValue().version() == expectedVersion) {
+            if (name != RegisterName.CLUSTER && cache.getValue().version() == expectedVersion) {
                 write.run();
             } else {
-                readRevisions(write, callback::onFailure);
+                registers.readAll(write, callback::onFailure);
             }
         });
     }
@@ -66,21 +65,6 @@ final class ReplicatedRegister implements Register {
                 callback.onFailure(Failure.UNAVAILABLE);
             }
         });
-    }
-
-    private void readRevisions(Runnable onSuccess, Consumer<Failure> onFailure) {
-        Span span = RegisterWrite.createSpanAfter(name, cache.getValue().version());
-        context.host
-                .database()
-                .read(
-                        List.of(span),
-                        context.<ReadResult>createCallback(
-                                result -> {
-                                    cache.advance(RegisterWrite.decodeRows(
-                                            result.pages().getFirst()));
-                                    onSuccess.run();
-                                },
-                                onFailure));
     }
 
     private void writeRevision(Value value, Callback<Boolean> callback) {
@@ -102,12 +86,12 @@ final class ReplicatedRegister implements Register {
                                         cache.advance(List.of(revision));
                                         callback.onSuccess(true);
                                     } else {
-                                        readRevisions(() -> callback.onSuccess(false), callback::onFailure);
+                                        registers.readAll(() -> callback.onSuccess(false), callback::onFailure);
                                     }
                                 },
                                 failure -> {
                                     if (failure == Failure.TIMEOUT) {
-                                        onUnknownOutcome.run();
+                                        registers.refreshAll();
                                     }
                                     callback.onFailure(failure);
                                 }));
