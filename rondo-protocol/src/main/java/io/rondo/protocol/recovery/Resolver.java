@@ -365,13 +365,15 @@ public final class Resolver implements Waits.Unblocker {
     }
 
     private long getRecoveryDelayMicros(TxnId id, Shards shards) {
-        boolean isCoordinatorGone = context.getPeers().isCoordinatorGone(id);
+        long timeoutMicros = context.getPeers().getTimeoutMicros(shards);
+        // A lagging coordinator's transaction is often old before anything waits for it, so its age counts.
+        boolean isOverdue = context.getPeers().isCoordinatorGone(id)
+                || (context.getPeers().isLagging(id.getNodeId(), shards)
+                        && context.getClusterMicros() - id.micros()
+                                >= TIMEOUTS_BEFORE_PREEMPTING_LAGGING * timeoutMicros);
         int candidates = context.getPeers().getLiveMask(shards) & ~shards.getBit(id.getNodeId());
         int rank = Integer.bitCount(candidates & (shards.getBit(context.getNodeId()) - 1));
-        int timeoutCount = context.getPeers().isLagging(id.getNodeId(), shards)
-                ? TIMEOUTS_BEFORE_PREEMPTING_LAGGING
-                : TIMEOUTS_BEFORE_PREEMPTING;
-        return context.getPeers().getTimeoutMicros(shards) * (rank + (isCoordinatorGone ? 0 : timeoutCount));
+        return timeoutMicros * (rank + (isOverdue ? 0 : TIMEOUTS_BEFORE_PREEMPTING));
     }
 
     private void recover(Resolution resolution, @Nullable TxnState txn) {
