@@ -20,6 +20,7 @@ versions are measured against it.
 - [Assigning ranges to nodes, and telling drivers](range-assignment.md)
 - [Rebuilding a range from one survivor](range-recovery.md)
 - [The rate of streaming to a joiner](streaming-rate.md)
+- [A node that resumes after a pause](resumed-node.md)
 - [Outcomes of request IDs](request-outcomes.md)
 - [Detecting a rolled-back disk](rollback-detection.md)
 - [Rows and commands](row-format.md)
