@@ -100,14 +100,14 @@ final class ClientService {
     /**
      * Refuses new connections, and closes each open one once its requests are answered.
      *
-     * @param hasLeftCluster if true, drivers are about to close their connections, and get the time for it, because a
+     * @param isLeaving if true, drivers are about to close their connections, and get the time for it, because a
      *     close from this side fails the requests that are on their way
      */
-    void drain(boolean hasLeftCluster) throws InterruptedException {
+    void drain(boolean isLeaving) throws InterruptedException {
         if (listener != null) {
             listener.close().await();
         }
-        if (hasLeftCluster) {
+        if (isLeaving) {
             awaitBriefly(initializer.awaitDisconnection());
         }
         awaitBriefly(initializer.drain());

@@ -14,6 +14,7 @@ import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.host.Event;
@@ -81,7 +82,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     private final EventLoop controlLoop;
     private final Storage storage;
     private final CompletableFuture<Boolean> termination;
-    private volatile boolean hasLeftCluster;
+    private int ownNodeId;
+    private volatile boolean isLeaving;
     private final @Nullable TlsContexts tls;
     private final FaultInjector faults;
     private final Observations observations;
@@ -183,7 +185,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         LOGGER.info("Stopping");
         phase = Phase.STOPPING;
         if (clients != null) {
-            clients.drain(hasLeftCluster);
+            clients.drain(isLeaving);
         }
         loops.stop();
         observations.save();
@@ -193,6 +195,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     public void onReady(ClusterState state, int nodeId, int incarnation) {
         LOGGER.info("Starting as node {}, incarnation {}, in epoch {}", nodeId, incarnation, state.getEpoch());
         phase = Phase.STARTING;
+        ownNodeId = nodeId;
         Progress run = new Progress(incarnation, new SecureRandom().nextLong(), storage.getRecoveredOffset());
         Register schema = membership.getRegister(RegisterName.SCHEMA);
         SchemaFence schemaFence = new SchemaFence(() -> SchemaCodec.readFenceVersion(schema.getCached()));
@@ -215,6 +218,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         LOGGER.debug("Installing epoch {}", state.getEpoch());
         updatePeers(state);
         requireNonNull(driverView).setState(state);
+        isLeaving =
+                state.nodes().stream().noneMatch(node -> node.id() == ownNodeId && node.state() != NodeState.LEAVING);
     }
 
     @Override
@@ -233,7 +238,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        hasLeftCluster = phase == Phase.SERVING;
+
         termination.complete(true);
     }
 
