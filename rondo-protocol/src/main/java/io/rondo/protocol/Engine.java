@@ -4,6 +4,7 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.backup.BackupSource;
 import io.rondo.protocol.barrier.BarrierRounds;
 import io.rondo.protocol.barrier.Checkpointer;
 import io.rondo.protocol.barrier.Completion;
@@ -104,6 +105,7 @@ public final class Engine implements Database {
     private final Completion completion;
     private final CatchUpSource catchUpSource;
     private final CatchUp catchUp;
+    private final BackupSource backupSource;
     private final Maintenance maintenance;
     private final Scrubber scrubber;
     private final StorageGuard storageGuard;
@@ -131,6 +133,7 @@ public final class Engine implements Database {
         catchUpSource = new CatchUpSource(context, state, decisions);
         catchUp = new CatchUp(context, state, learner, watermarks);
 
+        backupSource = new BackupSource(context, state);
         scrubber = new Scrubber(context, state);
         storageGuard = new StorageGuard(context);
         Checkpointer checkpointer = new Checkpointer(context, state, catchUpSource);
@@ -210,6 +213,10 @@ public final class Engine implements Database {
     /** Has the other replicas compare the next {@code chunkBytes} of this engine's rows. The host sets the pace. */
     public void scrubNextChunk() {
         scrubber.scrubNextChunk();
+    }
+
+    public BackupSource getBackupSource() {
+        return backupSource;
     }
 
     /** The status of every range that this loop holds. */

@@ -17,11 +17,13 @@ import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.backup.RestoreCommand;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.server.admin.AdminApi;
 import io.rondo.server.admin.AdministeredNode;
 import io.rondo.server.admin.HttpInitializer;
+import io.rondo.server.backup.BackupService;
 import io.rondo.server.config.ConfigException;
 import io.rondo.server.config.NodeConfig;
 import io.rondo.server.disk.DataDirectory;
@@ -277,7 +279,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 loops.getEngineLoops(),
                 storage,
                 membership,
-                Membership.extendDecoder(Commands::decode),
+                Membership.extendDecoder(RestoreCommand.extendDecoder(Commands::decode)),
                 connector,
                 handshaker,
                 loopMetrics,
@@ -336,6 +338,13 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     @Override
     public Optional<AccessControl> findAccessControl() {
         return Optional.ofNullable(clients).flatMap(ClientService::findAccessControl);
+    }
+
+    @Override
+    public Optional<BackupService> findBackupService() {
+        return startedEngines.isDone()
+                ? Optional.of(new BackupService(startedEngines.join(), database, membership))
+                : Optional.empty();
     }
 
     @Override

@@ -69,6 +69,17 @@ public final class AdminClient {
         return exchange(node, "/admin/recover-range", request, OPERATION_TIMEOUT, LossReport.class);
     }
 
+    /** Like {@link #runOperation}, for an operation that the node answers at once. */
+    public void runQuickOperation(Address node, String name, Object request) throws IOException {
+        exchange(node, "/admin/" + name, request, QUERY_TIMEOUT, AdminResult.class);
+    }
+
+    /** Sends a POST, or a GET if {@code request} is null, and returns the answer. */
+    public <T> T sendRequest(Address node, String name, @Nullable Object request, Class<T> answerType)
+            throws IOException {
+        return exchange(node, "/admin/" + name, request, OPERATION_TIMEOUT, answerType);
+    }
+
     /** Statuses of all members, for those that answer. */
     public Map<Integer, NodeStatus> collectNodeStatuses(ClusterStatus cluster) {
         Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();

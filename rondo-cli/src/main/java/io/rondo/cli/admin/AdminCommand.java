@@ -3,6 +3,7 @@ package io.rondo.cli.admin;
 import io.rondo.cli.CommandException;
 import io.rondo.cli.Poller;
 import io.rondo.cli.Table;
+import io.rondo.cli.backup.Manifest;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.LossReport;
@@ -178,6 +179,35 @@ public final class AdminCommand {
                     Path passwordFile)
             throws IOException {
         runOperation("superuser", target, new SuperuserRequest(name, readPassword(passwordFile)));
+    }
+
+    @Command(
+            name = "backup",
+            description = "Copies a running cluster, as of one point in time, into an empty directory.")
+    void writeBackup(@Mixin BackupOptions options) throws IOException, InterruptedException {
+        printManifest(
+                "Backed up", options.createBackup(spec.commandLine().getErr()).writeBackup());
+    }
+
+    @Command(name = "restore", description = "Verifies a backup, and loads it into a new cluster of any size.")
+    void restoreBackup(
+            @Mixin BackupOptions options,
+            @Option(names = "--verify-only", description = "Check the files, and contact no cluster.")
+                    boolean isVerifyOnly)
+            throws IOException, InterruptedException {
+        PrintWriter progress = spec.commandLine().getErr();
+        if (isVerifyOnly) {
+            printManifest("Verified", options.verifyBackup(progress));
+        } else {
+            printManifest("Restored", options.createRestore(progress).restoreBackup());
+        }
+    }
+
+    private void printManifest(String action, Manifest manifest) {
+        getOutput()
+                .printf(
+                        "%s %d bytes of cluster %s as of %s%n",
+                        action, manifest.getByteCount(), manifest.clusterId(), manifest.getPoint());
     }
 
     private void printLosses(List<LossReport.RangeLoss> losses) {

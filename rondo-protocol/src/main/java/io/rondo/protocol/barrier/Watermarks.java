@@ -121,14 +121,17 @@ public final class Watermarks {
         range.getHistory().raiseFloor(Math.min(getNeededMicros(range), range.getWatermarkMicros()));
     }
 
-    /** The lowest completeness of the other replicas that the history can still serve. Silence counts as needing all of it. */
+    /**
+     * The pin of a backup, or the lowest completeness of the other replicas that the history can still serve. Silence
+     * counts as needing all of it.
+     */
     private long getNeededMicros(RangeState range) {
         long floorMicros = range.getHistory().getFloorMicros();
         Placement placement = context.getRing().getPlacement(range.getIndex());
         NodeSet holders = placement.phase() == Placement.Phase.CLEANUP
                 ? placement.target()
                 : placement.source().union(placement.target());
-        long neededMicros = Long.MAX_VALUE;
+        long neededMicros = range.getHistory().getPinnedMicros();
         for (int index = 0; index < holders.size(); index++) {
             long micros = getReports(range).completeMicrosByNode.get(holders.get(index));
             if (holders.get(index) != context.getNodeId() && (micros == 0 || micros >= floorMicros)) {

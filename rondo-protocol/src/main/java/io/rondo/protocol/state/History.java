@@ -8,13 +8,25 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * up without a snapshot. It holds every applied transaction from its floor up to the watermark.
  */
 public final class History {
+    public static final long NOT_PINNED = Long.MAX_VALUE;
+
     private final LongArrayList timestampsMicros = new LongArrayList();
     private final LongArrayList positions = new LongArrayList();
     private long floorMicros;
+    private long pinnedMicros = NOT_PINNED;
     private long oldestPosition = ReplicaState.NO_POSITION;
 
     public long getFloorMicros() {
         return floorMicros;
+    }
+
+    /** The lowest timestamp that a backup needs. The floor passes it only if the history is too long or has a gap. */
+    public long getPinnedMicros() {
+        return pinnedMicros;
+    }
+
+    public void setPinnedMicros(long micros) {
+        pinnedMicros = micros;
     }
 
     public long getOldestPosition() {
@@ -24,6 +36,11 @@ public final class History {
     /** The positions of the transactions at or above {@code micros}. */
     public LongList getPositionsFrom(long micros) {
         return positions.subList(countBelow(micros), positions.size());
+    }
+
+    /** The positions of the transactions at or above {@code fromMicros} and below {@code toMicros}. */
+    public LongList getPositionsBetween(long fromMicros, long toMicros) {
+        return positions.subList(countBelow(Math.min(fromMicros, toMicros)), countBelow(toMicros));
     }
 
     /** Forgets the transactions below {@code micros}. */
@@ -57,10 +74,16 @@ public final class History {
     }
 
     private int countBelow(long micros) {
-        int count = 0;
-        while (count < timestampsMicros.size() && timestampsMicros.getLong(count) < micros) {
-            count++;
+        int low = 0;
+        int high = timestampsMicros.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (timestampsMicros.getLong(middle) < micros) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
         }
-        return count;
+        return low;
     }
 }

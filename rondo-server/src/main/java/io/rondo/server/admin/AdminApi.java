@@ -11,7 +11,12 @@ import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.LossReport;
 import io.rondo.membership.state.Node;
+import io.rondo.protocol.backup.BackupRequest;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.server.backup.BackupMetadata;
+import io.rondo.server.backup.BackupService;
+import io.rondo.server.backup.LeaseRequest;
+import io.rondo.server.backup.RestoreRequest;
 import io.rondo.server.config.Addresses;
 import io.rondo.server.fault.FaultInjector;
 import io.rondo.server.format.Json;
@@ -38,6 +43,11 @@ public final class AdminApi {
     @FunctionalInterface
     private interface NodeOperation {
         void start(int nodeId, Consumer<AdminResult> callback);
+    }
+
+    @FunctionalInterface
+    private interface BackupOperation {
+        Object run(BackupService service) throws IOException;
     }
 
     private final Membership membership;
@@ -80,6 +90,17 @@ public final class AdminApi {
             case "POST /admin/recover-range" -> recoverRanges(parseBody(body, RecoverRangeRequest.class));
             case "POST /admin/superuser" -> setSuperuser(parseBody(body, SuperuserRequest.class));
             case "POST /admin/reload-faults" -> reloadFaults();
+            case "GET /admin/backup/metadata" -> runBackupOperation(BackupService::readMetadata);
+            case "POST /admin/backup/chunk" ->
+                runBackupOperation(service -> service.readChunk(parseBody(body, BackupRequest.class)));
+            case "POST /admin/backup/renew" ->
+                runBackupOperation(service -> service.renewLease(parseBody(body, LeaseRequest.class)));
+            case "POST /admin/backup/release" ->
+                runBackupOperation(service -> service.releaseLease(parseBody(body, LeaseRequest.class)));
+            case "POST /admin/restore/metadata" ->
+                runBackupOperation(service -> service.restoreMetadata(parseBody(body, BackupMetadata.class)));
+            case "POST /admin/restore/rows" ->
+                runBackupOperation(service -> service.restoreRows(parseBody(body, RestoreRequest.class)));
             default -> HttpAnswer.ofRefusal(HttpResponseStatus.NOT_FOUND, "no such operation: " + method + " " + path);
         };
     }
@@ -160,6 +181,17 @@ public final class AdminApi {
                         _ -> AdminResult.accept("role '" + request.name() + "' is a superuser with the new password"))
                 .exceptionally(failure -> AdminResult.refuse(String.valueOf(
                         Objects.requireNonNullElse(failure.getCause(), failure).getMessage()))));
+    }
+
+    private HttpAnswer runBackupOperation(BackupOperation operation) throws IOException {
+        Optional<BackupService> service = localNode.findBackupService();
+        if (service.isEmpty()) {
+            return toAnswer(AdminResult.refuse("the node is starting, or is not a member of a cluster"));
+        }
+        Object answer = operation.run(service.get());
+        return answer instanceof AdminResult result
+                ? toAnswer(result)
+                : HttpAnswer.ofJson(HttpResponseStatus.OK, answer);
     }
 
     private HttpAnswer reloadFaults() throws IOException {

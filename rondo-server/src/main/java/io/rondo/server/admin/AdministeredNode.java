@@ -1,6 +1,7 @@
 package io.rondo.server.admin;
 
 import io.rondo.cql.auth.AccessControl;
+import io.rondo.server.backup.BackupService;
 import io.rondo.server.metrics.NodeStatus;
 import java.util.Optional;
 
@@ -11,4 +12,7 @@ public interface AdministeredNode {
 
     /** Empty until the node serves clients, and if they need not log in. */
     Optional<AccessControl> findAccessControl();
+
+    /** Empty until the engines have started. */
+    Optional<BackupService> findBackupService();
 }

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -17,6 +18,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
@@ -36,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class HttpInitializer extends ChannelInitializer<Channel> {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpInitializer.class);
     private static final int MAX_BODY_BYTES = 1 << 20;
+    private static final int MAX_RESTORE_BODY_BYTES = 32 << 20;
     private static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final int MAX_CONCURRENT_REQUESTS = 64;
 
@@ -57,7 +60,7 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
                 .addLast(
                         new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
                         new HttpServerCodec(),
-                        new HttpObjectAggregator(MAX_BODY_BYTES),
+                        new BodyLimitSelector(),
                         new RequestHandler());
     }
 
@@ -95,6 +98,22 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
         HttpUtil.setContentLength(response, response.content().readableBytes());
         HttpUtil.setKeepAlive(response, false);
         channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    /** Replaces itself with the aggregator. Only an authenticated restore may send a body that fits the largest row. */
+    private static final class BodyLimitSelector extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            boolean isRestore = message instanceof HttpRequest request
+                    && request.uri().startsWith("/admin/restore/")
+                    && isAuthenticated(context.channel());
+            context.pipeline()
+                    .replace(
+                            this,
+                            "aggregator",
+                            new HttpObjectAggregator(isRestore ? MAX_RESTORE_BODY_BYTES : MAX_BODY_BYTES));
+            context.fireChannelRead(message);
+        }
     }
 
     private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {

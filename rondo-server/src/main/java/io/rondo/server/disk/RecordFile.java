@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /** A small file with a record as one line of JSON, then a line with the CRC32C of the first in hexadecimal. */
-final class RecordFile {
+public final class RecordFile {
     private static final int FORMAT_VERSION = 1;
 
     private record Envelope(int formatVersion, JsonNode value) {}
@@ -18,21 +18,30 @@ final class RecordFile {
     private RecordFile() {}
 
     static void write(Path file, Object value) throws IOException {
-        String json = Json.MAPPER.writeValueAsString(new Envelope(FORMAT_VERSION, Json.MAPPER.valueToTree(value)));
+        write(file, FORMAT_VERSION, value);
+    }
+
+    /** Writes a file whose format has its own version, apart from that of the data directory. */
+    public static void write(Path file, int formatVersion, Object value) throws IOException {
+        String json = Json.MAPPER.writeValueAsString(new Envelope(formatVersion, Json.MAPPER.valueToTree(value)));
         DurableFiles.write(file, appendChecksum(json).getBytes(UTF_8));
     }
 
     /** @throws InvalidDiskException if the checksum is wrong; an unknown version is a plain {@link IOException} */
     static <T> T read(Path file, Class<T> type) throws IOException {
+        return read(file, FORMAT_VERSION, type);
+    }
+
+    public static <T> T read(Path file, int formatVersion, Class<T> type) throws IOException {
         String text = new String(Files.readAllBytes(file), UTF_8);
         String json = text.lines().findFirst().orElse("");
         if (!text.equals(appendChecksum(json))) {
             throw new InvalidDiskException(file + " fails its checksum");
         }
         Envelope envelope = Json.MAPPER.readValue(json, Envelope.class);
-        if (envelope.formatVersion() != FORMAT_VERSION) {
+        if (envelope.formatVersion() != formatVersion) {
             throw new IOException("%s has format version %d, but this release reads only version %d"
-                    .formatted(file, envelope.formatVersion(), FORMAT_VERSION));
+                    .formatted(file, envelope.formatVersion(), formatVersion));
         }
         return Json.MAPPER.treeToValue(envelope.value(), type);
     }

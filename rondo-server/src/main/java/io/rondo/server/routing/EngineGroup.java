@@ -23,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -119,6 +120,16 @@ public final class EngineGroup implements EngineTransport.Receiver {
         return supplyOnEachLoop(index -> function.apply(engines.get(index)));
     }
 
+    /** Passes each engine to {@code action} on its loop. */
+    public void runOnEach(Consumer<Engine> action) {
+        IntStream.range(0, loops.size()).forEach(index -> runOnLoop(index, action));
+    }
+
+    /** Passes the engine that owns {@code range} to {@code action} on its loop. */
+    public void runOnOwner(int range, Consumer<Engine> action) {
+        runOnLoop(Ranges.getLoopIndex(range, loops.size()), action);
+    }
+
     @Override
     public void deliver(int senderNodeId, int senderLoopIndex, int loopIndex, Message message) {
         long selectedLoops = loopIndex == Network.ROUTED ? router.selectLoops(message) : 1L << loopIndex;
@@ -146,6 +157,10 @@ public final class EngineGroup implements EngineTransport.Receiver {
 
     Engine getEngine(int loopIndex) {
         return engines.get(loopIndex);
+    }
+
+    private void runOnLoop(int loopIndex, Consumer<Engine> action) {
+        loops.get(loopIndex).execute(() -> action.accept(engines.get(loopIndex)));
     }
 
     private <T> CompletableFuture<List<T>> supplyOnEachLoop(IntFunction<T> task) {

@@ -1,0 +1,60 @@
+package io.rondo.cli.backup;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** Runs a task for many ranges, {@code parallelism} at a time, and reports to {@code progress}. */
+public record RangeRunner(int parallelism, PrintWriter progress) {
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
+
+    /** The work on one range. */
+    @FunctionalInterface
+    interface RangeTask {
+        void processRange(int range) throws IOException, InterruptedException;
+    }
+
+    /** The first failure interrupts the other tasks, and is thrown once they have ended. */
+    void runPhase(String phaseName, int rangeCount, RangeTask task) throws IOException, InterruptedException {
+        ExecutorService executor = Executors.newFixedThreadPool(parallelism);
+        try {
+            CompletionService<Integer> completions = new ExecutorCompletionService<>(executor);
+            for (int index = 0; index < rangeCount; index++) {
+                int range = index;
+                var _ = completions.submit(() -> {
+                    task.processRange(range);
+                    return range;
+                });
+            }
+            awaitCompletions(phaseName, rangeCount, completions);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+        } finally {
+            executor.shutdownNow();
+            executor.close();
+        }
+    }
+
+    private void awaitCompletions(String phaseName, int rangeCount, CompletionService<Integer> completions)
+            throws InterruptedException, ExecutionException {
+        long reportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
+        for (int finishedCount = 0; finishedCount < rangeCount; ) {
+            Future<Integer> finished = completions.poll(reportNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            if (finished != null) {
+                finished.get();
+                finishedCount++;
+            }
+            if (finishedCount == rangeCount || System.nanoTime() - reportNanos >= 0) {
+                progress.printf("%s: %d of %d ranges%n", phaseName, finishedCount, rangeCount);
+                reportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
+            }
+        }
+    }
+}

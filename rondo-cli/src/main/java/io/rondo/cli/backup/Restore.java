@@ -1,0 +1,108 @@
+package io.rondo.cli.backup;
+
+import io.rondo.cli.admin.AdminClient;
+import io.rondo.membership.state.Address;
+import io.rondo.protocol.backup.WriteBlocks;
+import io.rondo.protocol.row.Write;
+import io.rondo.server.admin.ClusterStatus;
+import io.rondo.server.backup.RestoreRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One restore. Each key is written with its final value alone, because a write that has timed out may still be applied
+ * after later ones. So requests can be repeated, and sent in any order.
+ */
+public final class Restore {
+    private static final int MAX_ROWS_PER_REQUEST = 1024;
+    private static final int MAX_BYTES_PER_REQUEST = 512 << 10;
+
+    private final AdminClient client;
+    private final Address contact;
+    private final Path directory;
+    private final RangeRunner runner;
+
+    public Restore(AdminClient client, Address contact, Path directory, RangeRunner runner) {
+        this.client = client;
+        this.contact = contact;
+        this.directory = directory;
+        this.runner = runner;
+    }
+
+    /** Checks the manifest and every file of the backup in {@code directory}, without a cluster. */
+    public static Manifest verifyBackup(Path directory, RangeRunner runner) throws IOException, InterruptedException {
+        Manifest manifest = Manifest.read(directory);
+        runner.runPhase("Verifying checksums", manifest.ranges().size(), range -> {
+            Manifest.RangeFiles files = manifest.ranges().get(range);
+            BlockFile.verifyDigest(Manifest.getRowFile(directory, range), files.rows());
+            BlockFile.verifyDigest(Manifest.getOutcomeFile(directory, range), files.outcomes());
+        });
+        return manifest;
+    }
+
+    public Manifest restoreBackup() throws IOException, InterruptedException {
+        Manifest manifest = verifyBackup(directory, runner);
+        List<Address> nodes = client.getClusterStatus(contact).nodes().stream()
+                .filter(ClusterStatus.Member::isUp)
+                .map(member -> new Address(member.address(), member.adminPort()))
+                .toList();
+        client.runOperation(contact, "restore/metadata", manifest.metadata());
+        try {
+            runner.runPhase("Restoring rows", manifest.ranges().size(), range -> restoreRange(range, nodes));
+        } catch (IOException e) {
+            throw new IOException(
+                    "the restore is incomplete; erase the cluster and restore again: " + e.getMessage(), e);
+        }
+        return manifest;
+    }
+
+    private void restoreRange(int range, List<Address> nodes) throws IOException, InterruptedException {
+        OutcomeOverlay overlay = new OutcomeOverlay();
+        BlockFile.readWrites(Manifest.getOutcomeFile(directory, range), overlay::addWrite);
+        RowSender sender = new RowSender(nodes, range);
+        BlockFile.readWrites(Manifest.getRowFile(directory, range), write -> {
+            if (write instanceof Write.Put row && !overlay.supersedesKey(row.key())) {
+                sender.addRow(row);
+            }
+        });
+        for (Map.Entry<byte[], byte[]> row : overlay.getRows().entrySet()) {
+            sender.addRow(new Write.Put(row.getKey(), row.getValue()));
+        }
+        sender.flushRows();
+    }
+
+    /** Sends batches of rows to the nodes in turn. */
+    private final class RowSender {
+        private final List<Address> nodes;
+        private final List<Write> rows = new ArrayList<>();
+        private int nodeIndex;
+        private long byteCount;
+
+        RowSender(List<Address> nodes, int nodeIndex) {
+            this.nodes = nodes;
+            this.nodeIndex = nodeIndex;
+        }
+
+        void addRow(Write.Put row) throws IOException, InterruptedException {
+            rows.add(row);
+            byteCount += row.key().length + row.value().length;
+            if (rows.size() >= MAX_ROWS_PER_REQUEST || byteCount >= MAX_BYTES_PER_REQUEST) {
+                flushRows();
+            }
+        }
+
+        void flushRows() throws IOException, InterruptedException {
+            if (!rows.isEmpty()) {
+                RestoreRequest request = new RestoreRequest(WriteBlocks.encode(rows));
+                Retries.runWithRetries(attemptIndex -> client.runOperation(
+                        nodes.get((nodeIndex + attemptIndex) % nodes.size()), "restore/rows", request));
+                nodeIndex++;
+                rows.clear();
+                byteCount = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Takes and restores backups, and defines their files. */
+package io.rondo.cli.backup;

@@ -1,0 +1,11 @@
+package io.rondo.protocol.backup;
+
+/**
+ * Asks a replica for the next chunk of a range.
+ *
+ * @param pointMicros {@link #NO_POINT} to read rows, or else the exclusive upper bound of the outcomes to read
+ * @param cursor empty for the first chunk, and then {@link BackupChunk#cursor}
+ */
+public record BackupRequest(long backupId, int range, long pointMicros, byte[] cursor) {
+    public static final long NO_POINT = 0;
+}

@@ -1,0 +1,188 @@
+package io.rondo.protocol.backup;
+
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.History;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves backups. The first request for a range's rows pins its history at the replica's completeness. The rows are read
+ * without a storage snapshot, so each reflects every transaction below the pin, and some later ones. Writes are blind, so
+ * replaying the outcomes from the pin up to any point above those later ones gives exactly the rows at that point.
+ *
+ * <p>Pins belong to a lease, which is only in memory. The limit on the journal's history overrides them.
+ */
+public final class BackupSource {
+    public static final long LEASE_MICROS = 60_000_000;
+
+    private static final int MAX_LEASES = 8;
+    private static final int MAX_OUTCOMES_PER_CHUNK = 4096;
+
+    private record Pin(RangeState range, long micros) {
+        boolean isValid() {
+            return range.isCurrent() && range.getHistory().getFloorMicros() <= micros;
+        }
+    }
+
+    private static final class Lease {
+        final Int2ObjectMap<Pin> pinsByRange = new Int2ObjectOpenHashMap<>();
+        Scheduler.Timer expiry = Scheduler.Timer.NONE;
+    }
+
+    private final Context context;
+    private final ReplicaState state;
+    private final Map<Long, Lease> leasesByBackupId = new LinkedHashMap<>();
+
+    public BackupSource(Context context, ReplicaState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    /** {@code request} names a data range of this engine. */
+    public void readChunk(BackupRequest request, Consumer<BackupChunk> callback) {
+        boolean isRowRequest = request.pointMicros() == BackupRequest.NO_POINT;
+        if (isRowRequest && request.cursor().length == 0) {
+            pinHistory(request.backupId(), request.range());
+        }
+        Lease lease = leasesByBackupId.get(request.backupId());
+        Pin pin = lease == null ? null : lease.pinsByRange.get(request.range());
+        if (pin == null || !pin.isValid() || !isCursorValid(request)) {
+            callback.accept(BackupChunk.createEmpty(BackupChunk.Status.UNAVAILABLE));
+        } else if (isRowRequest) {
+            readRows(pin.range(), request.cursor(), callback);
+        } else if (pin.range().getWatermarkMicros() < request.pointMicros()) {
+            requireBarrier(pin.range(), request.pointMicros());
+            callback.accept(BackupChunk.createEmpty(BackupChunk.Status.PENDING));
+        } else {
+            readOutcomes(pin, request, callback);
+        }
+    }
+
+    /** Extends the lease of {@code backupId}, if any, and has barriers pass {@code pointMicros} on its ranges. */
+    public void renewLease(long backupId, long pointMicros) {
+        Lease lease = leasesByBackupId.get(backupId);
+        if (lease != null) {
+            scheduleExpiry(backupId, lease);
+            lease.pinsByRange.values().forEach(pin -> requireBarrier(pin.range(), pointMicros));
+        }
+    }
+
+    public void releaseLease(long backupId) {
+        Lease lease = leasesByBackupId.remove(backupId);
+        if (lease != null) {
+            lease.expiry.cancel();
+            lease.pinsByRange.values().forEach(pin -> updatePinnedMicros(pin.range()));
+        }
+    }
+
+    private void pinHistory(long backupId, int rangeIndex) {
+        RangeState range = state.findRange(rangeIndex);
+        boolean hasCapacity = leasesByBackupId.size() < MAX_LEASES || leasesByBackupId.containsKey(backupId);
+        if (range != null && range.isCurrent() && hasCapacity) {
+            Lease lease = leasesByBackupId.computeIfAbsent(backupId, _ -> new Lease());
+            if (!lease.expiry.isScheduled()) {
+                scheduleExpiry(backupId, lease);
+            }
+            lease.pinsByRange.put(rangeIndex, new Pin(range, range.getCompleteMicros()));
+            updatePinnedMicros(range);
+        }
+    }
+
+    private void scheduleExpiry(long backupId, Lease lease) {
+        lease.expiry.cancel();
+        lease.expiry = context.getScheduler().schedule(LEASE_MICROS, () -> releaseLease(backupId));
+    }
+
+    private void updatePinnedMicros(RangeState range) {
+        long micros = History.NOT_PINNED;
+        for (Lease lease : leasesByBackupId.values()) {
+            Pin pin = lease.pinsByRange.get(range.getIndex());
+            micros = pin == null ? micros : Math.min(micros, pin.micros());
+        }
+        range.getHistory().setPinnedMicros(micros);
+    }
+
+    /** Limited to the clock, so that no request can move a fence, and thus later timestamps, into the future. */
+    private void requireBarrier(RangeState range, long pointMicros) {
+        state.requireBarrier(range, Math.min(pointMicros, context.getClusterMicros()));
+    }
+
+    /** The cursor of rows is the next key, and that of outcomes is the number already read. */
+    private boolean isCursorValid(BackupRequest request) {
+        byte[] cursor = request.cursor();
+        if (cursor.length == 0) {
+            return true;
+        }
+        return request.pointMicros() == BackupRequest.NO_POINT
+                ? cursor.length > Keys.TOKEN_LENGTH
+                        && cursor[Keys.TOKEN_LENGTH] != (byte) 0xFF
+                        && context.getRing().getRange(Keys.getToken(cursor)) == request.range()
+                : cursor.length == Integer.BYTES && cursor[0] >= 0;
+    }
+
+    private void readRows(RangeState range, byte[] cursor, Consumer<BackupChunk> callback) {
+        Ranges ranges = context.getRing().getRanges();
+        Span span = new Span(
+                cursor.length == 0 ? Keys.getTokenStart(ranges.getFirstToken(range.getIndex())) : cursor,
+                Keys.getTokenEnd(ranges.getLastToken(range.getIndex())),
+                false,
+                Span.UNLIMITED,
+                context.getSettings().chunkBytes());
+        state.readRows(range, List.of(span), pages -> {
+            if (pages == null) {
+                callback.accept(BackupChunk.createEmpty(BackupChunk.Status.UNAVAILABLE));
+                return;
+            }
+            Page page = pages.getFirst();
+            List<Write> rows = page.rows().stream()
+                    .<Write>map(row -> new Write.Put(row.key(), row.value()))
+                    .toList();
+            callback.accept(createChunk(
+                    range,
+                    rows,
+                    page.isTruncated() ? Keys.getSuccessor(rows.getLast().key()) : null));
+        });
+    }
+
+    /** The watermark has passed the point, so the history has all of these outcomes, and their indexes are final. */
+    private void readOutcomes(Pin pin, BackupRequest request, Consumer<BackupChunk> callback) {
+        LongList positions = pin.range().getHistory().getPositionsBetween(pin.micros(), request.pointMicros());
+        int outcomeCount = positions.size();
+        int startIndex = request.cursor().length == 0
+                ? 0
+                : Math.min(outcomeCount, ByteBuffer.wrap(request.cursor()).getInt());
+        int endIndex = Math.min(outcomeCount, startIndex + MAX_OUTCOMES_PER_CHUNK);
+        state.readApplied(positions.subList(startIndex, endIndex).toLongArray(), outcomes -> {
+            int nextIndex = startIndex + outcomes.size();
+            List<Write> writes = outcomes.stream()
+                    .flatMap(outcome -> outcome.effects().getFirst().writes().stream())
+                    .toList();
+            byte[] cursor = ByteBuffer.allocate(Integer.BYTES).putInt(nextIndex).array();
+            callback.accept(createChunk(pin.range(), writes, nextIndex < outcomeCount ? cursor : null));
+        });
+    }
+
+    private BackupChunk createChunk(RangeState range, List<Write> writes, byte @Nullable [] cursor) {
+        long appliedBoundMicros = Math.max(range.getCompleteMicros(), range.getAppliedBoundMicros());
+        return new BackupChunk(
+                cursor == null ? BackupChunk.Status.LAST : BackupChunk.Status.MORE,
+                WriteBlocks.encode(writes),
+                cursor == null ? new byte[0] : cursor,
+                Math.max(appliedBoundMicros, context.getClusterMicros()));
+    }
+}

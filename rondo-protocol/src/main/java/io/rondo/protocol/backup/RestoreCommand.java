@@ -1,0 +1,48 @@
+package io.rondo.protocol.backup;
+
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.CommandDecoder;
+import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/** Writes rows of a backup without reading. */
+public record RestoreCommand(List<Write> writes) implements Command {
+    private static final byte TAG = (byte) 0xF1;
+
+    /** Decodes this command, and passes on all others to {@code other}. */
+    public static CommandDecoder extendDecoder(CommandDecoder other) {
+        return encoded -> encoded.length == 0 || encoded[0] != TAG
+                ? other.decode(encoded)
+                : new RestoreCommand(WriteBlocks.decode(Arrays.copyOfRange(encoded, 1, encoded.length)));
+    }
+
+    @Override
+    public long[] getTokens() {
+        return writes.stream()
+                .mapToLong(write -> Keys.getToken(write.key()))
+                .distinct()
+                .toArray();
+    }
+
+    @Override
+    public List<Span> getReads() {
+        return List.of();
+    }
+
+    @Override
+    public byte[] execute(Workspace workspace, long timestampMicros) {
+        writes.forEach(workspace::write);
+        return new byte[0];
+    }
+
+    @Override
+    public byte[] encode() {
+        byte[] block = WriteBlocks.encode(writes);
+        return ByteBuffer.allocate(1 + block.length).put(TAG).put(block).array();
+    }
+}

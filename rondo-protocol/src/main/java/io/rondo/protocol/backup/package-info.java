@@ -1,0 +1,2 @@
+/** Reads ranges for a backup, and writes the rows of a restore. */
+package io.rondo.protocol.backup;

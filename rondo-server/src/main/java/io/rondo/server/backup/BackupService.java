@@ -1,0 +1,145 @@
+package io.rondo.server.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.membership.Membership;
+import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.state.AdminResult;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.Register;
+import io.rondo.protocol.backup.BackupChunk;
+import io.rondo.protocol.backup.BackupRequest;
+import io.rondo.protocol.backup.RestoreCommand;
+import io.rondo.protocol.backup.WriteBlocks;
+import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Write;
+import io.rondo.server.routing.EngineGroup;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+
+/** The operations of backup and restore on one node. They block, so they do not run on an event loop. Thread-safe. */
+public final class BackupService {
+    private static final long TIMEOUT_SECONDS = 30;
+    private static final int ROWS_PER_COMMAND = 64;
+
+    private final EngineGroup engines;
+    private final Database database;
+    private final Register schema;
+    private final Register roles;
+    private final Ranges ranges;
+    private final Clock clock;
+
+    public BackupService(EngineGroup engines, Database database, Membership membership) {
+        this.engines = engines;
+        this.database = database;
+        this.schema = membership.getRegister(RegisterName.SCHEMA);
+        this.roles = membership.getRegister(RegisterName.ROLES);
+        this.ranges = requireNonNull(membership.getState()).topology().ranges();
+        this.clock = membership.getClock();
+    }
+
+    /** Reads the registers linearizably. */
+    public BackupMetadata readMetadata() throws IOException {
+        byte[] schemaBytes = readRegister(schema).bytes();
+        byte[] roleBytes = readRegister(roles).bytes();
+        return new BackupMetadata(ranges.dataRangeCount(), clock.getClusterMicros(), schemaBytes, roleBytes);
+    }
+
+    public BackupChunk readChunk(BackupRequest request) throws IOException {
+        if (request.range() < 0 || request.range() >= ranges.dataRangeCount()) {
+            throw new IllegalArgumentException(
+                    "range must be from 0 to " + (ranges.dataRangeCount() - 1) + ": " + request.range());
+        }
+        CompletableFuture<BackupChunk> chunk = new CompletableFuture<>();
+        engines.runOnOwner(request.range(), engine -> engine.getBackupSource().readChunk(request, chunk::complete));
+        return awaitResult(chunk);
+    }
+
+    public AdminResult renewLease(LeaseRequest request) {
+        engines.runOnEach(engine -> engine.getBackupSource().renewLease(request.backupId(), request.pointMicros()));
+        return AdminResult.accept("renewed the lease");
+    }
+
+    public AdminResult releaseLease(LeaseRequest request) {
+        engines.runOnEach(engine -> engine.getBackupSource().releaseLease(request.backupId()));
+        return AdminResult.accept("released the lease");
+    }
+
+    /** Installs the schema if none was ever written, since rows carry its table IDs. Then installs the roles, if any. */
+    public AdminResult restoreMetadata(BackupMetadata metadata) throws IOException {
+        if (readRegister(schema).version() != 0
+                || (metadata.schema().length > 0 && !writeRegister(schema, 0, metadata.schema()))) {
+            return AdminResult.refuse("the cluster has or had a schema; restore into a newly created cluster");
+        }
+        if (metadata.roles().length > 0
+                && !writeRegister(roles, readRegister(roles).version(), metadata.roles())) {
+            return AdminResult.refuse("the cluster's roles changed during the restore");
+        }
+        return AdminResult.accept("restored the schema and the roles");
+    }
+
+    public AdminResult restoreRows(RestoreRequest request) throws IOException {
+        List<Write> rows = WriteBlocks.decode(request.rows());
+        if (!rows.stream().allMatch(BackupService::isDataRow)) {
+            throw new IllegalArgumentException("rows must contain only puts of keys in data ranges");
+        }
+        CompletableFuture<?>[] results = rows.stream()
+                .gather(Gatherers.windowFixed(ROWS_PER_COMMAND))
+                .map(batch -> BackupService.<byte[]>startRequest(
+                        callback -> database.submit(new RestoreCommand(batch), callback)))
+                .toArray(CompletableFuture<?>[]::new);
+        awaitResult(CompletableFuture.allOf(results).thenApply(_ -> true));
+        return AdminResult.accept("restored " + rows.size() + " rows");
+    }
+
+    private static boolean isDataRow(Write write) {
+        return write instanceof Write.Put
+                && write.key().length > Keys.TOKEN_LENGTH
+                && write.key()[Keys.TOKEN_LENGTH] != (byte) 0xFF
+                && Keys.getToken(write.key()) != Ranges.METADATA_TOKEN;
+    }
+
+    private static Register.Value readRegister(Register register) throws IOException {
+        return awaitResult(BackupService.<Register.Value>startRequest(register::refresh));
+    }
+
+    private static boolean writeRegister(Register register, long expectedVersion, byte[] bytes) throws IOException {
+        return awaitResult(BackupService.<Boolean>startRequest(
+                callback -> register.compareAndSet(expectedVersion, bytes, callback)));
+    }
+
+    private static <T> CompletableFuture<T> startRequest(Consumer<Callback<T>> request) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        request.accept(new Callback<>() {
+            @Override
+            public void onSuccess(T result) {
+                future.complete(result);
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                future.completeExceptionally(new IOException("the request failed with " + failure));
+            }
+        });
+        return future;
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> future) throws IOException {
+        try {
+            return future.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof IOException failure
+                    ? failure
+                    : new IOException("no result after " + TIMEOUT_SECONDS + " s", e);
+        }
+    }
+}
