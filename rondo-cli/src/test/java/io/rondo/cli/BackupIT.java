@@ -10,6 +10,8 @@ import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.cql.Statement;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
 import io.rondo.server.disk.RecordFile;
 import java.io.IOException;
@@ -35,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupIT {
+    private static final String SUBNET = "127.0.35";
     private static final int PLAYER_COUNT = 100;
     private static final int ITEMS_PER_TRADER = 20;
     private static final int TRADER_COUNT = 8;
@@ -62,7 +65,7 @@ class BackupIT {
     void backupDuringTradesAndNodeFailureRestoresIntoClusterOfAnotherSize(@TempDir Path directory) throws Exception {
         Path backup = directory.resolve("backup");
         List<Trade> earlierTrades;
-        try (TestCluster source = new TestCluster(directory.resolve("source"))) {
+        try (TestCluster source = new TestCluster(directory.resolve("source"), SUBNET)) {
             source.start("--nodes 3");
             try (CqlSession session = source.connect(1);
                     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -90,7 +93,7 @@ class BackupIT {
             assertRefused(createArguments("backup", source, backup), "is not empty");
             assertRefused(createArguments("restore", source, backup), "has or had a schema");
         }
-        try (TestCluster target = new TestCluster(directory.resolve("target"))) {
+        try (TestCluster target = new TestCluster(directory.resolve("target"), SUBNET)) {
             target.run("start --profile small --loops 1 --ranges 16 --nodes 4 --base-address " + target.getHost(1));
             checkDamagedBackupsAreRefused(target, backup);
             // This succeeds only if no refused restore has written the schema, which precedes all rows.
@@ -194,7 +197,10 @@ class BackupIT {
             session.execute("INSERT INTO game.inventory (player, item, trade_count) VALUES (0, ?, 0)", item);
         }
         for (int index = 0; index < BLOB_COUNT; index++) {
-            session.execute("INSERT INTO game.blobs (k, c, value) VALUES (0, ?, ?)", index, createBlob(index));
+            executeWithRetries(
+                    session,
+                    SimpleStatement.newInstance(
+                            "INSERT INTO game.blobs (k, c, value) VALUES (0, ?, ?)", index, createBlob(index)));
         }
     }
 
@@ -229,15 +235,19 @@ class BackupIT {
                     .setLong("seller", trade.seller())
                     .setLong("buyer", trade.buyer())
                     .setLong("price", trade.price());
-            // The request ID makes a retry safe while a node fails.
-            await().atMost(TestCluster.TIMEOUT)
-                    .pollInSameThread()
-                    .pollDelay(Duration.ZERO)
-                    .ignoreExceptionsInstanceOf(DriverException.class)
-                    .until(() -> session.execute(bound) != null);
+            executeWithRetries(session, bound);
             owners[index] = buyer;
             trades.add(trade);
         }
+    }
+
+    /** Repeats the idempotent {@code statement} while a node fails, or refuses writes after a large one. */
+    private static void executeWithRetries(CqlSession session, Statement<?> statement) {
+        await().atMost(TestCluster.TIMEOUT)
+                .pollInSameThread()
+                .pollDelay(Duration.ZERO)
+                .ignoreExceptionsInstanceOf(DriverException.class)
+                .untilAsserted(() -> session.execute(statement));
     }
 
     private static String readStatus(CqlSession session, UUID requestId, long player) {

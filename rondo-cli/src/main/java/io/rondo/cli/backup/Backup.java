@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
@@ -74,6 +75,8 @@ public final class Backup {
     }
 
     public Manifest writeBackup() throws IOException, InterruptedException {
+        // Without retries, so that a wrong host or credential fails at once.
+        UUID clusterId = client.getClusterStatus(contact).clusterId();
         Ranges ranges = new Ranges(readMetadata().dataRangeCount());
         createDirectory();
         try (ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor()) {
@@ -83,7 +86,7 @@ public final class Backup {
                     RENEWAL_INTERVAL_MICROS,
                     TimeUnit.MICROSECONDS);
             for (int attempt = 1; ; attempt++) {
-                Optional<Manifest> manifest = runAttempt(ranges, attempt);
+                Optional<Manifest> manifest = runAttempt(clusterId, ranges, attempt);
                 if (manifest.isPresent()) {
                     manifest.get().write(directory);
                     return manifest.get();
@@ -110,7 +113,8 @@ public final class Backup {
         }
     }
 
-    private Optional<Manifest> runAttempt(Ranges ranges, int attempt) throws IOException, InterruptedException {
+    private Optional<Manifest> runAttempt(UUID clusterId, Ranges ranges, int attempt)
+            throws IOException, InterruptedException {
         int rangeCount = ranges.dataRangeCount();
         ClusterStatus cluster = client.getClusterStatus(contact);
         RingStatus ring = client.getRing(contact);
@@ -147,7 +151,7 @@ public final class Backup {
             lastFailure = "the schema or the roles changed while the outcomes were copied";
             return Optional.empty();
         }
-        return Optional.of(new Manifest(cluster.clusterId(), pointMicros, metadata, List.copyOf(files.values())));
+        return Optional.of(new Manifest(clusterId, pointMicros, metadata, List.copyOf(files.values())));
     }
 
     /** The live replicas of {@code token} that no move is adding or removing, or if there is none, the other live ones. */

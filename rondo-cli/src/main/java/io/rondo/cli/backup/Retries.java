@@ -3,10 +3,10 @@ package io.rondo.cli.backup;
 import java.io.IOException;
 import java.time.Duration;
 
-/** Repeats idempotent requests, which can time out on a busy cluster. */
+/** Repeats idempotent requests, which a busy cluster can refuse or let time out, with 43 s of delays in all. */
 final class Retries {
-    private static final int MAX_ATTEMPTS = 8;
-    private static final Duration DELAY_INCREMENT = Duration.ofMillis(250);
+    private static final int MAX_ATTEMPTS = 30;
+    private static final Duration DELAY_INCREMENT = Duration.ofMillis(100);
 
     /** One attempt of a request. The first has {@code attemptIndex} 0. */
     @FunctionalInterface

@@ -87,7 +87,8 @@ public final class BackupService {
         return AdminResult.accept("restored the schema and the roles");
     }
 
-    public AdminResult restoreRows(RestoreRequest request) throws IOException {
+    /** A failure is a refusal, since overload is expected. Some of the rows may have been written. */
+    public AdminResult restoreRows(RestoreRequest request) {
         List<Write> rows = WriteBlocks.decode(request.rows());
         if (!rows.stream().allMatch(BackupService::isDataRow)) {
             throw new IllegalArgumentException("rows must contain only puts of keys in data ranges");
@@ -97,7 +98,11 @@ public final class BackupService {
                 .map(batch -> BackupService.<byte[]>startRequest(
                         callback -> database.submit(new RestoreCommand(batch), callback)))
                 .toArray(CompletableFuture<?>[]::new);
-        awaitResult(CompletableFuture.allOf(results).thenApply(_ -> true));
+        try {
+            awaitResult(CompletableFuture.allOf(results).thenApply(_ -> true));
+        } catch (IOException e) {
+            return AdminResult.refuse(String.valueOf(e.getMessage()));
+        }
         return AdminResult.accept("restored " + rows.size() + " rows");
     }
 
