@@ -66,7 +66,8 @@ class BackupIT {
         Path backup = directory.resolve("backup");
         List<Trade> earlierTrades;
         try (TestCluster source = new TestCluster(directory.resolve("source"), SUBNET)) {
-            source.start("--nodes 3");
+            // The default, since the small profile retains only a few seconds of these trades.
+            source.start("--nodes 3 --set history_bytes=2GiB");
             try (CqlSession session = source.connect(1);
                     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
                 createRows(session);
@@ -190,6 +191,8 @@ class BackupIT {
         session.execute(
                 "CREATE TABLE game.inventory (player bigint, item int, trade_count int, PRIMARY KEY (player, item))");
         session.execute("CREATE TABLE game.blobs (k int, c int, value blob, PRIMARY KEY (k, c))");
+        // This changes the table ID, and raises the schema fence above the restored register's version.
+        session.execute("TRUNCATE game.blobs");
         for (long player = 0; player < PLAYER_COUNT; player++) {
             session.execute("INSERT INTO game.wallets (player, coins) VALUES (?, ?)", player, INITIAL_COINS);
         }

@@ -92,6 +92,7 @@ class SecurityIT {
                         .output())
                 .contains("pass --tls-directory");
         assertThat(getAnonymously("/admin/status")).isEqualTo(403);
+        assertThat(getAnonymously("/admin/backup/metadata")).isEqualTo(403);
         assertThat(getAnonymously("/metrics")).isEqualTo(200);
     }
 

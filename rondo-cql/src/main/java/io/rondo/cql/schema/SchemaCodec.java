@@ -37,6 +37,18 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         return reader.readLong();
     }
 
+    /** The stored schema {@code bytes} without its fence, for a cluster whose register versions start again. */
+    public static byte[] resetFenceVersion(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        StoredValue.checkFormatVersion(reader, FORMAT_VERSION);
+        reader.readLong();
+        return new ByteWriter(bytes.length)
+                .writeByte(FORMAT_VERSION)
+                .writeLong(Schema.EMPTY.fenceVersion())
+                .writeRaw(reader.readRaw(reader.getRemaining()))
+                .toArray();
+    }
+
     @Override
     public int getFormatVersion() {
         return FORMAT_VERSION;

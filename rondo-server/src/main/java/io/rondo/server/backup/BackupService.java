@@ -2,6 +2,7 @@ package io.rondo.server.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.state.AdminResult;
@@ -77,7 +78,8 @@ public final class BackupService {
     /** Installs the schema if none was ever written, since rows carry its table IDs. Then installs the roles, if any. */
     public AdminResult restoreMetadata(BackupMetadata metadata) throws IOException {
         if (readRegister(schema).version() != 0
-                || (metadata.schema().length > 0 && !writeRegister(schema, 0, metadata.schema()))) {
+                || (metadata.schema().length > 0
+                        && !writeRegister(schema, 0, SchemaCodec.resetFenceVersion(metadata.schema())))) {
             return AdminResult.refuse("the cluster has or had a schema; restore into a newly created cluster");
         }
         if (metadata.roles().length > 0
