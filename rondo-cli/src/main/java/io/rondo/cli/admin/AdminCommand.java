@@ -204,10 +204,7 @@ public final class AdminCommand {
     }
 
     private void printManifest(String action, Manifest manifest) {
-        getOutput()
-                .printf(
-                        "%s %d bytes of cluster %s as of %s%n",
-                        action, manifest.getByteCount(), manifest.clusterId(), manifest.getPoint());
+        getOutput().println(action + " " + manifest.formatSummary());
     }
 
     private void printLosses(List<LossReport.RangeLoss> losses) {

@@ -26,14 +26,12 @@ public record Manifest(UUID clusterId, long pointMicros, BackupMetadata metadata
     /** The files of one range. Its state at the point is {@code rows} with {@code outcomes} applied in order. */
     public record RangeFiles(FileDigest rows, FileDigest outcomes) {}
 
-    public Instant getPoint() {
-        return Instant.EPOCH.plus(pointMicros, ChronoUnit.MICROS);
-    }
-
-    public long getByteCount() {
-        return ranges.stream()
+    public String formatSummary() {
+        long byteCount = ranges.stream()
                 .mapToLong(files -> files.rows().byteCount() + files.outcomes().byteCount())
                 .sum();
+        return "%d bytes of cluster %s as of %s"
+                .formatted(byteCount, clusterId, Instant.EPOCH.plus(pointMicros, ChronoUnit.MICROS));
     }
 
     static Manifest read(Path directory) throws IOException {
