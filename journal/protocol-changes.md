@@ -74,3 +74,11 @@ Ruling transactions out had a cost that the simulator's checks did not see, beca
 whose clock was behind a remote range's completeness got `Invalidate`, learned no fence, and retried at once with the same
 low timestamp. Nobody told the transaction's other tokens, where 1,100 dead transactions piled up and blocked trades for
 20 s. The replica now sends the fence too, the coordinator broadcasts every invalidation, and a second retry waits 5 ms.
+
+## Wrong: a notice reply with only the undecided transactions
+
+The model's reply lists every witnessed transaction of the older incarnations. The engine left out the decided ones, on the
+argument that a majority has witnessed those anyway. One simulator seed in 100,000 broke visibility. A proposes x and loses its
+vote. C votes for a later y without knowing x. B and C recover x at `t0`, counting A's implicit yes. A restarts, hears nothing
+of x, and votes for y, which commits on the votes of C and A without x. The argument missed that C's vote was older than its
+acceptance. The reply now lists committed transactions too. It also carries the watermark, because the same holds once x is evicted.

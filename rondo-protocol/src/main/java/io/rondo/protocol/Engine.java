@@ -114,8 +114,8 @@ public final class Engine implements Database {
     public Engine(Host host, Settings settings, Topology topology) {
         context = new Context(host, settings, topology, this::dispatch);
         state = new ReplicaState(context);
-        handshake = new RestartHandshake(context, state);
         watermarks = new Watermarks(context, state);
+        handshake = new RestartHandshake(context, state, watermarks);
         decisions = new DecisionSource(context, state);
         acceptor = new Acceptor(context, state, handshake, decisions);
         replicator = new OutcomeReplicator(context);

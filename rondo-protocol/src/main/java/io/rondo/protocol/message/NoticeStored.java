@@ -6,18 +6,20 @@ import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.TxnRef;
 import java.util.List;
 
-/** The answer to {@link RestartNotice}, with the undecided transactions of the older incarnations. */
-public record NoticeStored(int range, int incarnation, List<TxnRef> undecided)
+/** The answer to {@link RestartNotice}, with the transactions of the older incarnations: those in memory, and a watermark for the rest. */
+public record NoticeStored(int range, int incarnation, long watermarkMicros, List<TxnRef> witnessed)
         implements Message.Reply, Message.Durable {
 
     @Override
     public void writeTo(ByteBuf buffer) {
         buffer.writeInt(range);
         buffer.writeInt(incarnation);
-        Wire.writeList(buffer, undecided, TxnCodec::writeRef);
+        buffer.writeLong(watermarkMicros);
+        Wire.writeList(buffer, witnessed, TxnCodec::writeRef);
     }
 
     static NoticeStored readFrom(ByteBuf buffer) {
-        return new NoticeStored(buffer.readInt(), buffer.readInt(), Wire.readList(buffer, TxnCodec::readRef));
+        return new NoticeStored(
+                buffer.readInt(), buffer.readInt(), buffer.readLong(), Wire.readList(buffer, TxnCodec::readRef));
     }
 }

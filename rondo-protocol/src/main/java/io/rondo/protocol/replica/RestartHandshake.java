@@ -2,6 +2,7 @@ package io.rondo.protocol.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.RestartNotice;
@@ -41,6 +42,7 @@ public final class RestartHandshake {
 
     private final Context context;
     private final ReplicaState state;
+    private final Watermarks watermarks;
     private final @Nullable Handshake[] handshakes;
     /** By range, the shards last found ready. */
     private final @Nullable Shards[] readyShards;
@@ -48,7 +50,8 @@ public final class RestartHandshake {
     private Scheduler.Timer retry = Scheduler.Timer.NONE;
     private int attemptCount;
 
-    public RestartHandshake(Context context, ReplicaState state) {
+    public RestartHandshake(Context context, ReplicaState state, Watermarks watermarks) {
+        this.watermarks = watermarks;
         this.context = context;
         this.state = state;
         this.handshakes = new Handshake[context.getRing().getRanges().getCount()];
@@ -101,12 +104,18 @@ public final class RestartHandshake {
         if (stored == null || stored.incarnation() < notice.incarnation()) {
             state.saveNotice(range, notice);
         }
-        List<TxnRef> undecided = range.getEntries().stream()
+        // Committed ones too: a recovery may have counted the lost vote, and a later vote must not omit the
+        // transaction.
+        List<TxnRef> witnessed = range.getEntries().stream()
                 .filter(entry -> notice.supersedes(entry.getTxn().getId())
-                        && !entry.getTxn().isDecided())
+                        && !entry.getTxn().isInvalid())
                 .map(Entry::toRef)
                 .toList();
-        context.getOutbox().send(sender, new NoticeStored(range.getIndex(), notice.incarnation(), undecided));
+        context.getOutbox()
+                .send(
+                        sender,
+                        new NoticeStored(
+                                range.getIndex(), notice.incarnation(), range.getWatermarkMicros(), witnessed));
     }
 
     public void onNoticeStored(Address sender, NoticeStored reply) {
@@ -114,7 +123,11 @@ public final class RestartHandshake {
         if (handshake == null || reply.incarnation() != context.getHost().incarnation()) {
             return;
         }
-        for (TxnRef ref : reply.undecided()) {
+        RangeState range = state.findRange(reply.range());
+        if (range != null) {
+            watermarks.adopt(range, reply.watermarkMicros());
+        }
+        for (TxnRef ref : reply.witnessed()) {
             TxnState txn = state.witnessHeld(ref.id(), new long[] {ref.token()});
             if (txn != null && !txn.isDecided()) {
                 context.count(Event.NOTICE_RETURNED);

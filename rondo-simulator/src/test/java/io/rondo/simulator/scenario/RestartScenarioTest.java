@@ -75,6 +75,23 @@ class RestartScenarioTest {
         scenario.finish();
     }
 
+    /** Node 3 votes for its own write before it learns of the lost one, so only node 1 can supply that dependency. */
+    @Test
+    void restartedNodeWitnessesWhatItsPeersHaveRecovered() {
+        scenario.loseCoordinatorVote();
+        scenario.block(ofType(PreAccept.class).and(sentTo(2)));
+        scenario.block(packet ->
+                packet.message() instanceof Recover recover && recover.id().getNodeId() == 3);
+        scenario.block(decisions().and(sentTo(1)));
+        scenario.append(3, TOKEN_A);
+        scenario.read(2, TOKEN_A);
+        scenario.runUntil(() -> scenario.getEventCount(Event.RECOVERY_FOUND_YES_MAJORITY) > 0);
+        scenario.runFor(10 * MILLISECOND);
+        scenario.restart(1);
+        scenario.runUntil(() -> scenario.getEventCount(Event.COMMIT_QUORUM) > 0);
+        scenario.finish();
+    }
+
     @Test
     void noticeDisownsVoteLostTwoIncarnationsAgo() {
         scenario.loseCoordinatorVote();
