@@ -81,7 +81,7 @@ class RestartScenarioTest {
         scenario.loseCoordinatorVote();
         scenario.block(ofType(PreAccept.class).and(sentTo(2)));
         scenario.block(packet ->
-                packet.message() instanceof Recover recover && recover.id().getNodeId() == 3);
+                packet.payload() instanceof Recover recover && recover.id().getNodeId() == 3);
         scenario.block(decisions().and(sentTo(1)));
         scenario.append(3, TOKEN_A);
         scenario.read(2, TOKEN_A);
