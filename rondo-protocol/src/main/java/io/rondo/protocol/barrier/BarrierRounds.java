@@ -146,11 +146,13 @@ public final class BarrierRounds {
                 shards.voters().indexOf(context.getNodeId()) + range.getIndex(),
                 shards.voters().size());
         double intervals = isUndrained ? 0.1 : range.getEntries().size() < BUSY_ENTRY_COUNT ? 3 : 1;
-        double baseMicros = Math.max(
-                intervals * context.getSettings().barrierIntervalMicros(),
-                4.0 * context.getPeers().getTimeoutMicros(shards));
+        double jitter = context.getHost().random().nextDouble(0.5);
+        double staggeredMicros =
+                intervals * context.getSettings().barrierIntervalMicros() * (0.75 * (1 + rank) + jitter);
+        // A round must have time to finish. The rank does not multiply that, since an idle engine's timeouts can be
+        // outdated.
         return (long)
-                (baseMicros * (0.75 * (1 + rank) + context.getHost().random().nextDouble(0.5)));
+                Math.max(staggeredMicros, 4 * (1 + jitter) * context.getPeers().getTimeoutMicros(shards));
     }
 
     private void startRound(RangeState range, Schedule schedule, boolean isUndrained) {
