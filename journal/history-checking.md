@@ -63,3 +63,12 @@ All on a machine with a load average of 60 to 100 on 16 to 32 cores, which turne
 - A timeout for each request of the final audit let a collapsed cluster, which still answered now and then, hold a run for
   over six minutes. The audit now has one deadline.
 - Set-up took 12 s, mostly the driver's one-second schema refresh after each table. With that off during set-up, it takes 2 to 3 s.
+
+## Open: write timeouts after a restart during clock jumps
+
+At commit `3d1aac5`, `verify --scenario ring --seed 7302` failed `AVAILABILITY`: 69 of 5,752 requests with a majority got
+`WriteTimeout` or `Overloaded`, against a tolerance of 1%. No answer was wrong. Node 3 restarted while the clocks of all zones
+jumped by up to 5 s, and its cluster time was then about 2.6 s ahead. Slewing at 10% left it 0.67 s ahead 20 s later, when every
+other node was on time. Writes through the other nodes timed out until the end of the run, and nearly half of them took the
+slow path, against 4% through node 3. The likely cause is that node's fences and timestamps. That is not confirmed, and two joins and a
+pause overlapped the start of the failures.
