@@ -70,5 +70,6 @@ At commit `3d1aac5`, `verify --scenario ring --seed 7302` failed `AVAILABILITY`:
 `WriteTimeout` or `Overloaded`, against a tolerance of 1%. No answer was wrong. Node 3 restarted while the clocks of all zones
 jumped by up to 5 s, and its cluster time was then about 2.6 s ahead. Slewing at 10% left it 0.67 s ahead 20 s later, when every
 other node was on time. Writes through the other nodes timed out until the end of the run, and nearly half of them took the
-slow path, against 4% through node 3. The likely cause is that node's fences and timestamps. That is not confirmed, and two joins and a
-pause overlapped the start of the failures.
+slow path, against 4% through node 3. It needs no ring change: on six nodes, run `cluster skew --all --ms=3000`,
+`cluster restart --node 3` and `cluster heal`, and then `verify --hosts H,... --seconds 12`. That gave 49 timeouts among 10,355
+requests, none through node 3, against none with `--ms=0` (one run each). Which rule makes the writes wait is not known.
