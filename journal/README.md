@@ -17,15 +17,17 @@ versions are measured against it.
 - [Checking client histories](history-checking.md)
 - [CPU per operation, and the tail below saturation](hot-path.md)
 - [The load generator](load-generator.md)
+- [Measurements](measurements.md)
 - [Where the engine departs from the model-checked protocol](protocol-changes.md)
 - [Assigning ranges to nodes, and telling drivers](range-assignment.md)
 - [Rebuilding a range from one survivor](range-recovery.md)
-- [The rate of streaming to a joiner](streaming-rate.md)
-- [A node that resumes after a pause](resumed-node.md)
 - [Outcomes of request IDs](request-outcomes.md)
+- [A node that resumes after a pause](resumed-node.md)
 - [Detecting a rolled-back disk](rollback-detection.md)
 - [Rows and commands](row-format.md)
 - [What stands between an event loop and RocksDB](row-store.md)
 - [Schema changes, DROP and TRUNCATE](schema-changes.md)
+- [Runs on separate machines](separate-machines.md)
 - [The simulator](simulator.md)
+- [The rate of streaming to a joiner](streaming-rate.md)
 - [The journal's layout and its way to the disk](write-ahead-log.md)
