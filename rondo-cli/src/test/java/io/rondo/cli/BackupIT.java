@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupIT {
-    private static final String SUBNET = "127.0.35";
     private static final int PLAYER_COUNT = 100;
     private static final int ITEMS_PER_TRADER = 20;
     private static final int TRADER_COUNT = 8;
@@ -65,7 +64,7 @@ class BackupIT {
     void backupDuringTradesAndNodeFailureRestoresIntoClusterOfAnotherSize(@TempDir Path directory) throws Exception {
         Path backup = directory.resolve("backup");
         List<Trade> earlierTrades;
-        try (TestCluster source = new TestCluster(directory.resolve("source"), SUBNET)) {
+        try (TestCluster source = new TestCluster(directory.resolve("source"))) {
             // The default, since the small profile retains only a few seconds of these trades.
             source.start("--nodes 3 --set history_bytes=2GiB");
             try (CqlSession session = source.connect(1);
@@ -94,7 +93,7 @@ class BackupIT {
             assertRefused(createArguments("backup", source, backup), "is not empty");
             assertRefused(createArguments("restore", source, backup), "has or had a schema");
         }
-        try (TestCluster target = new TestCluster(directory.resolve("target"), SUBNET)) {
+        try (TestCluster target = new TestCluster(directory.resolve("target"))) {
             target.run("start --profile small --loops 1 --ranges 16 --nodes 4 --base-address " + target.getHost(1));
             checkDamagedBackupsAreRefused(target, backup);
             // This succeeds only if no refused restore has written the schema, which precedes all rows.

@@ -54,7 +54,7 @@ class RecoverRangeIT {
     @ParameterizedTest
     @ValueSource(ints = {3, 6})
     void rangesContinueFromSurvivorAndRegrow(int nodeCount) throws IOException {
-        try (TestCluster cluster = new TestCluster(directory, "127.0.31")) {
+        try (TestCluster cluster = new TestCluster(directory)) {
             cluster.start("--nodes " + nodeCount + " --set scrub_interval_ms=20");
             try (CqlSession session = cluster.connect(3);
                     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -22,7 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A local cluster for one test, on a block of loopback addresses that no concurrent test run uses. */
+/** A local cluster for one test, on a loopback subnet that no concurrent test uses. */
 public final class TestCluster implements AutoCloseable {
     public record CommandResult(int exitCode, String out, String err) {
         /** The text of both streams. */
@@ -33,23 +33,16 @@ public final class TestCluster implements AutoCloseable {
 
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-    private static final int BLOCK_LENGTH = 8;
-    private static final int FIRST_OCTET = 128;
+    private static final int FIRST_SUBNET_OCTET = 128;
+    private static final int LAST_SUBNET_OCTET = 255;
     private static final int RESERVATION_PORT = 7001;
 
     private final Path directory;
-    private final String subnet;
     private final ServerSocket reservation;
 
     public TestCluster(Path directory) throws IOException {
-        this(directory, "127.0.14");
-    }
-
-    /** @param subnet the first three octets of the addresses of the nodes */
-    TestCluster(Path directory, String subnet) throws IOException {
-        this.subnet = subnet;
         this.directory = directory;
-        reservation = reserveAddresses(subnet);
+        reservation = reserveSubnet();
     }
 
     public static CommandResult runRondo(String... arguments) {
@@ -88,7 +81,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public String getHost(int nodeNumber) {
-        return subnet + "." + (Byte.toUnsignedInt(reservation.getInetAddress().getAddress()[3]) + nodeNumber - 1);
+        return formatHost(Byte.toUnsignedInt(reservation.getInetAddress().getAddress()[2]), nodeNumber);
     }
 
     Address getAdminAddress(int nodeNumber) {
@@ -136,12 +129,17 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
-    private static ServerSocket reserveAddresses(String subnet) throws IOException {
-        for (int octet = FIRST_OCTET; ; octet += BLOCK_LENGTH) {
+    private static String formatHost(int subnetOctet, int nodeNumber) {
+        return "127.0." + subnetOctet + "." + nodeNumber;
+    }
+
+    /** A listening socket is a lock that all processes see, and that ends with its process. */
+    private static ServerSocket reserveSubnet() throws IOException {
+        for (int octet = FIRST_SUBNET_OCTET; ; octet++) {
             try {
-                return new ServerSocket(RESERVATION_PORT, 1, InetAddress.ofLiteral(subnet + "." + octet));
+                return new ServerSocket(RESERVATION_PORT, 1, InetAddress.ofLiteral(formatHost(octet, 1)));
             } catch (BindException e) {
-                if (octet + 2 * BLOCK_LENGTH > 255) {
+                if (octet == LAST_SUBNET_OCTET) {
                     throw e;
                 }
             }
