@@ -11,7 +11,11 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import io.rondo.storage.DurableFiles;
 import java.io.File;
+import java.nio.file.CopyOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.util.List;
@@ -61,6 +65,16 @@ class ArchitectureTest {
     void protocolAndMembershipHaveNoIoThreadClockOrRandomSource() {
         forbidSideEffects("protocol").check(CLASSES);
         forbidSideEffects("membership").check(CLASSES);
+    }
+
+    @Test
+    void filesAreRenamedOnlyAfterASync() {
+        noClasses()
+                .that()
+                .doNotBelongToAnyOf(DurableFiles.class)
+                .should()
+                .callMethod(Files.class, "move", Path.class, Path.class, CopyOption[].class)
+                .check(CLASSES);
     }
 
     @Test

@@ -77,8 +77,8 @@ public final class Storage implements Closeable {
         Path journalDirectory = options.dataDirectory().resolve(JOURNAL_DIRECTORY);
         Path rowsDirectory = options.dataDirectory().resolve(ROWS_DIRECTORY);
         boolean isNew = !exists(options.dataDirectory());
-        DiskDirectory.createDirectories(rowsDirectory);
-        DiskDirectory.createDirectories(journalDirectory);
+        DurableFiles.createDirectories(rowsDirectory);
+        DurableFiles.createDirectories(journalDirectory);
         // A copy in the temporary directory would be left behind by every process that is killed.
         NativeLibraryLoader.getInstance().loadLibrary(options.dataDirectory().toString());
         RocksDB.loadLibrary();

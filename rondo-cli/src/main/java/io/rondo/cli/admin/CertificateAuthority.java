@@ -1,7 +1,10 @@
 package io.rondo.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.util.NetUtil;
 import io.rondo.server.security.TlsContexts;
+import io.rondo.storage.DurableFiles;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -162,11 +165,14 @@ final class CertificateAuthority {
     }
 
     private static void writePem(Path file, Object object) throws IOException {
-        Files.createDirectories(
-                file.getParent(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        DurableFiles.createDirectories(
+                requireNonNull(file.getParent()),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
             writer.writeObject(object);
         }
+        DurableFiles.sync(file);
+        DurableFiles.syncParent(file);
     }
 }

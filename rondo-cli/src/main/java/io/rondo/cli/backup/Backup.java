@@ -12,6 +12,7 @@ import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.admin.RingStatus;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.LeaseRequest;
+import io.rondo.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,7 +105,7 @@ public final class Backup {
 
     /** Only the owner may read a new directory, because it holds every row and the password hashes. */
     private void createDirectory() throws IOException {
-        Files.createDirectories(
+        DurableFiles.createDirectories(
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         try (Stream<Path> files = Files.list(directory)) {
             if (files.findAny().isPresent()) {

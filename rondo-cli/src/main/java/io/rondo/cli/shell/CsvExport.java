@@ -8,12 +8,12 @@ import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import io.rondo.cli.CommandException;
 import io.rondo.cql.syntax.CopyStatement;
+import io.rondo.storage.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVPrinter;
@@ -51,7 +51,7 @@ final class CsvExport {
             try (CSVPrinter printer = options.format().print(partialFile, options.encoding())) {
                 writeRows(printer, progress);
             }
-            Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.move(partialFile, file);
             progress.report();
         } catch (CharacterCodingException e) {
             throw new CommandException(

@@ -3,6 +3,7 @@ package io.rondo.server.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rondo.membership.host.FileStore;
+import io.rondo.storage.DurableFiles;
 import io.rondo.storage.Storage;
 import java.io.Closeable;
 import java.io.IOException;

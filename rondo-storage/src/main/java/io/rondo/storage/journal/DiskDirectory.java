@@ -1,18 +1,15 @@
 package io.rondo.storage.journal;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.rondo.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -32,22 +29,6 @@ public final class DiskDirectory implements JournalDirectory {
         return Files.exists(directory.resolve(Manifest.FILE_NAME));
     }
 
-    /** Creates {@code directory} and its missing ancestors durably. */
-    public static void createDirectories(Path directory) throws IOException {
-        Path parent = directory.toAbsolutePath().getParent();
-        if (parent != null && !Files.isDirectory(directory)) {
-            createDirectories(parent);
-            Files.createDirectories(directory);
-            syncDirectory(parent);
-        }
-    }
-
-    private static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, READ)) {
-            channel.force(true);
-        }
-    }
-
     @Override
     public List<String> listFiles() throws IOException {
         try (Stream<Path> files = Files.list(path)) {
@@ -65,7 +46,7 @@ public final class DiskDirectory implements JournalDirectory {
                 file.write(offset, zeros.clear().limit(Math.min(zeros.capacity(), sizeBytes - offset)));
                 file.sync();
             }
-            syncDirectory(path);
+            DurableFiles.sync(path);
             return file;
         } catch (IOException e) {
             file.close();
@@ -90,9 +71,6 @@ public final class DiskDirectory implements JournalDirectory {
 
     @Override
     public void replaceFile(String name, byte[] contents) throws IOException {
-        Path temporaryFile = path.resolve(name + ".tmp");
-        Files.write(temporaryFile, contents, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-        Files.move(temporaryFile, path.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-        syncDirectory(path);
+        DurableFiles.write(path.resolve(name), contents);
     }
 }

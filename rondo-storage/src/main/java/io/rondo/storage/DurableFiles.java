@@ -1,0 +1,57 @@
+package io.rondo.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+
+/** File operations that survive a power loss once they return. */
+public final class DurableFiles {
+    private DurableFiles() {}
+
+    /** Replaces {@code file} atomically. */
+    public static void write(Path file, byte[] contents) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        Files.write(temporaryFile, contents);
+        move(temporaryFile, file);
+    }
+
+    /** Renames atomically. The contents are synced first, because the new name could otherwise reach the disk alone. */
+    public static void move(Path source, Path target) throws IOException {
+        sync(source);
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        syncParent(target);
+        if (!getParent(source).equals(getParent(target))) {
+            syncParent(source);
+        }
+    }
+
+    /** Creates {@code directory} and its missing ancestors, each with {@code attributes}. */
+    public static void createDirectories(Path directory, FileAttribute<?>... attributes) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            createDirectories(getParent(directory), attributes);
+            Files.createDirectories(directory, attributes);
+            syncParent(directory);
+        }
+    }
+
+    /** Makes the directory entry of {@code path} durable, which syncing the file itself does not. */
+    public static void syncParent(Path path) throws IOException {
+        sync(getParent(path));
+    }
+
+    /** Makes the contents of a file or directory durable. */
+    public static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    private static Path getParent(Path path) {
+        return requireNonNull(path.toAbsolutePath().getParent());
+    }
+}
