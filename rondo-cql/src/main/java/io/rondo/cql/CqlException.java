@@ -53,10 +53,6 @@ public class CqlException extends RuntimeException {
         return new CqlException(ErrorCode.AUTH_ERROR, message);
     }
 
-    public static CqlException truncateError(String message) {
-        return new CqlException(ErrorCode.TRUNCATE_ERROR, message);
-    }
-
     public static CqlException writeTimeout(String message) {
         return new CqlException(ErrorCode.WRITE_TIMEOUT, message);
     }

@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 final class Request implements Execution {
     private static final Logger LOG = LoggerFactory.getLogger(Request.class);
     private static final String REQUEST_ID_KEY = "request-id";
+    private static final int UUID_BYTES = 16;
     private static final int MAX_RESTART_COUNT = 8;
     private static final byte[] @Nullable [] NO_VALUES = {};
 
@@ -105,6 +106,11 @@ final class Request implements Execution {
         values = BoundValues.toArrays(batchValues);
         mayHaveWritten = true;
         plan.execute(this);
+    }
+
+    /** From now on an unexpected exception is reported as a timeout, because drivers resend after a server error. */
+    void markWriteStarted() {
+        mayHaveWritten = true;
     }
 
     /** Wraps {@code step} so that an exception from it fails this request. */
@@ -233,7 +239,14 @@ final class Request implements Execution {
 
     @Override
     public byte @Nullable [] getRequestId() {
-        return BoundValues.toArray(frame.customPayload.get(REQUEST_ID_KEY));
+        byte[] requestId = BoundValues.toArray(frame.customPayload.get(REQUEST_ID_KEY));
+        if (requestId != null && requestId.length != UUID_BYTES) {
+            throw CqlException.invalid(
+                    ("The custom payload '%s' has %d bytes; expected the %d bytes of a UUID. The Java"
+                                    + " driver's advanced.request-id.generator overwrites this key, and must be off or use another")
+                            .formatted(REQUEST_ID_KEY, requestId.length, UUID_BYTES));
+        }
+        return requestId;
     }
 
     @Override

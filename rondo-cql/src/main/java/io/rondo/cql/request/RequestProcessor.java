@@ -268,6 +268,7 @@ public final class RequestProcessor {
             throw CqlException.unauthorized("Roles and permissions need a login, which is turned off on this node");
         }
         Identity actor = request.getSession().getIdentity(accessControl);
+        request.markWriteStarted();
         request.continueAfter(
                 environment
                         .schema()

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +41,7 @@ final class SchemaCommands {
 
     void changeSchema(Request request, SchemaStatement statement, @Nullable String keyspace) {
         checkUserKeyspace(statement.getTarget(), keyspace);
+        request.markWriteStarted();
         List<String> warnings = new ArrayList<>();
         var update = updateSchema(current -> {
             SchemaEditor editor = createEditor(current, keyspace);
@@ -56,30 +56,29 @@ final class SchemaCommands {
                 awaitFence(
                         request,
                         change.after(),
-                        CqlException::writeTimeout,
                         () -> request.respond(
                                 com.datastax.oss.protocol.internal.response.result.Void.INSTANCE, warnings));
                 return;
             }
             SchemaChangeEvent event = events.getFirst();
-            var _ = resetGrants(event, request.getSession()).whenComplete((_, error) -> {
-                if (error != null) {
+            var grantReset = resetGrants(event, request.getSession()).handle((_, error) -> error == null);
+            request.continueAfter(grantReset, areGrantsReset -> {
+                if (!areGrantsReset) {
                     warnings.add("The schema changed, but its permissions may not have; check them with LIST ALL");
                 }
                 SchemaChange response =
                         new SchemaChange(event.changeType, event.target, event.keyspace, event.object, null);
-                awaitFence(
-                        request, change.after(), CqlException::writeTimeout, () -> request.respond(response, warnings));
+                awaitFence(request, change.after(), () -> request.respond(response, warnings));
             });
         });
     }
 
     void truncate(Request request, Statement.Truncate statement, @Nullable String keyspace) {
         checkUserKeyspace(statement.table(), keyspace);
+        request.markWriteStarted();
         request.continueAfter(
                 updateSchema(current -> createEditor(current, keyspace).truncateTable(statement.table())),
-                change -> awaitFence(
-                        request, change.after(), CqlException::truncateError, () -> request.complete(Result.EMPTY)));
+                change -> awaitFence(request, change.after(), () -> request.complete(Result.EMPTY)));
     }
 
     private CompletableFuture<StoredValue.Change<Schema>> updateSchema(UnaryOperator<Schema> edit) {
@@ -102,12 +101,12 @@ final class SchemaCommands {
     }
 
     /** Also waits for the fence of an earlier statement, because this one may reuse the name that it dropped. */
-    private void awaitFence(
-            Request request, Schema schema, Function<String, CqlException> errorFactory, Runnable onSuccess) {
+    private void awaitFence(Request request, Schema schema, Runnable onSuccess) {
         long deadlineMicros = environment.clock().getMonotonicMicros() + COVERAGE_TIMEOUT_MICROS;
         request.continueAfter(pollCoverage(schema.fenceVersion(), deadlineMicros), isCovered -> {
             if (!isCovered) {
-                throw errorFactory.apply(
+                // Not TruncateError: drivers resend after it, and a second TRUNCATE would erase later writes.
+                throw CqlException.writeTimeout(
                         "The statement was applied, but a majority of some range has not confirmed schema version "
                                 + schema.fenceVersion()
                                 + ". Until it does, its nodes may read and write a table's previous definition.");

@@ -65,6 +65,21 @@ class JavaDriverTest {
     }
 
     @Test
+    void refusesAWriteWhosePayloadTheRequestIdGeneratorHasOverwritten() {
+        session.execute("CREATE TABLE traced (k int PRIMARY KEY)");
+        try (CqlSession tracing = cluster.createSessionBuilder()
+                .withKeyspace(session.getKeyspace().orElseThrow())
+                .withConfigLoader(TestCluster.createConfig()
+                        .withString(DefaultDriverOption.REQUEST_ID_GENERATOR_CLASS, "UuidRequestIdGenerator")
+                        .build())
+                .build()) {
+            assertThatThrownBy(() -> tracing.execute("INSERT INTO traced (k) VALUES (1)"))
+                    .hasMessageContaining("advanced.request-id.generator");
+            assertThat(tracing.execute("SELECT * FROM traced").all()).isEmpty();
+        }
+    }
+
+    @Test
     void discoversNodesAndSchema() {
         assertThat(session.getContext().getProtocolVersion()).isEqualTo(DefaultProtocolVersion.V4);
         assertThat(session.getMetadata().getNodes()).hasSize(6);

@@ -152,15 +152,33 @@ class NativeProtocolTest {
 
     @Test
     void truncateWaitsUntilEveryMajorityHasTheSchema() throws Exception {
-        cluster.isSchemaCovered = false;
+        cluster.schemaCoverage = () -> false;
         CompletableFuture<Object> written = new CompletableFuture<>();
         node.schemaRegister.addListener(written::complete);
         client.send(RawClient.encode(2, new Query("TRUNCATE ks.t")));
         written.get(30, TimeUnit.SECONDS);
         Thread.sleep(100);
         assertThat(client.call(Options.INSTANCE)).isInstanceOf(Supported.class);
-        cluster.isSchemaCovered = true;
+        cluster.schemaCoverage = () -> true;
         assertThat(client.receive().message.opcode).isEqualTo(Opcode.RESULT);
+    }
+
+    @Test
+    void unconfirmedTruncateGetsAnErrorAfterWhichDriversDoNotResend() throws IOException {
+        cluster.schemaCoverage = () -> {
+            cluster.monotonicOffsetMicros.addAndGet(TimeUnit.MINUTES.toMicros(1));
+            return false;
+        };
+        assertError(client.query("TRUNCATE ks.t"), ErrorCode.WRITE_TIMEOUT, "was applied");
+    }
+
+    @Test
+    void exceptionAfterASchemaChangeIsNotADefiniteError() throws IOException {
+        cluster.schemaCoverage = () -> {
+            throw new IllegalStateException("injected");
+        };
+        assertError(client.query("TRUNCATE ks.t"), ErrorCode.WRITE_TIMEOUT, "may still be applied");
+        assertError(client.query("DROP TABLE ks.t"), ErrorCode.WRITE_TIMEOUT, "may still be applied");
     }
 
     @Test

@@ -33,12 +33,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /** Nodes in this process that serve real sockets and share one {@link MemoryDatabase}. */
 final class TestCluster implements AutoCloseable {
-    private static final Clock CLOCK = new Clock() {
+    final AtomicLong monotonicOffsetMicros = new AtomicLong();
+
+    private final Clock clock = new Clock() {
         @Override
         public long getClusterMicros() {
             return System.currentTimeMillis() * 1000;
@@ -46,7 +50,7 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public long getMonotonicMicros() {
-            return EventLoop.getMonotonicMicros();
+            return EventLoop.getMonotonicMicros() + monotonicOffsetMicros.get();
         }
     };
 
@@ -58,10 +62,10 @@ final class TestCluster implements AutoCloseable {
     /** Whether a schema change reaches the other nodes without their asking. */
     volatile boolean spreadsSchema = true;
 
-    /** Whether every majority has confirmed the schema. */
-    volatile boolean isSchemaCovered = true;
+    /** Tells whether every majority has confirmed the schema. */
+    volatile BooleanSupplier schemaCoverage = () -> true;
 
-    private final MemoryDatabase rows = new MemoryDatabase(CLOCK);
+    private final MemoryDatabase rows = new MemoryDatabase(clock);
     private final AtomicReference<Register.Value> schema = new AtomicReference<>(MemoryRegister.INITIAL);
     private final AtomicReference<Register.Value> roles = new AtomicReference<>(MemoryRegister.INITIAL);
     private final ExecutorService executor = Executors.newFixedThreadPool(3);
@@ -130,7 +134,7 @@ final class TestCluster implements AutoCloseable {
             schemaRegister.addListener(_ -> executor.execute(
                     () -> nodes.stream().filter(_ -> spreadsSchema).forEach(node -> node.schemaRegister.catchUp())));
             processor = new RequestProcessor(
-                    this, schemaRegister, this, CLOCK, executor, requiresLogin ? accessControl : null);
+                    this, schemaRegister, this, clock, executor, requiresLogin ? accessControl : null);
             initializer = new ClientInitializer(processor, limits);
             loop.start();
             Channel listener = Sockets.listen(
@@ -195,7 +199,7 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
-            return CompletableFuture.completedFuture(isSchemaCovered);
+            return CompletableFuture.completedFuture(schemaCoverage.getAsBoolean());
         }
 
         @Override
