@@ -19,6 +19,7 @@ versions are measured against it.
 - [The load generator](load-generator.md)
 - [Measurements](measurements.md)
 - [Where the engine departs from the model-checked protocol](protocol-changes.md)
+- [Proposals below the watermark](proposals-below-the-watermark.md)
 - [Assigning ranges to nodes, and telling drivers](range-assignment.md)
 - [Rebuilding a range from one survivor](range-recovery.md)
 - [Outcomes of request IDs](request-outcomes.md)

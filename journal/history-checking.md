@@ -64,12 +64,4 @@ All on a machine with a load average of 60 to 100 on 16 to 32 cores, which turne
   over six minutes. The audit now has one deadline.
 - Set-up took 12 s, mostly the driver's one-second schema refresh after each table. With that off during set-up, it takes 2 to 3 s.
 
-## Open: write timeouts after a restart during clock jumps
-
-At commit `3d1aac5`, `verify --scenario ring --seed 7302` failed `AVAILABILITY`: 69 of 5,752 requests with a majority got
-`WriteTimeout` or `Overloaded`, against a tolerance of 1%. No answer was wrong. Node 3 restarted while the clocks of all zones
-jumped by up to 5 s, and its cluster time was then about 2.6 s ahead. Slewing at 10% left it 0.67 s ahead 20 s later, when every
-other node was on time. Writes through the other nodes timed out until the end of the run, and nearly half of them took the
-slow path, against 4% through node 3. It needs no ring change: on six nodes, run `cluster skew --all --ms=3000`,
-`cluster restart --node 3` and `cluster heal`, and then `verify --hosts H,... --seconds 12`. That gave 49 timeouts among 10,355
-requests, none through node 3, against none with `--ms=0` (one run each). Which rule makes the writes wait is not known.
+The write timeouts that `verify --scenario ring --seed 7302` found have [their own entry](proposals-below-the-watermark.md).

@@ -2,6 +2,7 @@ package io.rondo.membership;
 
 import static io.rondo.membership.fake.FakeCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
@@ -137,6 +138,21 @@ class ClusterClockTest {
 
         assertThat(cluster.nodes)
                 .allMatch(node -> Math.abs(node.membership.getClock().getOffsetMicros()) < TOLERANCE_MICROS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3 * SECOND, -3 * SECOND, YEAR, -YEAR})
+    void restartedNodeContinuesClusterTimeWhileTwoZonesAreWrong(long skewMicros) {
+        startNineNodes();
+        Stream.of("z1", "z2").flatMap(zone -> getZone(zone).stream()).forEach(node -> node.skewMicros = skewMicros);
+        cluster.events.runFor(SECOND);
+        cluster.getNode(1).kill();
+        cluster.getNode(1).start();
+        cluster.events.runFor(5 * SECOND);
+
+        assertThat(cluster.getNode(1).isReady()).isTrue();
+        assertThat(cluster.getNode(1).membership.getClock().getClusterMicros())
+                .isCloseTo(cluster.getNode(2).membership.getClock().getClusterMicros(), within(100_000L));
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.rondo.simulator.ring.MembershipRing;
 import io.rondo.simulator.ring.RingChanger;
 import io.rondo.simulator.ring.StaticRing;
 import io.rondo.simulator.run.Clients;
+import io.rondo.simulator.run.ClockCheck;
 import io.rondo.simulator.run.FaultInjector;
 import io.rondo.simulator.run.FinalChecks;
 import io.rondo.simulator.workload.History;
@@ -107,6 +108,10 @@ public final class Simulation {
         }
         downMachine.start();
         finalChecks.checkHealedCluster();
+        if (random.nextChance(0.25)) {
+            ClockCheck.checkAvailability(cluster, clients);
+            finalChecks.checkHealedCluster();
+        }
     }
 
     private void runFaults(long durationMicros) {

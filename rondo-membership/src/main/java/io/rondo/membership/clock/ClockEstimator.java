@@ -114,8 +114,8 @@ public final class ClockEstimator {
                 .map(origins -> selectMedians(origins, reference))
                 .toList();
         Long origin = findConfirmedOrigin(zoneMedians, reference);
-        if (origin == null && !clock.isTrusted()) {
-            origin = breakTie(zoneMedians, reference);
+        if (!clock.isTrusted()) {
+            origin = chooseFirstOrigin(origin, zoneMedians, reference);
         }
         if (origin == null) {
             stepSinceMicros = NEVER;
@@ -124,6 +124,20 @@ public final class ClockEstimator {
         }
         lastUpdateMicros = nowMicros;
         checkWallClock();
+    }
+
+    /**
+     * A starting node continues its peers' cluster time, which lags the wall clocks while it slews or awaits a step. It
+     * collects further samples first if the two are more than a slew apart.
+     */
+    private @Nullable Long chooseFirstOrigin(
+            @Nullable Long confirmed, List<List<Long>> zoneMedians, @Nullable Long reference) {
+        if (confirmed != null && reference == null) {
+            return confirmed;
+        }
+        return confirmed != null && reference != null && Math.abs(confirmed - reference) <= MAX_SLEWED_MICROS
+                ? reference
+                : breakTie(zoneMedians, reference);
     }
 
     private long limitCorrection(long originMicros, List<List<Long>> zoneMedians, long nowMicros) {

@@ -56,6 +56,7 @@ public final class Checkpointer {
             }
             state.saveRange(range);
         }
+        state.saveRecoveryBounds();
         discountOwnWrites(checkpointPosition);
         long neededPosition = findNeededPosition();
         releasedPosition = neededPosition;

@@ -21,6 +21,8 @@ public enum Event {
     /** A coordinator proposed to invalidate its own transaction. */
     PROPOSAL_ABANDONED,
     VOTE_FENCED,
+    /** A replica let a coordinator invalidate a transaction that was proposed below the watermark. */
+    ACCEPTED_BELOW_WATERMARK,
     RECOVERY_STARTED,
     RECOVERY_FOUND_ACCEPTED,
     RECOVERY_FOUND_YES_MAJORITY,

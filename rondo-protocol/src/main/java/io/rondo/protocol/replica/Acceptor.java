@@ -21,6 +21,7 @@ import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.TokenDependencies;
 import io.rondo.protocol.txn.TxnId;
@@ -73,6 +74,9 @@ public final class Acceptor {
             return;
         }
         Acceptance value = request.value();
+        if (value.isInvalidation() && value.ballot().isZero()) {
+            acceptBelowWatermark(sender, request);
+        }
         List<Entry> entries = witnessAdmitted(sender, request, value.ballot(), true);
         if (entries.isEmpty()) {
             return;
@@ -117,6 +121,29 @@ public final class Acceptor {
             return true;
         }
         return decisions.sendDecision(sender, request.id(), request.tokens());
+    }
+
+    /**
+     * Accepts a coordinator's own invalidation on the tokens whose watermark has passed the transaction. "No record" would
+     * leave a coordinator whose clock is behind the watermark unable to retry. An acceptor that has promised no ballot, and
+     * never will, may accept without storing anything.
+     */
+    private void acceptBelowWatermark(Address sender, Accept request) {
+        TxnId id = request.id();
+        List<TokenDependencies> accepted = new ArrayList<>(0);
+        for (long token : request.tokens()) {
+            RangeState range = state.findRangeOfToken(token);
+            if (range != null
+                    && state.hasNoRecord(range, id, token)
+                    && !state.mayHavePromised(id)
+                    && !context.getRing().predatesLoss(id, token)) {
+                accepted.add(new TokenDependencies(token, Dependencies.NONE));
+            }
+        }
+        if (!accepted.isEmpty()) {
+            context.count(Event.ACCEPTED_BELOW_WATERMARK);
+            context.getOutbox().send(sender, new Accepted(id, Ballot.ZERO, accepted));
+        }
     }
 
     /** A transaction behind a finished barrier is answered as invalid. Its retry would be too, unless it learns why. */

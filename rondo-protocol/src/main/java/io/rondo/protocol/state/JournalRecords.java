@@ -36,6 +36,8 @@ final class JournalRecords {
     private static final int ROWS = 5;
     /** The node no longer holds a range. */
     private static final int DROP = 6;
+    /** The {@link RecoveryBounds} at a checkpoint. Later {@code TRANSACTION} records raise them. */
+    private static final int RECOVERY_BOUNDS = 7;
 
     private final Journal journal;
     private final RowStore rowStore;
@@ -102,6 +104,11 @@ final class JournalRecords {
         dropRange(journal.append(buffer -> buffer.writeByte(DROP).writeInt(range.index)), range);
     }
 
+    void appendRecoveryBounds() {
+        journal.append(buffer ->
+                Wire.writeList(buffer.writeByte(RECOVERY_BOUNDS), tables.recoveryBounds.toList(), TxnCodec::writeId));
+    }
+
     void replay() {
         journal.replay((position, buffer) -> {
             int type = buffer.readByte();
@@ -111,6 +118,7 @@ final class JournalRecords {
                 case RANGE -> replayRange(buffer);
                 case ROWS -> writeRows(position, Wire.readList(buffer, RowCodec::readWrite));
                 case DROP -> dropRange(position, tables.getOrCreateRange(buffer.readInt()));
+                case RECOVERY_BOUNDS -> Wire.readList(buffer, TxnCodec::readId).forEach(tables.recoveryBounds::add);
                 default ->
                     throw new IllegalStateException("unknown journal record type " + type + " at position " + position);
             }
@@ -127,7 +135,7 @@ final class JournalRecords {
         tables.setFirstPosition(txn, Math.min(txn.firstPosition, position));
         tables.witnessTimestamp(txn, buffer.readLong());
         long decidedMicros = buffer.readLong();
-        txn.promised = TxnCodec.readBallot(buffer);
+        tables.promise(txn, TxnCodec.readBallot(buffer));
         txn.accepted = Wire.readNullable(buffer, TxnCodec::readAcceptance);
         Definition definition = Wire.readNullable(buffer, TxnCodec::readDefinition);
         if (definition != null) {

@@ -92,6 +92,11 @@ public final class ReplicaState {
         return id.micros() < range.getWatermarkMicros() && tables.findEntry(id, token) == null;
     }
 
+    /** False only if this engine has never promised or accepted a recovery ballot for {@code id}. */
+    public boolean mayHavePromised(TxnId id) {
+        return tables.recoveryBounds.mayContain(id);
+    }
+
     public RangeStatus getStatus(RangeState range) {
         return range.statusPosition < context.getHost().journal().getSyncedPosition()
                 ? new RangeStatus(
@@ -177,7 +182,7 @@ public final class ReplicaState {
     }
 
     public void savePromise(TxnState txn, Ballot ballot, @Nullable Definition definition) {
-        txn.promised = ballot;
+        tables.promise(txn, ballot);
         saveVotes(txn, definition);
     }
 
@@ -322,6 +327,10 @@ public final class ReplicaState {
 
     public void saveRange(RangeState range) {
         records.appendRange(range);
+    }
+
+    public void saveRecoveryBounds() {
+        records.appendRecoveryBounds();
     }
 
     /** Journals again all but the applied outcome of each entry that needs a record below {@code position}. */

@@ -7,6 +7,7 @@ import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -23,6 +24,7 @@ final class Tables {
     final List<RangeState> heldRanges = new ArrayList<>();
     final Long2ObjectMap<TokenState> tokens = new Long2ObjectOpenHashMap<>();
     final TxnIndex txns = new TxnIndex();
+    final RecoveryBounds recoveryBounds = new RecoveryBounds();
 
     Tables(Ranges ranges) {
         this.ranges = ranges;
@@ -82,6 +84,13 @@ final class Tables {
             for (Entry entry : txn.entries) {
                 raiseHighest(entry.token, micros);
             }
+        }
+    }
+
+    void promise(TxnState txn, Ballot ballot) {
+        txn.promised = ballot;
+        if (!ballot.isZero()) {
+            recoveryBounds.add(txn.id);
         }
     }
 

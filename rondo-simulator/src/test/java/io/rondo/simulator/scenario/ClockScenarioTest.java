@@ -1,0 +1,63 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.involving;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Accept;
+import io.rondo.simulator.workload.Operation;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 4 replicates nothing, so it learns fences and watermarks only from refusals. */
+class ClockScenarioTest {
+    private final Scenario scenario = Scenario.withThreeReplicas(4);
+
+    @ParameterizedTest
+    @ValueSource(longs = {3 * SECOND, 365 * 86_400 * SECOND})
+    void writeProposedBelowWatermarkIsRetriedAtOnce(long offsetMicros) {
+        scenario.getMachine(3).setClockOffsetMicros(offsetMicros);
+        for (long[] tokens : new long[][] {{TOKEN_A}, {TOKEN_A, TOKEN_B}}) {
+            scenario.awaitSuccess(scenario.append(3, TOKEN_A2, TOKEN_B));
+            scenario.runFor(2 * SECOND);
+            long startMicros = scenario.getNowMicros();
+
+            scenario.awaitSuccess(scenario.append(4, tokens));
+
+            assertThat(scenario.getNowMicros() - startMicros).isLessThan(2 * MILLISECOND);
+        }
+        assertThat(scenario.getEventCount(Event.ACCEPTED_BELOW_WATERMARK)).isPositive();
+        scenario.finish();
+    }
+
+    @Test
+    void recoveredWriteIsNotInvalidatedAfterEvictionAndRestart() {
+        Interception replies = scenario.block(sentTo(4));
+        Operation write = scenario.append(4, TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        Interception partition = scenario.block(involving(4));
+        assertThat(scenario.readVersion(1, TOKEN_A)).isEqualTo(write.getId());
+        // These writes cause the checkpoints that release the records of the promises.
+        for (int index = 0; index < 150; index++) {
+            scenario.awaitSuccess(scenario.append(1, TOKEN_B));
+            scenario.runFor(12 * MILLISECOND);
+        }
+        IntStream.of(1, 2, 3).forEach(scenario::restart);
+        Interception accepts = scenario.observe(Packets.ofType(Accept.class));
+        replies.remove();
+        partition.remove();
+
+        assertThat(scenario.awaitAnswer(write)).isEqualTo(new Operation.Answer.Failed(Failure.TIMEOUT));
+        assertThat(accepts.hasPackets()).isTrue();
+        scenario.finish();
+    }
+}
