@@ -10,6 +10,7 @@ import io.rondo.workload.load.DataOptions;
 import io.rondo.workload.load.Distribution;
 import io.rondo.workload.load.LoadOptions;
 import io.rondo.workload.report.BenchReport;
+import io.rondo.workload.report.LatencyHistograms;
 import io.rondo.workload.report.ReportFormatter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -74,7 +75,7 @@ public final class DemoCommand implements Callable<Integer> {
                 killTrigger.thenRunAsync(() -> runClusterCommand(directory, "kill", "--node", "3"));
         BenchListener listener = new BenchListener() {
             @Override
-            public void onSecond(BenchReport.Second second) {
+            public void onSecond(BenchReport.Second second, LatencyHistograms histograms) {
                 getProgress().println(ReportFormatter.formatSecond(second));
                 if (second.index() == KILL_SECOND_INDEX) {
                     getProgress().println("Killing node 3 with SIGKILL");

@@ -2,6 +2,7 @@ package io.rondo.cli;
 
 import io.rondo.cli.admin.AdminCommand;
 import io.rondo.cli.bench.BenchCommand;
+import io.rondo.cli.bench.MergeCommand;
 import io.rondo.cli.cluster.ClusterCommand;
 import io.rondo.cli.shell.ShellCommand;
 import io.rondo.cli.verify.VerifyCommand;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
         usageHelpAutoWidth = true,
         subcommands = {
             BenchCommand.class,
+            MergeCommand.class,
             VerifyCommand.class,
             SimulateCommand.class,
             DemoCommand.class,

@@ -6,11 +6,16 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.rondo.cli.RondoCommand;
 import io.rondo.cli.TestCluster;
 import io.rondo.cli.TestCluster.CommandResult;
 import io.rondo.workload.report.BenchReport;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,6 +68,27 @@ class BenchIT {
         assertThat(report.total().successCount()).isPositive();
         assertThat(report.timeline()).hasSize(1);
         assertThat(report.server().cpuMicrosPerOperation()).isPositive();
+    }
+
+    @Test
+    void logsHoldEveryRequestWithItsToken(@TempDir Path directory) throws IOException {
+        Path histogramLog = directory.resolve("histograms");
+        Path requestLog = directory.resolve("requests.csv");
+        BenchReport report = parseReport(runBench(
+                "--keyspace logs --players 2 --histogram-log " + histogramLog + " --request-log " + requestLog));
+
+        StringWriter merged = new StringWriter();
+        RondoCommand.createCommandLine()
+                .setOut(new PrintWriter(merged))
+                .execute("bench-merge", histogramLog.toString());
+        assertThat(merged.toString())
+                .containsPattern("total +" + report.timeline().getFirst().successCount() + " ");
+        List<String> tokens = session.execute("SELECT token(player) FROM logs.wallets")
+                .map(row -> Long.toString(row.getLong(0)))
+                .all();
+        assertThat(Files.readAllLines(requestLog).stream().skip(1).map(line -> line.split(",", -1)[2]))
+                .hasSizeGreaterThanOrEqualTo((int) report.total().successCount())
+                .hasSameElementsAs(tokens);
     }
 
     @Test

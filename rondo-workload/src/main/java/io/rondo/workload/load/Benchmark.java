@@ -2,6 +2,7 @@ package io.rondo.workload.load;
 
 import com.datastax.oss.driver.internal.core.util.concurrent.CompletableFutures;
 import io.rondo.workload.report.BenchReport;
+import io.rondo.workload.report.LatencyHistograms;
 import java.net.InetAddress;
 import java.net.http.HttpClient;
 import java.security.SecureRandom;
@@ -111,6 +112,7 @@ public final class Benchmark {
                     sources.get(index),
                     schedule,
                     measurements.getLast(),
+                    listener,
                     (loadOptions.concurrency() + index) / count,
                     (double) loadOptions.ratePerSecond() / count));
         }
@@ -136,8 +138,9 @@ public final class Benchmark {
         for (long startNanos = fromNanos; startNanos < toNanos; startNanos += SECOND_NANOS) {
             waitUntil(Math.min(startNanos + SECOND_NANOS, toNanos));
             int index = (int) Math.floorDiv(startNanos - schedule.measurementStartNanos(), SECOND_NANOS);
-            timeline.add(Measurements.sampleSecond(index, measurements));
-            listener.onSecond(timeline.getLast());
+            LatencyHistograms histograms = Measurements.takeRecentLatencies(measurements);
+            timeline.add(histograms.summarize(index));
+            listener.onSecond(timeline.getLast(), histograms);
         }
         return timeline;
     }

@@ -1,6 +1,7 @@
 package io.rondo.workload.load;
 
 import io.rondo.workload.report.BenchReport;
+import io.rondo.workload.report.LatencyHistograms;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,12 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 
 /**
- * What one worker has measured. Only the worker's thread records; {@link #sampleSecond} may run concurrently, and the
+ * What one worker has measured. Only the worker's thread records; {@link #takeRecentLatencies} may run concurrently, and the
  * other queries run after the worker has finished.
  *
  * <p>A request's latency and error count if it was due in the measured interval, however late it completes. It counts
@@ -36,7 +36,7 @@ final class Measurements {
     private final Histogram sendLagMicros = newHistogram();
     private final SingleWriterRecorder recentMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
     private final SingleWriterRecorder recentConditionalMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
-    private final AtomicLong recentErrorCount = new AtomicLong();
+    private final SingleWriterRecorder recentFailedMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
 
     Measurements(Schedule schedule, StallDetector stallDetector) {
         this.schedule = schedule;
@@ -60,7 +60,7 @@ final class Measurements {
 
     void recordError(OperationType type, long dueNanos, long nowNanos, String kind) {
         TypeTotals totals = recordLatency(type, dueNanos, nowNanos);
-        recentErrorCount.incrementAndGet();
+        recentFailedMicros.recordValue(toMicros(nowNanos - dueNanos));
         if (schedule.isMeasured(dueNanos)) {
             totals.errorCount++;
             errorCounts.merge(kind, 1L, Long::sum);
@@ -80,18 +80,15 @@ final class Measurements {
         return totals;
     }
 
-    /** Summarizes the requests that completed since the previous call. */
-    static BenchReport.Second sampleSecond(int index, List<Measurements> workers) {
-        Histogram all = newHistogram();
-        Histogram conditional = newHistogram();
-        long errorCount = 0;
+    /** Returns the latencies of the requests that completed since the previous call. */
+    static LatencyHistograms takeRecentLatencies(List<Measurements> workers) {
+        LatencyHistograms sum = LatencyHistograms.createEmpty(SIGNIFICANT_DIGITS);
         for (Measurements worker : workers) {
-            errorCount += worker.recentErrorCount.getAndSet(0);
-            all.add(worker.recentMicros.getIntervalHistogram());
-            conditional.add(worker.recentConditionalMicros.getIntervalHistogram());
+            sum.failed().add(worker.recentFailedMicros.getIntervalHistogram());
+            sum.all().add(worker.recentMicros.getIntervalHistogram());
+            sum.conditional().add(worker.recentConditionalMicros.getIntervalHistogram());
         }
-        return new BenchReport.Second(
-                index, all.getTotalCount() - errorCount, errorCount, summarize(all), summarize(conditional));
+        return sum;
     }
 
     static List<BenchReport.OperationSummary> summarizeTypes(List<Measurements> workers, double seconds) {
@@ -120,7 +117,7 @@ final class Measurements {
     static BenchReport.Latency summarizeSendLag(List<Measurements> workers) {
         Histogram merged = newHistogram();
         workers.forEach(worker -> merged.add(worker.sendLagMicros));
-        return summarize(merged);
+        return BenchReport.Latency.fromMicros(merged);
     }
 
     private static void addTotals(TypeTotals sum, TypeTotals addend) {
@@ -138,15 +135,7 @@ final class Measurements {
                 totals.errorCount,
                 seconds > 0 ? totals.successCount / seconds : 0,
                 isConditional ? totals.appliedCount : null,
-                summarize(totals.latencyMicros));
-    }
-
-    private static BenchReport.Latency summarize(Histogram micros) {
-        return new BenchReport.Latency(
-                micros.getValueAtPercentile(50) / 1e3,
-                micros.getValueAtPercentile(99) / 1e3,
-                micros.getValueAtPercentile(99.9) / 1e3,
-                micros.getMaxValue() / 1e3);
+                BenchReport.Latency.fromMicros(totals.latencyMicros));
     }
 
     private static Histogram newHistogram() {

@@ -32,6 +32,7 @@ final class Worker {
     private final Supplier<Operation> source;
     private final Schedule schedule;
     private final Measurements measurements;
+    private final BenchListener listener;
     private final int concurrency;
     private final double meanIntervalNanos;
     private final SplittableRandom random = new SplittableRandom();
@@ -48,12 +49,14 @@ final class Worker {
             Supplier<Operation> source,
             Schedule schedule,
             Measurements measurements,
+            BenchListener listener,
             int concurrency,
             double ratePerSecond) {
         this.transport = transport;
         this.source = source;
         this.schedule = schedule;
         this.measurements = measurements;
+        this.listener = listener;
         this.concurrency = concurrency;
         this.meanIntervalNanos = ratePerSecond > 0 ? 1e9 / ratePerSecond : 0;
         this.nextDueNanos = schedule.startNanos() + drawIntervalNanos();
@@ -135,6 +138,7 @@ final class Worker {
 
     private void handleResponse(Operation operation, long dueNanos, long completionNanos, Response response) {
         measurements.recordSuccess(operation.type(), dueNanos, completionNanos, response.applied());
+        listener.onRequest(operation, dueNanos, completionNanos, null);
         Operation followUp = operation.responseHandler().apply(response);
         if (followUp != null) {
             send(followUp, completionNanos);
@@ -142,7 +146,9 @@ final class Worker {
     }
 
     private void handleError(Operation operation, long dueNanos, long completionNanos, Throwable error) {
-        measurements.recordError(operation.type(), dueNanos, completionNanos, getErrorKind(error));
+        String kind = getErrorKind(error);
+        measurements.recordError(operation.type(), dueNanos, completionNanos, kind);
+        listener.onRequest(operation, dueNanos, completionNanos, kind);
         operation.errorHandler().handleError(Errors.mayHaveApplied(error));
     }
 

@@ -2,6 +2,7 @@ package io.rondo.workload.report;
 
 import java.util.List;
 import java.util.Map;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,15 @@ public record BenchReport(
         List<Second> timeline) {
 
     /** Percentiles over successful and failed requests. */
-    public record Latency(double p50Millis, double p99Millis, double p999Millis, double maxMillis) {}
+    public record Latency(double p50Millis, double p99Millis, double p999Millis, double maxMillis) {
+        public static Latency fromMicros(Histogram micros) {
+            return new Latency(
+                    micros.getValueAtPercentile(50) / 1e3,
+                    micros.getValueAtPercentile(99) / 1e3,
+                    micros.getValueAtPercentile(99.9) / 1e3,
+                    micros.getMaxValue() / 1e3);
+        }
+    }
 
     /**
      * The figures of one operation type.

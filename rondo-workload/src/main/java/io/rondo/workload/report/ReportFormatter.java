@@ -3,6 +3,7 @@ package io.rondo.workload.report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** Formats results for a terminal. */
@@ -40,6 +41,38 @@ public final class ReportFormatter {
                 second.conditionalLatency().p99Millis(),
                 second.latency().maxMillis(),
                 second.errorCount());
+    }
+
+    /** Formats a line for each epoch second of the non-empty {@code seconds}, and one for all of them. */
+    public static String formatMergedSeconds(NavigableMap<Long, LatencyHistograms> seconds) {
+        List<String> lines = new ArrayList<>();
+        lines.add(String.format(
+                "%-10s %10s %8s %8s %8s %8s %8s %8s %9s %8s",
+                "second", "ops/s", "p50 ms", "p99", "p99.9", "max", "CAS p50", "CAS p99", "CAS p99.9", "errors"));
+        LatencyHistograms total = LatencyHistograms.createEmpty(HistogramLog.SIGNIFICANT_DIGITS);
+        seconds.forEach((epochSecond, histograms) -> {
+            total.add(histograms);
+            lines.add(formatInterval(epochSecond.toString(), histograms, 1));
+        });
+        lines.add(formatInterval("total", total, seconds.lastKey() - seconds.firstKey() + 1));
+        return String.join("\n", lines);
+    }
+
+    private static String formatInterval(String name, LatencyHistograms histograms, long durationSeconds) {
+        BenchReport.Second summary = histograms.summarize(0);
+        return String.format(
+                Locale.ROOT,
+                "%-10s %10d %8.2f %8.2f %8.2f %8.1f %8.2f %8.2f %9.2f %8d",
+                name,
+                summary.successCount() / durationSeconds,
+                summary.latency().p50Millis(),
+                summary.latency().p99Millis(),
+                summary.latency().p999Millis(),
+                summary.latency().maxMillis(),
+                summary.conditionalLatency().p50Millis(),
+                summary.conditionalLatency().p99Millis(),
+                summary.conditionalLatency().p999Millis(),
+                summary.errorCount());
     }
 
     private static String formatHeading(BenchReport report) {

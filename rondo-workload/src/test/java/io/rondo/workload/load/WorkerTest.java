@@ -68,6 +68,7 @@ class WorkerTest {
                     () -> READ,
                     schedule,
                     measurements.getFirst(),
+                    BenchListener.NONE,
                     concurrency,
                     ratePerSecond);
             try (Pacer pacer = new Pacer(List.of(worker))) {
