@@ -185,7 +185,7 @@ final class Request implements Execution {
         RowsMetadata metadata = statement == null
                 ? Responses.toMetadata(rows.columns(), rows.pagingState(), null)
                 : statement.getMetadata(rows, options.skipMetadata && frame.message instanceof Execute);
-        respond(new RowsMessage(metadata, rows.rows()));
+        respond(new RowsMessage(metadata, rows.rows(), mayHaveWritten));
     }
 
     @Override

@@ -7,6 +7,8 @@ import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.result.DefaultRows;
 import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
+import io.rondo.cql.CqlException;
+import io.rondo.protocol.api.Failure;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +17,26 @@ import org.jspecify.annotations.Nullable;
 public final class RowsMessage extends Result {
     private final RowsMetadata metadata;
     private final List<byte[] @Nullable []> rows;
+    private final boolean isWriteResult;
 
-    RowsMessage(RowsMetadata metadata, List<byte[] @Nullable []> rows) {
+    RowsMessage(RowsMetadata metadata, List<byte[] @Nullable []> rows, boolean isWriteResult) {
         super(ProtocolConstants.ResultKind.ROWS);
         this.metadata = metadata;
         this.rows = rows;
+        this.isWriteResult = isWriteResult;
+    }
+
+    /** The encoded size of the rows, without the metadata. */
+    public int countValueBytes() {
+        return rows.stream()
+                .flatMap(Arrays::stream)
+                .mapToInt(PrimitiveSizes::sizeOfBytes)
+                .sum();
+    }
+
+    /** The error for a client that cannot be sent these rows. Only a read may be reported as not applied. */
+    public CqlException createOverloadError() {
+        return CqlException.ofWriteFailure(isWriteResult ? Failure.TIMEOUT : Failure.OVERLOADED);
     }
 
     public static final class Codec extends Result.SubCodec {
@@ -42,12 +59,7 @@ public final class RowsMessage extends Result {
         @Override
         public int encodedSize(Message message) {
             RowsMessage result = (RowsMessage) message;
-            return result.metadata.encodedSize(false, protocolVersion)
-                    + PrimitiveSizes.INT
-                    + result.rows.stream()
-                            .flatMap(Arrays::stream)
-                            .mapToInt(PrimitiveSizes::sizeOfBytes)
-                            .sum();
+            return result.metadata.encodedSize(false, protocolVersion) + PrimitiveSizes.INT + result.countValueBytes();
         }
 
         @Override

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client connection. The responses of a loop iteration share one buffer and one write. Reading stops while too many
- * requests are unanswered or the client does not read its responses.
+ * requests or request bytes are unanswered, or the client does not read its responses.
  *
  * <p>{@link #respond}, {@link #sendEvent} and {@link #drain} may be called from any thread; the rest runs on the loop.
  */
@@ -49,21 +49,30 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final Handshake handshake;
     private final JavaDriverEventFilter javaDriverEventFilter = new JavaDriverEventFilter();
     private final FrameReader reader;
+    private final PendingRequests pendingRequests;
+    private final ResponseBacklog responseBacklog;
     private final Runnable flushTask = this::flush;
     private final ScheduledFuture<?> handshakeTimer;
     private @Nullable ByteBuf output;
     private int outputCapacity = MIN_OUTPUT_CAPACITY;
-    private int pendingRequestCount;
     private boolean isFlushScheduled;
     private boolean isPaused;
     private boolean isDraining;
 
-    ClientConnection(Channel channel, RequestProcessor processor, ClientLimits limits, Semaphore largeFrameBytes) {
+    ClientConnection(
+            Channel channel,
+            RequestProcessor processor,
+            ClientLimits limits,
+            Semaphore largeFrameBytes,
+            Semaphore pendingRequestBytes,
+            ResponseBacklog responseBacklog) {
         this.channel = channel;
         this.processor = processor;
         this.limits = limits;
         handshake = new Handshake(processor.requiresLogin(), session);
         reader = new FrameReader(this, largeFrameBytes);
+        pendingRequests = new PendingRequests(pendingRequestBytes);
+        this.responseBacklog = responseBacklog;
         handshakeTimer = channel.eventLoop()
                 .schedule(this::closeUnlessReady, limits.handshakeTimeout().toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -104,7 +113,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             }
             Message response = handshake.answer(frame.message);
             if (response == null) {
-                pendingRequestCount++;
+                pendingRequests.add(streamId, frame.size);
                 processor.process(session, frame);
             } else {
                 write(streamId, response, List.of());
@@ -134,8 +143,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             loop.execute(() -> respond(streamId, response, warnings));
             return;
         }
-        pendingRequestCount--;
-        write(streamId, response, warnings);
+        pendingRequests.remove(streamId);
+        CqlException refusal = responseBacklog.findRefusal(channel, response);
+        write(streamId, refusal == null ? response : processor.toError(refusal), warnings);
     }
 
     void sendEvent(Event event) {
@@ -185,7 +195,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
     private boolean canTakeRequest() {
         // One login attempt at a time, so that a connection cannot fill the hash queue.
-        return pendingRequestCount < (handshake.isComplete() ? limits.maxRequestsPerConnection() : 1)
+        return pendingRequests.getCount() < (handshake.isComplete() ? limits.maxRequestsPerConnection() : 1)
+                && pendingRequests.getByteCount() < limits.maxRequestBytes()
                 && channel.isWritable();
     }
 
@@ -233,17 +244,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         output = null;
         // Sized by the last batch, so that a buffer seldom has to grow.
         outputCapacity = Math.clamp(2L * buffer.writerIndex(), MIN_OUTPUT_CAPACITY, MAX_BATCHED_OUTPUT_BYTES);
-        if (channel.isActive()) {
+        if (!channel.isActive()) {
+            buffer.release();
+        } else if (buffer.writerIndex() < MAX_BATCHED_OUTPUT_BYTES && channel.isWritable()) {
+            // The channel's own limit bounds these, which spares the common case a promise and a shared counter.
             var _ = channel.write(buffer, channel.voidPromise());
         } else {
-            buffer.release();
+            responseBacklog.write(channel, buffer);
         }
     }
 
     private void flush() {
         isFlushScheduled = false;
         writeOutput();
-        if (isDraining && pendingRequestCount == 0 && !isPaused) {
+        if (isDraining && pendingRequests.getCount() == 0 && !isPaused) {
             var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         } else {
             channel.flush();

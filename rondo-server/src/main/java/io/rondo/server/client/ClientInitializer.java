@@ -16,6 +16,8 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
     private final RequestProcessor processor;
     private final ClientLimits limits;
     private final Semaphore largeFrameBytes;
+    private final Semaphore pendingRequestBytes;
+    private final ResponseBacklog responseBacklog;
     private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
     private boolean isDraining;
@@ -28,6 +30,8 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
         this.processor = processor;
         this.limits = limits;
         largeFrameBytes = new Semaphore(limits.maxLargeRequestBytes());
+        pendingRequestBytes = new Semaphore(limits.maxLargeRequestBytes());
+        responseBacklog = new ResponseBacklog(limits.maxUnsentResponseBytes());
         processor.addEventListener(event -> connections.forEach(connection -> connection.sendEvent(event)));
     }
 
@@ -37,7 +41,8 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
             var _ = channel.close();
             return;
         }
-        ClientConnection connection = new ClientConnection(channel, processor, limits, largeFrameBytes);
+        ClientConnection connection =
+                new ClientConnection(channel, processor, limits, largeFrameBytes, pendingRequestBytes, responseBacklog);
         connections.add(connection);
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.pipeline().addLast(connection);

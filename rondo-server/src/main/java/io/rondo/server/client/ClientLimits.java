@@ -5,8 +5,11 @@ import java.time.Duration;
 /**
  * The limits on a node's client connections.
  *
- * @param maxRequestBytes for the body of one frame, after decompression
- * @param maxLargeRequestBytes for all partly received bodies above 64 KiB together
+ * @param maxRequestBytes for the body of one frame, after decompression; a connection whose unanswered requests
+ *     reach this size together is not read
+ * @param maxLargeRequestBytes for all partly received bodies above 64 KiB together, and for all unanswered ones above
+ *     4 KiB
+ * @param maxUnsentResponseBytes for the responses that clients have not read
  * @param maxRequestsPerConnection a connection with this many unanswered requests is not read
  * @param handshakeTimeout a connection that has not logged in by then is closed
  */
@@ -14,8 +17,10 @@ public record ClientLimits(
         int maxConnections,
         int maxRequestBytes,
         int maxLargeRequestBytes,
+        long maxUnsentResponseBytes,
         int maxRequestsPerConnection,
         Duration handshakeTimeout) {
-    public static final ClientLimits DEFAULT =
-            new ClientLimits(16_384, 16 << 20, 128 << 20, 4096, Duration.ofSeconds(30));
+    /** Responses wait in direct memory, of which the JVM allows as much as of heap. */
+    public static final ClientLimits DEFAULT = new ClientLimits(
+            16_384, 16 << 20, 128 << 20, Runtime.getRuntime().maxMemory() / 4, 4096, Duration.ofSeconds(30));
 }

@@ -42,7 +42,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class NativeProtocolTest {
-    private static final ClientLimits LIMITS = new ClientLimits(8, 1 << 20, 1 << 20, 16, Duration.ofMinutes(1));
+    private static final ClientLimits LIMITS =
+            new ClientLimits(8, 1 << 20, 1 << 20, 1 << 30, 16, Duration.ofMinutes(1));
     private static final String SELECT = "SELECT * FROM ks.t WHERE k = 1";
 
     private TestCluster cluster;
@@ -247,7 +248,8 @@ class NativeProtocolTest {
 
     @Test
     void closesAConnectionThatNeverStarts() throws Exception {
-        try (TestCluster strict = new TestCluster(1, new ClientLimits(8, 1 << 20, 1 << 20, 16, Duration.ofMillis(50)));
+        try (TestCluster strict =
+                        new TestCluster(1, new ClientLimits(8, 1 << 20, 1 << 20, 1 << 30, 16, Duration.ofMillis(50)));
                 RawClient silent = new RawClient(strict.nodes.getFirst().address)) {
             assertThat(silent.isClosedByServer()).isTrue();
         }

@@ -1,0 +1,50 @@
+package io.rondo.server.client;
+
+import com.datastax.oss.protocol.internal.Message;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.rondo.cql.CqlException;
+import io.rondo.cql.request.RowsMessage;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the responses that a node's clients have not read. Netty queues any amount, and to stop reading is not enough:
+ * each of the thousands of requests that have already started can return megabytes. Thread-safe.
+ */
+final class ResponseBacklog {
+    /** The limits on the number of requests bound the memory of smaller results. */
+    private static final int MAX_EXEMPT_RESULT_BYTES = 4 << 10;
+
+    private final long maxBytes;
+    private final AtomicLong byteCount = new AtomicLong();
+
+    ResponseBacklog(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** The error to send in place of {@code response}, or null if there is room for it. */
+    @Nullable
+    CqlException findRefusal(Channel channel, Message response) {
+        long usedBytes = byteCount.get();
+        // The second half is for connections without a backlog, so that a stalled client does not starve the others.
+        return usedBytes >= maxBytes / 2
+                        && (usedBytes >= maxBytes || !channel.isWritable())
+                        && response instanceof RowsMessage rows
+                        && rows.countValueBytes() > MAX_EXEMPT_RESULT_BYTES
+                ? rows.createOverloadError()
+                : null;
+    }
+
+    /** Writes {@code buffer}, which counts against the limit until it is sent or discarded. */
+    void write(Channel channel, ByteBuf buffer) {
+        int capacity = buffer.capacity();
+        byteCount.addAndGet(capacity);
+        channel.write(buffer).addListener(result -> {
+            byteCount.addAndGet(-capacity);
+            if (!result.isSuccess() && channel.isOpen()) {
+                channel.pipeline().fireExceptionCaught(result.cause());
+            }
+        });
+    }
+}

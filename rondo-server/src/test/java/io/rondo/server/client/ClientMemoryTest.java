@@ -1,0 +1,114 @@
+package io.rondo.server.client;
+
+import static io.rondo.server.client.NativeProtocolTest.assertError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.response.result.Rows;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The limits on the bytes of requests and responses in flight. */
+class ClientMemoryTest {
+    private static final int MAX_FRAME_BYTES = 1 << 20;
+    private static final int MAX_UNSENT_BYTES = 16 << 20;
+    private static final int VALUE_BYTES = 600_000;
+    private static final String INSERT = "INSERT INTO ks.t (k, v) VALUES (1, '" + "x".repeat(VALUE_BYTES) + "')";
+    private static final String SELECT = "SELECT * FROM ks.t WHERE k = 1";
+
+    private final BlockingQueue<Runnable> delayedOperations = new LinkedBlockingQueue<>();
+    private TestCluster cluster;
+    private TestCluster.TestNode node;
+    private RawClient client;
+    private RawClient otherClient;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new TestCluster(
+                1,
+                new ClientLimits(
+                        8, MAX_FRAME_BYTES, 5 * VALUE_BYTES / 2, MAX_UNSENT_BYTES, 4096, Duration.ofMinutes(1)));
+        node = cluster.nodes.getFirst();
+        client = RawClient.start(node.address);
+        otherClient = RawClient.start(node.address);
+        client.query("CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy'}");
+        client.query("CREATE TABLE ks.t (k int PRIMARY KEY, v text)");
+        client.query(INSERT);
+        cluster.interceptor = (operation, _) -> delayedOperations.add(operation);
+    }
+
+    @AfterEach
+    void stopCluster() throws Exception {
+        client.close();
+        otherClient.close();
+        cluster.close();
+    }
+
+    @Test
+    void largeUnansweredRequestsPauseTheirConnectionAndOverloadOthers() throws Exception {
+        client.send(RawClient.encode(1, new Query(INSERT)));
+        client.send(
+                Unpooled.copiedBuffer(RawClient.encode(2, new Query(INSERT)), RawClient.encode(3, new Query(SELECT)))
+                        .array());
+        List<Runnable> writes = takeOperations(2);
+
+        assertError(otherClient.query(INSERT), ErrorCode.OVERLOADED, "nothing was applied");
+        assertThat(delayedOperations).isEmpty();
+
+        cluster.interceptor = (operation, _) -> operation.run();
+        writes.forEach(Runnable::run);
+        assertThat(receiveResponses(3)).allMatch(response -> response.opcode == Opcode.RESULT);
+        assertThat(otherClient.query(INSERT).opcode).isEqualTo(Opcode.RESULT);
+    }
+
+    @Test
+    void resultsForAStalledClientAreDiscardedAndOtherClientsAreServed() throws Exception {
+        int readCount = 300;
+        for (int streamId = 0; streamId < readCount; streamId++) {
+            client.send(RawClient.encode(streamId, new Query(SELECT)));
+        }
+        client.send(RawClient.encode(readCount, new Query("UPDATE ks.t SET v = 'y' WHERE k = 1 IF v = 'z'")));
+        List<Runnable> operations = takeOperations(readCount + 1);
+        cluster.interceptor = (operation, _) -> operation.run();
+        CompletableFuture.runAsync(() -> operations.forEach(Runnable::run), node.loop)
+                .get();
+
+        assertThat(otherClient.query(SELECT)).isInstanceOf(Rows.class);
+        List<Message> responses = receiveResponses(readCount + 1);
+        assertThat(responses).filteredOn(Rows.class::isInstance).hasSizeBetween(1, MAX_UNSENT_BYTES / VALUE_BYTES);
+        assertError(responses.get(readCount - 1), ErrorCode.OVERLOADED, "nothing was applied");
+        assertError(responses.getLast(), ErrorCode.WRITE_TIMEOUT, "may still be applied");
+        assertThat(client.query(SELECT)).isInstanceOf(Rows.class);
+    }
+
+    private List<Runnable> takeOperations(int count) throws InterruptedException {
+        List<Runnable> operations = new ArrayList<>();
+        while (operations.size() < count) {
+            Runnable operation = delayedOperations.poll(30, TimeUnit.SECONDS);
+            assertThat(operation).isNotNull();
+            operations.add(operation);
+        }
+        return operations;
+    }
+
+    private List<Message> receiveResponses(int count) throws IOException {
+        List<Message> responses = new ArrayList<>();
+        while (responses.size() < count) {
+            responses.add(client.receive().message);
+        }
+        return responses;
+    }
+}
