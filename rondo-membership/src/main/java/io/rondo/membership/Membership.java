@@ -90,7 +90,7 @@ public final class Membership {
                 host, config.descriptor(), Identity.startIncarnation(new Files(host.files()), host.random()));
         registers = new Registers(context);
         estimator = new ClockEstimator(context, this::startEngines);
-        gossiper = new Gossiper(context, registers, estimator);
+        gossiper = new Gossiper(context, registers, estimator, config.seeds());
         joiner = new Joiner(context, config.seeds(), config.replacedNodeId());
         initClient = new InitClient(context);
         founder = new Founder(context, registers);

@@ -144,6 +144,25 @@ class RingChangeTest {
     }
 
     @Test
+    void removedNodeLearnsFromASeedAfterAllItsPeersHaveLeft() {
+        FakeCluster cluster = FakeCluster.start(4);
+        FakeNode node = cluster.getNode(4);
+        killAndWait(cluster, node);
+        assertThat(remove(cluster, node).isAccepted()).isTrue();
+        FakeNode newSeed = cluster.addNodes(3, 3).getFirst();
+        cluster.waitUntilStable();
+        for (FakeNode peer : List.copyOf(cluster.nodes.subList(0, 3))) {
+            assertThat(decommission(cluster, newSeed, peer).isAccepted()).isTrue();
+            cluster.waitUntil(300 * SECOND, () -> peer.isRemoved);
+            cluster.waitUntilStable();
+        }
+
+        node.seeds = List.of(newSeed.getAddress());
+        node.start();
+        cluster.waitUntil(30 * SECOND, () -> node.isRemoved);
+    }
+
+    @Test
     void refusesWithReasons() {
         FakeCluster small = FakeCluster.start(3);
         assertThat(decommission(small, small.getNode(1), small.getNode(3)).message())

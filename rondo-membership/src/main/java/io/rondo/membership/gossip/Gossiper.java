@@ -38,6 +38,7 @@ public final class Gossiper {
     private final Context context;
     private final Registers registers;
     private final ClockEstimator estimator;
+    private final List<Address> seeds;
     private final StatusTable table;
     private final Map<Integer, NodeStatus> unannouncedStatuses = new TreeMap<>();
     private final Map<Integer, Scheduler.Timer> pingTimeouts = new HashMap<>();
@@ -47,7 +48,8 @@ public final class Gossiper {
     private List<Long> requestedVersions = List.of();
     private long fetchDeadlineMicros;
 
-    public Gossiper(Context context, Registers registers, ClockEstimator estimator) {
+    public Gossiper(Context context, Registers registers, ClockEstimator estimator, List<Address> seeds) {
+        this.seeds = seeds;
         this.context = context;
         this.registers = registers;
         this.estimator = estimator;
@@ -135,9 +137,22 @@ public final class Gossiper {
             targets.add(randomNode);
         }
         context.sendToAll(targets, createPing());
+        if (!table.isUp(randomNode.id())) {
+            pingUnlistedSeed();
+        }
         estimator.update();
         context.scheduler.schedule(
                 context.clock.isTrusted() ? PING_INTERVAL_MICROS : STARTUP_PING_INTERVAL_MICROS, this::pingNeighbors);
+    }
+
+    /** Every node that the cached state lists may have left while this node was down, and a seed then has the newer state. */
+    private void pingUnlistedSeed() {
+        List<Address> unlisted = seeds.stream()
+                .filter(seed -> context.getState().findNode(seed) == null)
+                .toList();
+        if (!unlisted.isEmpty()) {
+            context.send(unlisted.get(context.host.random().nextInt(unlisted.size())), createPing());
+        }
     }
 
     private Ping createPing() {

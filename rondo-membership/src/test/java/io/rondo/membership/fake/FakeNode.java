@@ -30,6 +30,9 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     public boolean isStalled;
 
     public boolean isRemoved;
+    /** Replaces the seeds of the cluster, unless it is empty. */
+    public List<Address> seeds = List.of();
+
     public int nodeId;
     public int incarnation;
 
@@ -61,7 +64,10 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
         process[0] = new Membership(
                 host,
                 new MembershipConfig(
-                        descriptor, cluster.getSeeds(), replacedNodeId, FakeCluster.MAX_LEARNERS_PER_NODE));
+                        descriptor,
+                        seeds.isEmpty() ? cluster.getSeeds() : seeds,
+                        replacedNodeId,
+                        FakeCluster.MAX_LEARNERS_PER_NODE));
         membership = process[0];
         run(() -> {});
     }

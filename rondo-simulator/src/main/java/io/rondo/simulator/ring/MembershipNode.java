@@ -26,6 +26,7 @@ import io.rondo.simulator.workload.TestCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the production {@link Membership} of one process, and connects it to the process's engines. */
@@ -39,6 +40,7 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     private final Environment environment;
     private final TaskLoop thread;
     private final Membership membership;
+    private final List<Address> seeds;
 
     MembershipNode(MembershipRing ring, NodeProcess process, MembershipConfig config) {
         this.ring = ring;
@@ -55,6 +57,7 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
                 this,
                 this::collectStatuses,
                 this);
+        this.seeds = config.seeds();
         this.membership = new Membership(host, config);
         thread.execute(() -> {});
     }
@@ -66,6 +69,14 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     @Nullable
     ClusterState getState() {
         return membership.getState();
+    }
+
+    /** The addresses that this node can know: its seeds, and those in its cached state. */
+    Stream<Address> getKnownAddresses() {
+        return Stream.concat(
+                seeds.stream(),
+                Stream.ofNullable(getState())
+                        .flatMap(state -> state.nodes().stream().map(Node::getAddress)));
     }
 
     void execute(Consumer<Membership> task) {

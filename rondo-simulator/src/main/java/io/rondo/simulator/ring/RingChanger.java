@@ -55,7 +55,7 @@ public final class RingChanger {
     /** Starts no further random change. The changes in progress continue. */
     public void stop() {
         isRunning = false;
-        removeDeadNodes();
+        repairCluster();
     }
 
     /** Whether the directory still has a node that is wiped or kept down. */
@@ -84,6 +84,12 @@ public final class RingChanger {
         });
     }
 
+    private void repairCluster() {
+        removeDeadNodes();
+        restartNodesWithoutSeeds();
+        environment.queue().schedule(REPAIR_INTERVAL_MICROS, this::repairCluster);
+    }
+
     /**
      * A cancelled replacement, or a delayed request of a node that has left, leaves a node in the directory that will never
      * run. The operator removes it, after adding a machine if too few would remain.
@@ -103,7 +109,24 @@ public final class RingChanger {
                 sendRequest(Membership::remove, node.id(), RingEvent.REMOVAL_ACCEPTED, MAX_ATTEMPT_COUNT);
             }
         }
-        environment.queue().schedule(REPAIR_INTERVAL_MICROS, this::removeDeadNodes);
+    }
+
+    /**
+     * No system can connect a node that the directory does not list to a cluster of which it knows no address. The
+     * operator restarts such a node, and only such a node, with the current seeds.
+     */
+    private void restartNodesWithoutSeeds() {
+        for (MembershipNode node : ring.getRunningNodes()) {
+            Machine machine = node.getProcess().getMachine();
+            if (ring.getState().nodes().stream().map(this::getMachine).noneMatch(machine::equals)
+                    && node.getKnownAddresses()
+                            .map(address -> MembershipRing.getMachine(cluster, address))
+                            .noneMatch(other -> !other.equals(machine) && other.isEnabled())) {
+                environment.trace().log(machine, "knows no enabled machine, and gets new seeds");
+                machine.crash(Machine.CrashKind.KILL);
+                machine.start();
+            }
+        }
     }
 
     private Machine getMachine(Node node) {
