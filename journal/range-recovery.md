@@ -21,6 +21,18 @@ The rejected options were ruled out by the counterexamples below, not by runs.
 | Registers after the loss of their range | Rewrite the rows from the caches | A step that can be interrupted, and that races with writers. | A write succeeds if the head is below its version. Without a loss that equals the old rule, since a cache holds only committed versions. |
 | The report | Stored by the survivor as it forgets | A new durable format, and no preview. | A survey beforehand, which also picks the best survivor and proves that all nodes run. |
 
+## A dropped request must not read as aborted
+
+The first version made the no-op write nothing. The healthy token then had no outcome for the request, and a status query there said
+`ABORTED`, although a lost node may have acknowledged the request and the survivor may hold its half.
+
+| Option | Result |
+|---|---|
+| Refuse every ID that is older than the newest loss, on all ranges | Rejected. A transaction's epoch ignores other ranges, so two engines could execute one status query with and without the loss. It would also need a fence on every range, and discard answers that are known. |
+| The no-op stores the outcome "unknown" for each request ID on the remaining tokens | Chosen. It takes the transaction's own position in each token's order, and reads no clock. |
+
+A status query in a dropped batch still runs, because a lost node may have reported its answer.
+
 ## What remains
 
 - One case rests on time: an invalidation that only the lost majority accepted must have reached the healthy range if any live node knows

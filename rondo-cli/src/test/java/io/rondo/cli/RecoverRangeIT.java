@@ -138,9 +138,8 @@ class RecoverRangeIT {
 
     private static void assertLossIsReported(
             CqlSession session, PreparedStatement statement, LossReport report, Trade trade, int player) {
-        if (findCompleteTime(session, report, player).isPresent()) {
-            assertThatThrownBy(() -> getStatus(session, trade.id(), player)).hasMessageContaining("outcome is unknown");
-        } else {
+        assertThatThrownBy(() -> getStatus(session, trade.id(), player)).hasMessageContaining("outcome is unknown");
+        if (findCompleteTime(session, report, player).isEmpty()) {
             // A range that was not forced lacks only trades that were in flight with one that was.
             assertThat(findCompleteTime(session, report, trade.buyer() + trade.seller() - player))
                     .isPresent();

@@ -124,7 +124,7 @@ public final class Engine implements Database {
         learner = new Learner(context, state, waits);
         rowSource = new RowSource(context, state, waits, decisions);
         executor = new Executor(context, state, rowSource, replicator);
-        outcomeSearch = new OutcomeSearch(context, state, decisions, executor::executeAsNoOp);
+        outcomeSearch = new OutcomeSearch(context, state, decisions, executor::dropCommands);
         coordinator = new Coordinator(context, state, handshake, executor, resolver);
         batcher = new Batcher(context, state, coordinator);
         reader = new Reader(context, state, handshake, waits, watermarks);

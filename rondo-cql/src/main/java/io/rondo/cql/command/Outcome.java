@@ -13,6 +13,7 @@ import io.rondo.cql.bytes.ByteWriter;
  */
 record Outcome(Status status, long fingerprint, byte[] result) {
     static final Outcome ABORTED = new Outcome(Status.ABORTED, 0, new byte[0]);
+    static final Outcome UNKNOWN = new Outcome(Status.UNKNOWN, 0, new byte[0]);
 
     private static final int FORMAT_VERSION = 1;
     private static final Status[] STATUSES = Status.values();

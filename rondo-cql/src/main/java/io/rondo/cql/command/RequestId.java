@@ -85,6 +85,15 @@ public record RequestId(byte[] uuid) {
         }
     }
 
+    /** Decodes the outcome that is stored under this ID, and refuses the ID if that is {@link Status#UNKNOWN}. */
+    Outcome decodeOutcome(byte[] stored) {
+        Outcome outcome = Outcome.decode(stored);
+        if (outcome.status() == Status.UNKNOWN) {
+            throw invalid("Request " + this + " was dropped by a recovery with data loss, so its outcome is unknown");
+        }
+        return outcome;
+    }
+
     @Override
     public String toString() {
         return Values.toUuid(uuid).toString();

@@ -6,5 +6,7 @@ public enum Status {
     /** A condition failed, or the evaluation ended in an error. */
     NOT_APPLIED,
     /** The request never touched the token, and never will. */
-    ABORTED
+    ABORTED,
+    /** A recovery with data loss dropped the request, perhaps after its result was sent. Clients get an error for it. */
+    UNKNOWN
 }

@@ -33,6 +33,12 @@ public record StatusCommand(long token, RequestId requestId) implements Command 
         }
     }
 
+    /** A lost node may have reported the status, which must then stay final. */
+    @Override
+    public void recordLoss(Workspace workspace, long retainedToken, long timestampMicros) {
+        execute(workspace, timestampMicros);
+    }
+
     @Override
     public byte[] encode() {
         return new ByteWriter(32)
@@ -55,8 +61,9 @@ public record StatusCommand(long token, RequestId requestId) implements Command 
         requestId.checkTime(timestampMicros);
         byte[] outcomeKey = requestId.getOutcomeKey(token);
         byte[] outcome = workspace.get(outcomeKey);
-        Status status =
-                outcome == null ? Status.ABORTED : Outcome.decode(outcome).status();
+        Status status = outcome == null
+                ? Status.ABORTED
+                : requestId.decodeOutcome(outcome).status();
         if (outcome == null) {
             requestId.checkAbsenceIsProof(workspace, token);
             // A late copy of the request finds this until it expires, and is refused for its age from then on.

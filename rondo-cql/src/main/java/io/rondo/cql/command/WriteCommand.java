@@ -117,7 +117,7 @@ public final class WriteCommand implements Command {
             for (int index = 0; index < tokens.length; index++) {
                 byte[] stored = workspace.get(getOutcomeKey(index));
                 if (stored != null) {
-                    return getFirstResult(Outcome.decode(stored));
+                    return getFirstResult(requestId.decodeOutcome(stored));
                 }
             }
             for (long token : tokens) {
@@ -134,6 +134,13 @@ public final class WriteCommand implements Command {
             workspace.write(new Write.Put(getOutcomeKey(index), outcome));
         }
         return result;
+    }
+
+    @Override
+    public void recordLoss(Workspace workspace, long token, long timestampMicros) {
+        if (requestId != null && workspace.get(requestId.getOutcomeKey(token)) == null) {
+            workspace.write(new Write.Put(requestId.getOutcomeKey(token), Outcome.UNKNOWN.encode()));
+        }
     }
 
     private byte[] getOutcomeKey(int tokenIndex) {

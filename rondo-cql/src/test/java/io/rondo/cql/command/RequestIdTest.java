@@ -3,6 +3,7 @@ package io.rondo.cql.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
@@ -68,6 +69,27 @@ final class RequestIdTest {
         UUID appliedId = session.createRequestId();
         session.runWithPayload(batch, appliedId);
         assertThat(List.of(getStatus(appliedId, 1), getStatus(appliedId, 2))).containsOnly("'APPLIED'");
+    }
+
+    @Test
+    void droppedRequestHasAnUnknownOutcomeAndNeverApplies() {
+        runDropped(() -> session.runWithPayload(DEBIT, id));
+        assertThatThrownBy(() -> getStatus(id, 1)).hasMessageContaining("outcome is unknown");
+        assertThatThrownBy(() -> session.runWithPayload(DEBIT, id)).hasMessageContaining("outcome is unknown");
+        assertThat(getCoins()).isEqualTo("15");
+    }
+
+    @Test
+    void droppedRetryKeepsTheFirstOutcome() {
+        session.runWithPayload(DEBIT, id);
+        runDropped(() -> session.runWithPayload(DEBIT, id));
+        assertThat(getStatus(id, 1)).isEqualTo("'APPLIED'");
+    }
+
+    @Test
+    void droppedStatusQueryStillFencesTheRequest() {
+        runDropped(() -> getStatus(id, 1));
+        assertThatThrownBy(() -> session.runWithPayload(DEBIT, id)).hasMessageContaining("ABORTED");
     }
 
     @Test
@@ -141,6 +163,11 @@ final class RequestIdTest {
                         Values.ofUuid(requestId),
                         Values.ofInt(player))
                 .getFirst();
+    }
+
+    private void runDropped(Runnable request) {
+        session.getDatabase().dropNextCommand();
+        assertThatThrownBy(request::run).isInstanceOf(CqlException.class);
     }
 
     private String getCoins() {

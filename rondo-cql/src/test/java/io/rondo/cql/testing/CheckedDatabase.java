@@ -39,6 +39,7 @@ public final class CheckedDatabase implements Database, Clock {
     private long nowMicros = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
     private int readCount;
     private Failure failure;
+    private boolean isNextCommandDropped;
 
     public void advanceSeconds(long seconds) {
         nowMicros += seconds * 1_000_000;
@@ -47,6 +48,11 @@ public final class CheckedDatabase implements Database, Clock {
     /** Makes every request fail with {@code failure}, or with null succeed again. */
     public void setFailure(Failure failure) {
         this.failure = failure;
+    }
+
+    /** Times out the next command, and drops it as after a recovery with data loss that spares its tokens. */
+    public void dropNextCommand() {
+        isNextCommandDropped = true;
     }
 
     public int getRowCount() {
@@ -89,6 +95,14 @@ public final class CheckedDatabase implements Database, Clock {
         }
         nowMicros++;
         Arrays.stream(command.getTokens()).forEach(token -> committedMicrosByToken.put(token, nowMicros));
+        if (isNextCommandDropped) {
+            isNextCommandDropped = false;
+            for (long token : command.getTokens()) {
+                command.recordLoss(new CheckedWorkspace(command), token, nowMicros);
+            }
+            callback.onFailure(Failure.TIMEOUT);
+            return;
+        }
         callback.onSuccess(command.execute(new CheckedWorkspace(command), nowMicros));
     }
 

@@ -25,6 +25,12 @@ public interface Command {
      */
     byte[] execute(Workspace workspace, long timestampMicros);
 
+    /**
+     * Runs in place of {@link #execute} if a recovery with data loss has dropped the command, whose result a lost node may
+     * have sent to the submitter. It is called for each token that was not recovered, and accesses only that token.
+     */
+    default void recordLoss(Workspace workspace, long token, long timestampMicros) {}
+
     /** Whether {@link #execute} never writes. Such a command can share a transaction even if its reads have limits. */
     default boolean isReadOnly() {
         return false;

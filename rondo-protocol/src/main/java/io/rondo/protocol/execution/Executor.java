@@ -2,6 +2,7 @@ package io.rondo.protocol.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
@@ -32,6 +33,8 @@ public final class Executor {
     private enum Role {
         COORDINATOR,
         SUBSTITUTE,
+        /** A substitute that drops the commands, because one of their ranges has lost its data. */
+        DROPPER,
         /** A replica that executes on its own rows, and sends nothing. */
         REPLICA
     }
@@ -90,22 +93,20 @@ public final class Executor {
         Execution execution = executions.get(commit.id());
         if (execution == null) {
             execute(commit, Role.SUBSTITUTE);
-        } else if (execution.role == Role.SUBSTITUTE) {
+        } else if (execution.role == Role.SUBSTITUTE || execution.role == Role.DROPPER) {
             execution.requestMissingRows();
         }
     }
 
-    /** Like {@link #execute}, without the commands: the transaction only takes its position on each token. */
-    public void executeAsNoOp(Commit commit) {
+    /** Like {@link #execute}, but the commands only {@linkplain Command#recordLoss record their loss}. */
+    public void dropCommands(Commit commit) {
         Execution execution = executions.get(commit.id());
         TxnState txn = state.findTxn(commit.id());
-        if (execution != null && execution.program.isNoOp()) {
+        if (execution != null && execution.role == Role.DROPPER) {
             execution.requestMissingRows();
         } else if (txn != null && !txn.hasOutcome()) {
             cancel(commit.id());
-            execution = new Execution(commit.id(), Program.createNoOp(commit.tokens()), Role.SUBSTITUTE);
-            executions.put(commit.id(), execution);
-            execution.start(commit);
+            execute(commit, Role.DROPPER);
         }
     }
 
@@ -183,7 +184,7 @@ public final class Executor {
             for (int index = 0; index < inputs.length; index++) {
                 TokenRows early = inputs[index];
                 long token = program.getTokens()[index];
-                if (program.isNoOp() && context.getRing().predatesLoss(id, token)) {
+                if (role == Role.DROPPER && context.getRing().predatesLoss(id, token)) {
                     inputs[index] = new TokenRows(token, Timestamp.ZERO, List.of());
                 } else if (early == null || !isUpToDate(early.label(), decision, index)) {
                     inputs[index] = null;
@@ -283,14 +284,16 @@ public final class Executor {
 
         private void finish(Commit decision) {
             cancel(id);
-            if (!program.isNoOp() && context.getRing().predatesLoss(id, decision.tokens())) {
+            if (role != Role.DROPPER && context.getRing().predatesLoss(id, decision.tokens())) {
                 return; // This engine may have answered an OutcomeQuery since it read the rows.
             }
             List<TokenRows> rows = new ArrayList<>(inputs.length);
             for (TokenRows input : inputs) {
                 rows.add(requireNonNull(input));
             }
-            Apply outcome = program.execute(decision, rows, context.getRing());
+            Apply outcome = role == Role.DROPPER
+                    ? program.recordLoss(decision, rows, context.getRing())
+                    : program.execute(decision, rows, context.getRing());
             context.getObserver().onExecuted(id, outcome.effects(), outcome.results());
             if (!outcome.isReplicated()) {
                 replicator.replicate(outcome);

@@ -58,17 +58,6 @@ public final class Program {
         }
     }
 
-    private Program(long[] tokens) {
-        this.commands = List.of();
-        this.tokens = tokens;
-        this.spansByToken = createLists(tokens.length);
-    }
-
-    /** A program that reads and writes nothing on {@code tokens}, and has no results. */
-    static Program createNoOp(long[] tokens) {
-        return new Program(tokens);
-    }
-
     static Program decode(Definition definition, CommandDecoder decoder) {
         List<Command> commands = new ArrayList<>(definition.commands().size());
         for (byte[] encoded : definition.commands()) {
@@ -80,10 +69,6 @@ public final class Program {
     /** In ascending order. */
     public long[] getTokens() {
         return tokens;
-    }
-
-    boolean isNoOp() {
-        return commands.isEmpty();
     }
 
     List<Span> getSpans(int tokenIndex) {
@@ -98,6 +83,21 @@ public final class Program {
             results.add(commands.get(results.size()).execute(workspace, commit.micros()));
             resultBytes += results.getLast().length;
         }
+        return createOutcome(commit, inputs, workspace, results);
+    }
+
+    /** Lets the commands record that they were dropped, on the tokens that have not lost data. There are no results. */
+    Apply recordLoss(Commit commit, List<TokenRows> inputs, Ring ring) {
+        BatchWorkspace workspace = new BatchWorkspace(inputs, ring);
+        for (Command command : commands) {
+            for (long token : ring.getRetainedTokens(commit.id(), command.getTokens())) {
+                command.recordLoss(workspace, token, commit.micros());
+            }
+        }
+        return createOutcome(commit, inputs, workspace, List.of());
+    }
+
+    private Apply createOutcome(Commit commit, List<TokenRows> inputs, BatchWorkspace workspace, List<byte[]> results) {
         List<List<Write>> writesByToken = createLists(tokens.length);
         workspace.forEachWrite(write -> writesByToken
                 .get(Arrays.binarySearch(tokens, Keys.getToken(write.key())))

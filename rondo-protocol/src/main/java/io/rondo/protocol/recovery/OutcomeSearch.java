@@ -20,8 +20,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Finishes a committed transaction that can no longer read one of its ranges, because that range was forced. It executes
- * as a no-op, but only once every replica that is not lost has answered that it has no outcome. A majority would not do:
+ * Finishes a committed transaction that can no longer read one of its ranges, because that range was forced. Its commands
+ * are dropped, but only once every replica that is not lost has answered that it has no outcome. A majority would not do:
  * the real outcome may be at one replica alone, which would then differ from the others for good.
  */
 public final class OutcomeSearch {
@@ -30,14 +30,15 @@ public final class OutcomeSearch {
     private final Context context;
     private final ReplicaState state;
     private final DecisionSource decisions;
-    private final Consumer<Commit> noOpExecutor;
+    private final Consumer<Commit> commandDropper;
     private final Map<TxnId, Search> searches = new HashMap<>();
 
-    public OutcomeSearch(Context context, ReplicaState state, DecisionSource decisions, Consumer<Commit> noOpExecutor) {
+    public OutcomeSearch(
+            Context context, ReplicaState state, DecisionSource decisions, Consumer<Commit> commandDropper) {
         this.context = context;
         this.state = state;
         this.decisions = decisions;
-        this.noOpExecutor = noOpExecutor;
+        this.commandDropper = commandDropper;
     }
 
     /** Asks the replicas that have not answered. The caller repeats the call while it waits for the transaction. */
@@ -70,7 +71,7 @@ public final class OutcomeSearch {
         }
         if (getAwaitedNodes(search).isEmpty()) {
             searches.remove(reply.id());
-            noOpExecutor.accept(search.commit());
+            commandDropper.accept(search.commit());
         }
     }
 

@@ -79,6 +79,11 @@ public record TestCommand(int id, List<Statement> statements) implements Command
     }
 
     @Override
+    public void recordLoss(Workspace workspace, long token, long timestampMicros) {
+        workspace.write(new Write.Put(TestRows.getKey(token, TestRows.LOSS_ROW), createValue(new byte[0])));
+    }
+
+    @Override
     public boolean isReadOnly() {
         return statements.stream()
                 .allMatch(

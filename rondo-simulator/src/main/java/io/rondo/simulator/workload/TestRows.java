@@ -18,6 +18,9 @@ public final class TestRows {
     public static final int VERSION_ROW = 0;
     public static final int ROW_COUNT = 6;
 
+    /** Holds the ID of the last command that a recovery with data loss has dropped. No statement names this row. */
+    public static final int LOSS_ROW = 100;
+
     /** The writer of an absent row. Operation IDs are positive. */
     public static final int NO_WRITER = 0;
 
@@ -40,9 +43,13 @@ public final class TestRows {
 
     /** The ID in the version row of {@code token} among {@code rows}. */
     public static int findVersion(long token, List<Row> rows) {
-        byte[] versionKey = getKey(token, VERSION_ROW);
+        return findWriter(token, VERSION_ROW, rows);
+    }
+
+    public static int findWriter(long token, int rowIndex, List<Row> rows) {
+        byte[] key = getKey(token, rowIndex);
         return rows.stream()
-                .filter(row -> Arrays.equals(row.key(), versionKey))
+                .filter(row -> Arrays.equals(row.key(), key))
                 .map(row -> getWriterId(row.value()))
                 .findFirst()
                 .orElse(NO_WRITER);

@@ -78,23 +78,24 @@ class LossScenarioTest {
     }
 
     @Test
-    void transactionWhoseOutcomeIsLostIsNoOpOnItsOtherRange() {
+    void transactionWhoseOutcomeIsLostOnlyRecordsThatOnItsOtherRange() {
         Operation retained = scenario.awaitSuccess(scenario.append(4, TOKEN_B));
         scenario.runFor(SECOND);
         scenario.block(decisions().and(sentBy(1)));
-        scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
+        Operation dropped = scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
         scenario.loseNodes(1, 2);
         scenario.runFor(5 * SECOND);
         assertThat(scenario.awaitAnswer(scenario.read(4, TOKEN_B))).isInstanceOf(Operation.Answer.Failed.class);
 
         scenario.forceRange(3, REMAINING_NODE_IDS);
         assertThat(scenario.readVersion(4, TOKEN_B)).isEqualTo(retained.getId());
+        assertThat(scenario.readWriter(4, TOKEN_B, TestRows.LOSS_ROW)).isEqualTo(dropped.getId());
         assertThat(scenario.readVersion(4, TOKEN_A)).isEqualTo(TestRows.NO_WRITER);
         scenario.finishAfterLoss();
     }
 
     @Test
-    void outcomeAtOneReplicaOfOtherRangeIsNotReplacedByNoOp() {
+    void outcomeAtOneReplicaOfOtherRangeIsNotDropped() {
         scenario.block(decisions().and(sentBy(1)).and(sentTo(3, 4, 5)));
         Operation write = scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
         scenario.runFor(MILLISECOND);

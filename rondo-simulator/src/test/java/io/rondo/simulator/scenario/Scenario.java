@@ -133,9 +133,13 @@ final class Scenario {
 
     /** Reads through {@code nodeId}, and returns the ID of the last command that wrote to {@code token}. */
     int readVersion(int nodeId, long token) {
+        return readWriter(nodeId, token, TestRows.VERSION_ROW);
+    }
+
+    int readWriter(int nodeId, long token, int rowIndex) {
         ReadResult result =
                 ((Operation.Answer.RowsRead) awaitSuccess(read(nodeId, token)).getAnswer()).result();
-        return TestRows.findVersion(token, result.pages().getFirst().rows());
+        return TestRows.findWriter(token, rowIndex, result.pages().getFirst().rows());
     }
 
     // Time
