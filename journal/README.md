@@ -31,4 +31,5 @@ versions are measured against it.
 - [Runs on separate machines](separate-machines.md)
 - [The simulator](simulator.md)
 - [The rate of streaming to a joiner](streaming-rate.md)
+- [Watermark exceptions](watermark-exceptions.md)
 - [The journal's layout and its way to the disk](write-ahead-log.md)

@@ -28,4 +28,4 @@ and syncs. Ranges with fewer than eight transactions use a third of that rate.
 
 - The count cannot change later. `admin init` takes it as an option.
 - A full table scan needs 4,096 probes, so the scan reads many ranges at once.
-- A stuck transaction holds back 1/4,096 of the ring, which is why watermark exceptions were not built.
+- A stuck transaction holds back only 1/4,096 of the ring. That was the reason to omit [watermark exceptions](watermark-exceptions.md) at first.

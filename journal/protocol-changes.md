@@ -64,10 +64,6 @@ applied, and a source must be complete up to that bound.
 What is below a replica's completeness, at or above its watermark, and not applied can never commit. The replica says
 "invalid" instead of the model's "no record" for drained epochs, which ends the asker's wait in one step.
 
-## Not built
-
-Watermark exceptions for stuck transactions. See `fixed-ranges.md`.
-
 ## Wrong: answering "invalid" without the reason
 
 Ruling transactions out had a cost that the simulator's checks did not see, because every run still finished. A coordinator

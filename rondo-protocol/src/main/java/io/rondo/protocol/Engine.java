@@ -128,8 +128,8 @@ public final class Engine implements Database {
         coordinator = new Coordinator(context, state, handshake, executor, resolver);
         batcher = new Batcher(context, state, coordinator);
         reader = new Reader(context, state, handshake, waits, watermarks);
-        barriers = new BarrierRounds(context, state, handshake, watermarks);
         completion = new Completion(context, state, learner, watermarks, resolver);
+        barriers = new BarrierRounds(context, state, handshake, watermarks, completion);
         catchUpSource = new CatchUpSource(context, state, decisions);
         catchUp = new CatchUp(context, state, learner, watermarks);
 
@@ -343,18 +343,15 @@ public final class Engine implements Database {
         if (range != null) {
             decisions.onFetch(sender, range, fetch);
             resolver.onFetch(sender, fetch);
-            if (fetch.reachesBelow(range.getWatermarkMicros())) {
+            if (fetch.reachesBelow(range.getWatermark().getMicros(fetch.token()))) {
                 watermarks.reportTo(sender.nodeId(), range, false);
             }
         }
     }
 
     private void onRefusal(Address sender, Refusal refusal) {
-        RangeState range = state.findRangeOfToken(refusal.token());
         if (refusal.reason() == Refusal.Reason.STALE_EPOCH) {
             context.requestEpoch(sender.nodeId(), (int) refusal.value());
-        } else if (refusal.reason() == Refusal.Reason.NO_RECORD && range != null) {
-            watermarks.adopt(range, refusal.value());
         }
         if (refusal.ballot().isZero()) {
             coordinator.onRefusal(sender, refusal);

@@ -65,7 +65,7 @@ public final class BackupSource {
             callback.accept(BackupChunk.createEmpty(BackupChunk.Status.UNAVAILABLE));
         } else if (isRowRequest) {
             readRows(pin.range(), request.cursor(), callback);
-        } else if (pin.range().getWatermarkMicros() < request.pointMicros()) {
+        } else if (pin.range().getWatermark().getLowestMicros() < request.pointMicros()) {
             requireBarrier(pin.range(), request.pointMicros());
             callback.accept(BackupChunk.createEmpty(BackupChunk.Status.PENDING));
         } else {
@@ -98,7 +98,7 @@ public final class BackupSource {
             if (!lease.expiry.isScheduled()) {
                 scheduleExpiry(backupId, lease);
             }
-            lease.pinsByRange.put(rangeIndex, new Pin(range, range.getCompleteMicros()));
+            lease.pinsByRange.put(rangeIndex, new Pin(range, range.getComplete().getLowestMicros()));
             updatePinnedMicros(range);
         }
     }
@@ -178,7 +178,7 @@ public final class BackupSource {
     }
 
     private BackupChunk createChunk(RangeState range, List<Write> writes, byte @Nullable [] cursor) {
-        long appliedBoundMicros = Math.max(range.getCompleteMicros(), range.getAppliedBoundMicros());
+        long appliedBoundMicros = Math.max(range.getComplete().getHighestMicros(), range.getAppliedBoundMicros());
         return new BackupChunk(
                 cursor == null ? BackupChunk.Status.LAST : BackupChunk.Status.MORE,
                 WriteBlocks.encode(writes),

@@ -10,6 +10,7 @@ import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
 import java.util.ArrayList;
@@ -37,11 +38,15 @@ public final class BarrierRounds {
         final Barrier request;
         final Shards shards;
         final Set<TxnRef> witnessed = new LinkedHashSet<>();
-        long watermarkMicros;
+        /** This replica's fence before the round. A transaction below it has had a barrier interval to finish. */
+        final long overdueMicros;
+
+        Bound watermark = Bound.ZERO;
         long fenceMicros;
         int repliedMask;
 
-        Round(Barrier request, Shards shards) {
+        Round(Barrier request, Shards shards, long overdueMicros) {
+            this.overdueMicros = overdueMicros;
             this.request = request;
             this.shards = shards;
         }
@@ -51,13 +56,20 @@ public final class BarrierRounds {
     private final ReplicaState state;
     private final RestartHandshake handshake;
     private final Watermarks watermarks;
+    private final Completion completion;
     private final Schedule[] schedules;
 
-    public BarrierRounds(Context context, ReplicaState state, RestartHandshake handshake, Watermarks watermarks) {
+    public BarrierRounds(
+            Context context,
+            ReplicaState state,
+            RestartHandshake handshake,
+            Watermarks watermarks,
+            Completion completion) {
         this.context = context;
         this.state = state;
         this.handshake = handshake;
         this.watermarks = watermarks;
+        this.completion = completion;
         this.schedules = new Schedule[context.getRing().getRanges().getCount()];
         Arrays.setAll(schedules, _ -> new Schedule());
     }
@@ -66,7 +78,10 @@ public final class BarrierRounds {
     public boolean startIfDue(RangeState range, long nowMicros) {
         Schedule schedule = schedules[range.getIndex()];
         boolean isUndrained = range.getDrainedEpoch() < context.getRing().getPlacementEpoch(range.getIndex());
-        boolean hasTransactions = range.getHighestMicros() >= Math.max(1, range.getWatermarkMicros());
+        boolean hasTransactions =
+                range.getHighestMicros() >= Math.max(1, range.getWatermark().micros())
+                        || range.getWatermark().hasExceptions()
+                        || range.getComplete().hasExceptions();
         if (!range.isCurrent() || !(isUndrained || hasTransactions)) {
             schedule.dueMicros = NOT_DUE;
             return false;
@@ -76,7 +91,7 @@ public final class BarrierRounds {
         } else if (nowMicros >= schedule.dueMicros) {
             schedule.dueMicros = NOT_DUE;
             if (handshake.isVoter(range)) {
-                startRound(range, schedule, isUndrained);
+                startRound(range, schedule);
             }
         }
         return true;
@@ -108,7 +123,7 @@ public final class BarrierRounds {
                                     barrier.epoch(),
                                     barrier.micros(),
                                     range.getFenceMicros(),
-                                    range.getWatermarkMicros(),
+                                    range.getWatermark(),
                                     witnessed));
         }
     }
@@ -120,7 +135,7 @@ public final class BarrierRounds {
             return;
         }
         round.witnessed.addAll(reply.witnessed());
-        round.watermarkMicros = Math.max(round.watermarkMicros, reply.watermarkMicros());
+        round.watermark = Bound.max(round.watermark, reply.watermark());
         round.fenceMicros = Math.max(round.fenceMicros, reply.fenceMicros());
         round.repliedMask |= round.shards.getBit(sender.nodeId());
         if (round.shards.hasMajority(round.repliedMask)) {
@@ -128,13 +143,10 @@ public final class BarrierRounds {
             schedule.highestFenceMicros = round.fenceMicros;
             // New replicas learn fences only from the draining barrier, so it must not be below an earlier one.
             int drainedEpoch = round.fenceMicros <= reply.micros() ? reply.epoch() : 0;
-            BarrierResult result = new BarrierResult(
-                    reply.range(),
-                    reply.epoch(),
-                    reply.micros(),
-                    drainedEpoch,
-                    round.watermarkMicros,
-                    List.copyOf(round.witnessed));
+            List<TxnRef> witnessed = List.copyOf(round.witnessed);
+            Bound bound = completion.excludeStuckTokens(reply.range(), reply.micros(), witnessed, round.overdueMicros);
+            BarrierResult result =
+                    new BarrierResult(reply.range(), reply.epoch(), bound, drainedEpoch, round.watermark, witnessed);
             context.getOutbox().sendToVoters(round.shards, round.shards.getFullMask(), result);
         }
     }
@@ -155,7 +167,7 @@ public final class BarrierRounds {
                 Math.max(staggeredMicros, 4 * (1 + jitter) * context.getPeers().getTimeoutMicros(shards));
     }
 
-    private void startRound(RangeState range, Schedule schedule, boolean isUndrained) {
+    private void startRound(RangeState range, Schedule schedule) {
         Shards shards = context.getRing().getBarrierShards(range.getIndex());
         long intervalMicros = context.getSettings().barrierIntervalMicros();
         long clusterMicros = context.getClusterMicros();
@@ -165,10 +177,10 @@ public final class BarrierRounds {
                 ? schedule.previousHighestMicros + 1
                 : clusterMicros
                         - Math.max(intervalMicros / 4, 4 * context.getPeers().getTimeoutMicros(shards));
-        micros = Math.max(micros, isUndrained ? Math.max(range.getFenceMicros(), schedule.highestFenceMicros) : 0);
+        micros = Math.max(micros, Math.max(range.getFenceMicros(), schedule.highestFenceMicros));
         schedule.previousHighestMicros = range.getHighestMicros();
         Barrier barrier = new Barrier(range.getIndex(), context.getRing().getPlacementEpoch(range.getIndex()), micros);
-        schedule.round = new Round(barrier, shards);
+        schedule.round = new Round(barrier, shards, range.getFenceMicros());
         context.getOutbox().sendToVoters(shards, context.getPeers().getLiveMask(shards), barrier);
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.barrier;
 
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.Waits;
@@ -8,37 +9,52 @@ import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a replica complete up to a barrier once it has resolved every transaction that the barrier lists. */
+/**
+ * Makes a replica complete up to a barrier once it has resolved every transaction that the barrier lists. A barrier with
+ * exceptions counts twice: it completes the other tokens first, and all of them once nothing is stuck.
+ */
 public final class Completion {
+    /** Exceptions travel with every watermark. With more stuck tokens than this, the whole range waits. */
+    private static final int MAX_EXCEPTIONS = 256;
+
+    /** What a range becomes complete up to once {@code unresolved} is empty. */
+    private record Target(Bound bound, int drainedEpoch, List<TxnRef> unresolved) {}
+
     /** The oldest unfinished barrier, which newer ones must not starve, and the newest. */
     private static final class Backlog {
         final RangeState range;
-        final BarrierResult oldest;
-        List<TxnRef> unresolved;
+        Target oldest;
 
         @Nullable
-        BarrierResult newest;
+        Target newest;
 
-        Backlog(RangeState range, BarrierResult oldest, List<TxnRef> unresolved) {
+        Backlog(RangeState range, Target oldest) {
             this.range = range;
             this.oldest = oldest;
-            this.unresolved = unresolved;
         }
     }
+
+    private record BacklogKey(int range, boolean hasExceptions) {}
 
     private final Context context;
     private final ReplicaState state;
     private final Learner learner;
     private final Watermarks watermarks;
     private final Waits.Unblocker unblocker;
-    private final Int2ObjectMap<Backlog> backlogs = new Int2ObjectLinkedOpenHashMap<>();
+    private final Map<BacklogKey, Backlog> backlogs = new LinkedHashMap<>();
 
     public Completion(
             Context context, ReplicaState state, Learner learner, Watermarks watermarks, Waits.Unblocker unblocker) {
@@ -50,50 +66,97 @@ public final class Completion {
     }
 
     public void onResult(RangeState range, BarrierResult result) {
-        watermarks.adopt(range, result.watermarkMicros());
-        if (!isServing(range)) {
-            return;
+        watermarks.adopt(range, result.watermark());
+        Bound bound = result.bound();
+        if (bound.hasExceptions()) {
+            List<TxnRef> refs = result.witnessed().stream()
+                    .filter(ref -> ref.id().micros() < bound.getMicros(ref.token()))
+                    .toList();
+            addTarget(range, new Target(bound, 0, refs));
         }
-        List<TxnRef> unresolved = findUnresolved(range, result.witnessed());
-        Backlog backlog = backlogs.get(range.getIndex());
-        if (unresolved.isEmpty()) {
-            complete(range, result);
-        } else if (backlog == null) {
-            backlogs.put(range.getIndex(), new Backlog(range, result, unresolved));
-        } else {
-            backlog.newest = result;
-        }
+        addTarget(range, new Target(Bound.of(bound.micros()), result.drainedEpoch(), result.witnessed()));
     }
 
     /** Examines the unfinished barriers again, and returns whether any remain. */
     public boolean retry() {
         for (Backlog backlog : List.copyOf(backlogs.values())) {
             RangeState range = backlog.range;
-            backlog.unresolved = findUnresolved(range, backlog.unresolved);
-            if (isServing(range) && !backlog.unresolved.isEmpty()) {
-                backlog.unresolved.forEach(ref -> unblocker.resolveTransaction(ref.id(), ref.token()));
+            Target oldest = dropResolved(range, backlog.oldest);
+            backlog.oldest = oldest;
+            if (mayComplete(range, oldest) && !oldest.unresolved().isEmpty()) {
+                oldest.unresolved().forEach(ref -> unblocker.resolveTransaction(ref.id(), ref.token()));
                 continue;
             }
-            backlogs.remove(range.getIndex());
-            if (isServing(range)) {
-                complete(range, backlog.oldest);
-                if (backlog.newest != null) {
-                    onResult(range, backlog.newest);
-                }
+            backlogs.remove(new BacklogKey(range.getIndex(), oldest.bound().hasExceptions()));
+            addTarget(range, oldest);
+            if (backlog.newest != null) {
+                addTarget(range, backlog.newest);
             }
         }
         return !backlogs.isEmpty();
     }
 
-    private boolean isServing(RangeState range) {
+    /**
+     * The barrier at {@code micros}, with an exception for each token on which a transaction that also has other ranges is
+     * unresolved below {@code overdueMicros}. The exception is the lowest unresolved transaction of that token.
+     */
+    Bound excludeStuckTokens(int rangeIndex, long micros, List<TxnRef> witnessed, long overdueMicros) {
+        RangeState range = state.findRange(rangeIndex);
+        List<TxnRef> unresolved = range == null ? List.of() : findUnresolved(range, witnessed);
+        Map<Long, Long> microsByToken = new HashMap<>();
+        for (TxnRef ref : unresolved) {
+            if (ref.id().micros() < overdueMicros && hasOtherRange(ref.id(), rangeIndex)) {
+                microsByToken.put(ref.token(), micros);
+            }
+        }
+        for (TxnRef ref : unresolved) {
+            microsByToken.computeIfPresent(
+                    ref.token(), (_, lowest) -> Math.min(lowest, ref.id().micros()));
+        }
+        return microsByToken.size() > MAX_EXCEPTIONS ? Bound.of(micros) : Bound.of(micros, microsByToken);
+    }
+
+    private boolean hasOtherRange(TxnId id, int rangeIndex) {
+        TxnState txn = state.findTxn(id);
+        Definition definition = txn == null ? null : txn.getDefinition();
+        Apply outcome = txn == null ? null : txn.getUnreplicatedOutcome();
+        long[] tokens = outcome != null ? outcome.tokens() : definition != null ? definition.tokens() : new long[0];
+        return LongStream.of(tokens).anyMatch(token -> context.getRing().getRange(token) != rangeIndex);
+    }
+
+    private void addTarget(RangeState range, Target target) {
+        if (!mayComplete(range, target)) {
+            return;
+        }
+        Target remaining = dropResolved(range, target);
+        if (remaining.unresolved().isEmpty()) {
+            complete(range, target);
+            return;
+        }
+        Backlog backlog = backlogs.putIfAbsent(
+                new BacklogKey(range.getIndex(), target.bound().hasExceptions()), new Backlog(range, remaining));
+        if (backlog != null) {
+            backlog.newest = remaining;
+        }
+    }
+
+    /** A bound with exceptions is never merged with another, because {@link Watermarks} needs replicas to report equal ones. */
+    private boolean mayComplete(RangeState range, Target target) {
+        boolean hasExceptions =
+                target.bound().hasExceptions() || range.getComplete().hasExceptions();
         return range.isCurrent()
-                && context.getRing().getShards(range.getIndex()).voters().contains(context.getNodeId());
+                && context.getRing().getShards(range.getIndex()).voters().contains(context.getNodeId())
+                && (!hasExceptions || target.bound().covers(range.getComplete()));
+    }
+
+    private Target dropResolved(RangeState range, Target target) {
+        return new Target(target.bound(), target.drainedEpoch(), findUnresolved(range, target.unresolved()));
     }
 
     private List<TxnRef> findUnresolved(RangeState range, List<TxnRef> refs) {
         List<TxnRef> unresolved = new ArrayList<>(0);
         for (TxnRef ref : refs) {
-            if (!range.isSettled(ref.id()) && !isResolved(ref)) {
+            if (!range.isSettled(ref.id(), ref.token()) && !isResolved(ref)) {
                 unresolved.add(ref);
             }
         }
@@ -107,9 +170,14 @@ public final class Completion {
                         || (entry.isApplied() && entry.getTxn().getUnreplicatedOutcome() == null));
     }
 
-    private void complete(RangeState range, BarrierResult result) {
-        context.count(result.drainedEpoch() > range.getDrainedEpoch() ? Event.EPOCH_DRAINED : Event.BARRIER_COMPLETED);
-        learner.markComplete(range, result.micros(), result.drainedEpoch());
+    private void complete(RangeState range, Target target) {
+        if (target.bound().hasExceptions()) {
+            context.count(Event.BARRIER_EXCEPTED);
+        } else {
+            context.count(
+                    target.drainedEpoch() > range.getDrainedEpoch() ? Event.EPOCH_DRAINED : Event.BARRIER_COMPLETED);
+        }
+        learner.markComplete(range, target.bound(), target.drainedEpoch());
         watermarks.reportToAll(range);
     }
 }

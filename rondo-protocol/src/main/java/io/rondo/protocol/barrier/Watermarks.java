@@ -9,8 +9,10 @@ import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
-import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import io.rondo.protocol.txn.Bound;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +20,40 @@ import org.jspecify.annotations.Nullable;
  * replica that lags for too long is left out, but the watermark never exceeds what a majority of each shard has reached.
  */
 public final class Watermarks {
+    private record Report(Bound complete, long exceptedMicros) {
+        static final Report NONE = new Report(Bound.ZERO, 0);
+
+        /**
+         * Whether the replica counts toward {@code watermark}. Being complete up to it would be safe. But two watermarks
+         * with different exceptions could then each leave out a replica that the other needs, and no replica might have
+         * both. So a replica counts only for watermarks that are ordered with all for which it has counted.
+         */
+        boolean supports(Bound watermark) {
+            return watermark.hasExceptions()
+                    ? watermark.equals(complete)
+                    : watermark.micros() >= exceptedMicros && complete.covers(watermark);
+        }
+    }
+
     private static final class Reports {
-        final Int2LongMap completeMicrosByNode = new Int2LongArrayMap(4);
+        final Int2ObjectMap<Report> reportsByNode = new Int2ObjectArrayMap<>(4);
         /** What a majority had reached at {@code laggingSinceMicros}, while another replica had not. */
-        long majorityMicros;
+        Bound majority = Bound.ZERO;
 
         long laggingSinceMicros;
         long nextReminderMicros;
+
+        Report get(int nodeId) {
+            return reportsByNode.getOrDefault(nodeId, Report.NONE);
+        }
+
+        int getMask(Shards shards, Predicate<Report> filter) {
+            int mask = 0;
+            for (int index = 0; index < shards.voters().size(); index++) {
+                mask |= filter.test(get(shards.voters().get(index))) ? 1 << index : 0;
+            }
+            return mask;
+        }
     }
 
     private final Context context;
@@ -48,8 +77,10 @@ public final class Watermarks {
 
     public void onProgress(Address sender, RangeState range, Progress progress) {
         Reports reports = getReports(range);
-        reports.completeMicrosByNode.mergeLong(sender.nodeId(), progress.completeMicros(), Math::max);
-        adopt(range, progress.watermarkMicros());
+        if (progress.complete().covers(reports.get(sender.nodeId()).complete())) {
+            reports.reportsByNode.put(sender.nodeId(), new Report(progress.complete(), progress.exceptedMicros()));
+        }
+        adopt(range, progress.watermark());
         advance(range, reports);
         trimHistory(range);
         if (progress.isReplyExpected()) {
@@ -58,9 +89,9 @@ public final class Watermarks {
     }
 
     /** Takes over another replica's watermark. If that is above this replica's completeness, it has to catch up. */
-    public void adopt(RangeState range, long watermarkMicros) {
-        if (watermarkMicros > range.getWatermarkMicros()) {
-            state.raiseWatermark(range, watermarkMicros, getNeededMicros(range));
+    public void adopt(RangeState range, Bound watermark) {
+        if (!range.getWatermark().covers(watermark)) {
+            state.raiseWatermark(range, watermark, getNeededMicros(range));
         }
     }
 
@@ -76,7 +107,7 @@ public final class Watermarks {
             trimHistory(range); // The replica that needed it may have left.
         }
         Shards shards = context.getRing().getShards(range.getIndex());
-        int behindMask = shards.getFullMask() & ~getCompleteMask(shards, reports, range.getWatermarkMicros());
+        int behindMask = reports.getMask(shards, report -> !report.complete().covers(range.getWatermark()));
         if (behindMask != 0) {
             context.getOutbox()
                     .sendToVoters(
@@ -88,37 +119,40 @@ public final class Watermarks {
     public void onPlacementChange(int range, Placement placement) {
         Reports reports = reportsByRange[range];
         if (reports != null) {
-            reports.completeMicrosByNode.int2LongEntrySet().removeIf(entry -> !placement.isHolder(entry.getIntKey()));
+            reports.reportsByNode.int2ObjectEntrySet().removeIf(entry -> !placement.isHolder(entry.getIntKey()));
         }
     }
 
     private void advance(RangeState range, Reports reports) {
         Shards shards = context.getRing().getShards(range.getIndex());
-        long allMicros = Long.MAX_VALUE;
-        long majorityMicros = 0;
+        Bound majority = Bound.ZERO;
         for (int index = 0; index < shards.voters().size(); index++) {
-            long micros = reports.completeMicrosByNode.get(shards.voters().get(index));
-            allMicros = Math.min(allMicros, micros);
-            if (micros > majorityMicros && shards.hasMajority(getCompleteMask(shards, reports, micros))) {
-                majorityMicros = micros;
+            Bound candidate = reports.get(shards.voters().get(index)).complete();
+            int mask = reports.getMask(shards, report -> report.supports(candidate));
+            if (mask == shards.getFullMask()) {
+                adopt(range, candidate);
+            }
+            if (candidate.covers(majority) && shards.hasMajority(mask)) {
+                majority = candidate;
             }
         }
-        adopt(range, allMicros);
         long nowMicros = context.getNowMicros();
-        if (reports.majorityMicros > range.getWatermarkMicros()
+        if (!range.getWatermark().covers(reports.majority)
                 && nowMicros - reports.laggingSinceMicros
                         >= context.getSettings().maxLagMicros()) {
             context.count(Event.REPLICA_LEFT_OUT);
-            adopt(range, reports.majorityMicros);
+            adopt(range, reports.majority);
         }
-        if (reports.majorityMicros <= range.getWatermarkMicros()) {
-            reports.majorityMicros = majorityMicros;
+        if (range.getWatermark().covers(reports.majority)) {
+            reports.majority = majority;
             reports.laggingSinceMicros = nowMicros;
         }
     }
 
     private void trimHistory(RangeState range) {
-        range.getHistory().raiseFloor(Math.min(getNeededMicros(range), range.getWatermarkMicros()));
+        range.getHistory()
+                .raiseFloor(
+                        Math.min(getNeededMicros(range), range.getWatermark().getLowestMicros()));
     }
 
     /**
@@ -133,7 +167,7 @@ public final class Watermarks {
                 : placement.source().union(placement.target());
         long neededMicros = range.getHistory().getPinnedMicros();
         for (int index = 0; index < holders.size(); index++) {
-            long micros = getReports(range).completeMicrosByNode.get(holders.get(index));
+            long micros = getReports(range).get(holders.get(index)).complete().getLowestMicros();
             if (holders.get(index) != context.getNodeId() && (micros == 0 || micros >= floorMicros)) {
                 neededMicros = Math.min(neededMicros, Math.max(micros, floorMicros));
             }
@@ -141,18 +175,15 @@ public final class Watermarks {
         return neededMicros;
     }
 
-    private static int getCompleteMask(Shards shards, Reports reports, long micros) {
-        int mask = 0;
-        for (int index = 0; index < shards.voters().size(); index++) {
-            mask |= reports.completeMicrosByNode.get(shards.voters().get(index)) >= micros ? 1 << index : 0;
-        }
-        return mask;
-    }
-
     private Progress createProgress(RangeState range, boolean isReplyExpected) {
         int epoch = context.getRing().getPlacementEpoch(range.getIndex());
         return new Progress(
-                range.getIndex(), epoch, range.getCompleteMicros(), range.getWatermarkMicros(), isReplyExpected);
+                range.getIndex(),
+                epoch,
+                range.getComplete(),
+                range.getExceptedMicros(),
+                range.getWatermark(),
+                isReplyExpected);
     }
 
     private Reports getReports(RangeState range) {

@@ -13,6 +13,8 @@ import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.TokenDependencies;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -109,6 +111,7 @@ public final class CatchUp {
         final long timeoutMicros;
         final long fromMicros;
         final long requiredMicros;
+        final List<TokenDependencies> exceptions;
         final int lossEpoch;
         Scheduler.Timer timer = Scheduler.Timer.NONE;
         long deadlineMicros;
@@ -122,8 +125,12 @@ public final class CatchUp {
             this.sourceNodeId = sourceNodeId;
             this.timeoutMicros = timeoutMicros;
             this.lossEpoch = context.getRing().getLossEpoch(range.getIndex());
-            this.fromMicros = range.hasRows() ? range.getCompleteMicros() : CatchUpRequest.NO_ROWS;
-            this.requiredMicros = Math.max(range.getCompleteMicros(), range.getAppliedBoundMicros());
+            this.fromMicros = range.hasRows() ? range.getComplete().getLowestMicros() : CatchUpRequest.NO_ROWS;
+            this.requiredMicros = Math.max(range.getComplete().micros(), range.getAppliedBoundMicros());
+            this.exceptions = range.getWatermark().exceptions().keySet().stream()
+                    .map(token ->
+                            new TokenDependencies(token, new Dependencies(state.getFrontier(range, token), List.of())))
+                    .toList();
         }
 
         void requestNextChunk() {
@@ -150,7 +157,7 @@ public final class CatchUp {
                 abort();
                 return;
             }
-            watermarks.adopt(range, chunk.watermarkMicros());
+            watermarks.adopt(range, chunk.watermark());
             if (chunkIndex++ == 0) {
                 copyId = chunk.copyId();
                 state.startCopy(range, chunk.isSnapshot());
@@ -182,7 +189,8 @@ public final class CatchUp {
             context.getOutbox()
                     .send(
                             sourceNodeId,
-                            new CatchUpRequest(range.getIndex(), epoch, id, chunkIndex, fromMicros, requiredMicros));
+                            new CatchUpRequest(
+                                    range.getIndex(), epoch, id, chunkIndex, fromMicros, requiredMicros, exceptions));
             context.getPeers().check(sourceNodeId);
             timer = context.getScheduler()
                     .schedule(context.getPeers().getBackoffMicros(timeoutMicros, 10), this::sendRequest);
@@ -205,7 +213,7 @@ public final class CatchUp {
             sessions.remove(id);
             attemptsByRange.remove(range.getIndex());
             context.count(chunk.isSnapshot() ? Event.CATCH_UP_FROM_SNAPSHOT : Event.CATCH_UP_FROM_JOURNAL);
-            learner.markComplete(range, chunk.completeMicros(), chunk.drainedEpoch());
+            learner.markComplete(range, chunk.complete(), chunk.drainedEpoch());
             watermarks.reportToAll(range);
             context.getOutbox().runAfterSync(CatchUp.this::startSessions);
         }

@@ -14,8 +14,11 @@ import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.txn.TokenDependencies;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +53,7 @@ public final class CatchUpSource {
         Session session = sessions.get(key);
         RangeState range = state.findRange(request.range());
         if (session == null && request.chunkIndex() == 0 && range != null && range.isCurrent()) {
-            if (range.getCompleteMicros() >= request.requiredMicros()) {
+            if (hasAppliedAllOfReceiver(range, request)) {
                 session = new Session(key, range, request.fromMicros());
                 sessions.put(key, session);
             } else {
@@ -79,6 +82,17 @@ public final class CatchUpSource {
                 .mapToLong(Session::getOldestPosition)
                 .min()
                 .orElse(ReplicaState.NO_POSITION);
+    }
+
+    private boolean hasAppliedAllOfReceiver(RangeState range, CatchUpRequest request) {
+        Map<Long, Long> unverified = new HashMap<>(range.getComplete().exceptions());
+        for (TokenDependencies exception : request.exceptions()) {
+            if (state.hasReached(
+                    range, exception.token(), exception.dependencies().frontier())) {
+                unverified.remove(exception.token());
+            }
+        }
+        return Bound.of(range.getComplete().micros(), unverified).getLowestMicros() >= request.requiredMicros();
     }
 
     private final class Session {
@@ -149,8 +163,8 @@ public final class CatchUpSource {
         /** If the chunk takes every unsent outcome and no rows remain, the copy ends with the range's state at this instant. */
         private void readChunk(int chunkIndex) {
             int unsentCount = unsent.size();
-            long watermarkMicros = range.getWatermarkMicros();
-            long completeMicros = range.getCompleteMicros();
+            Bound watermark = range.getWatermark();
+            Bound complete = range.getComplete();
             int drainedEpoch = range.getDrainedEpoch();
             state.readApplied(
                     unsent.subList(0, Math.min(unsentCount, MAX_OUTCOMES_PER_CHUNK))
@@ -171,12 +185,12 @@ public final class CatchUpSource {
                                     copyId,
                                     chunkIndex,
                                     isSnapshot,
-                                    watermarkMicros,
+                                    watermark,
                                     outcomes,
                                     applied,
                                     rows,
                                     isLast,
-                                    completeMicros,
+                                    complete,
                                     drainedEpoch);
                             context.getOutbox().send(key.receiver(), lastChunk);
                         });

@@ -3,6 +3,7 @@ package io.rondo.protocol.codec;
 import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
@@ -11,6 +12,8 @@ import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenDependencies;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Encodes the values of the {@code txn} package. */
 public final class TxnCodec {
@@ -116,5 +119,31 @@ public final class TxnCodec {
     public static Notice readNotice(ByteBuf buffer) {
         return new Notice(
                 Wire.readIntVarint(buffer), Wire.readIntVarint(buffer), Wire.readList(buffer, TxnCodec::readId));
+    }
+
+    public static void writeBound(ByteBuf buffer, Bound bound) {
+        writeExceptions(buffer.writeLong(bound.micros()), bound);
+    }
+
+    public static Bound readBound(ByteBuf buffer) {
+        return readExceptions(buffer, buffer.readLong());
+    }
+
+    public static void writeExceptions(ByteBuf buffer, Bound bound) {
+        Wire.writeVarint(buffer, bound.exceptions().size());
+        if (bound.hasExceptions()) {
+            bound.exceptions()
+                    .forEach((token, micros) -> buffer.writeLong(token).writeLong(micros));
+        }
+    }
+
+    /** Reads the exceptions of the bound at {@code micros}. */
+    public static Bound readExceptions(ByteBuf buffer, long micros) {
+        int count = Wire.readIntVarint(buffer);
+        Map<Long, Long> microsByToken = count == 0 ? Map.of() : new TreeMap<>();
+        for (int index = 0; index < count; index++) {
+            microsByToken.put(buffer.readLong(), buffer.readLong());
+        }
+        return Bound.of(micros, microsByToken);
     }
 }

@@ -74,9 +74,10 @@ public final class Batcher {
     private boolean hasStalledToken(Command command) {
         for (long token : command.getTokens()) {
             TokenState tokenState = state.findToken(token);
-            if (tokenState != null
-                    && tokenState.getRange().isCurrent()
-                    && tokenState.countOverdue() >= MAX_OVERDUE_TXNS) {
+            if (coordinator.isBlocked(token)
+                    || (tokenState != null
+                            && tokenState.getRange().isCurrent()
+                            && tokenState.countOverdue() >= MAX_OVERDUE_TXNS)) {
                 return true;
             }
         }

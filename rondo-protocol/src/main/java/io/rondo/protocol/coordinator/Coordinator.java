@@ -18,6 +18,8 @@ import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +35,9 @@ public final class Coordinator {
     private final Map<TxnId, Proposal> proposals = new HashMap<>();
     /** The highest fence or watermark that a replica has reported, by range. It matters when this node's clock is behind. */
     private final Int2LongMap knownFencesMicros = new Int2LongOpenHashMap();
+
+    /** The tokens that a replica has recently reported as blocked. */
+    private final LongSet blockedTokens = new LongOpenHashSet();
 
     public Coordinator(
             Context context, ReplicaState state, RestartHandshake handshake, Executor executor, Resolver resolver) {
@@ -72,6 +77,13 @@ public final class Coordinator {
         proposal.start(program);
     }
 
+    /** Whether replicas would refuse a transaction on {@code token}, and with it the other commands of its batch. */
+    boolean isBlocked(long token) {
+        TokenState tokenState = state.findToken(token);
+        return (tokenState != null && tokenState.getRange().isCurrent() && tokenState.isBlocked())
+                || (!blockedTokens.isEmpty() && blockedTokens.contains(token));
+    }
+
     void remove(TxnId id) {
         proposals.remove(id);
         executor.cancel(id);
@@ -94,6 +106,11 @@ public final class Coordinator {
     public void onRefusal(Address sender, Refusal refusal) {
         if (refusal.reason() == Refusal.Reason.FENCED || refusal.reason() == Refusal.Reason.NO_RECORD) {
             knownFencesMicros.mergeLong(context.getRing().getRange(refusal.token()), refusal.value(), Math::max);
+        } else if (refusal.reason() == Refusal.Reason.BLOCKED && blockedTokens.add(refusal.token())) {
+            context.getScheduler()
+                    .schedule(
+                            context.getSettings().barrierIntervalMicros() / 4,
+                            () -> blockedTokens.remove(refusal.token()));
         }
         Proposal proposal = proposals.get(refusal.id());
         if (proposal != null) {

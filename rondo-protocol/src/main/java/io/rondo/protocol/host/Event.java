@@ -21,6 +21,8 @@ public enum Event {
     /** A coordinator proposed to invalidate its own transaction. */
     PROPOSAL_ABANDONED,
     VOTE_FENCED,
+    /** A replica refused to vote on a token that waits for a stuck transaction. */
+    VOTE_BLOCKED,
     /** A replica let a coordinator invalidate a transaction that was proposed below the watermark. */
     ACCEPTED_BELOW_WATERMARK,
     RECOVERY_STARTED,
@@ -41,6 +43,8 @@ public enum Event {
     READ_FORWARDED,
     READ_HEDGED,
     BARRIER_COMPLETED,
+    /** A barrier completed on all tokens but those on which a transaction is stuck. */
+    BARRIER_EXCEPTED,
     /** Undecided transactions that a barrier proved invalid. */
     BARRIER_RULED_OUT,
     EPOCH_DRAINED,

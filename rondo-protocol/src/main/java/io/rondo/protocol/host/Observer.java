@@ -1,5 +1,6 @@
 package io.rondo.protocol.host;
 
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
@@ -29,5 +30,5 @@ public interface Observer {
     default void onReplicasDiffer(int range, long token, int peerNodeId) {}
 
     /** This replica has applied every transaction of {@code range} below either bound that will ever commit. */
-    default void onComplete(int range, long completeMicros, int drainedEpoch) {}
+    default void onComplete(int range, Bound complete, int drainedEpoch) {}
 }

@@ -3,12 +3,12 @@ package io.rondo.protocol.message;
 import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.TxnRef;
 import java.util.List;
 
 /** The answer to {@link Barrier}, with every unevicted transaction behind the barrier. */
-public record BarrierReply(
-        int range, int epoch, long micros, long fenceMicros, long watermarkMicros, List<TxnRef> witnessed)
+public record BarrierReply(int range, int epoch, long micros, long fenceMicros, Bound watermark, List<TxnRef> witnessed)
         implements Message.Reply, Message.Durable {
 
     @Override
@@ -17,7 +17,7 @@ public record BarrierReply(
         buffer.writeInt(epoch);
         buffer.writeLong(micros);
         buffer.writeLong(fenceMicros);
-        buffer.writeLong(watermarkMicros);
+        TxnCodec.writeBound(buffer, watermark);
         Wire.writeList(buffer, witnessed, TxnCodec::writeRef);
     }
 
@@ -27,7 +27,7 @@ public record BarrierReply(
                 buffer.readInt(),
                 buffer.readLong(),
                 buffer.readLong(),
-                buffer.readLong(),
+                TxnCodec.readBound(buffer),
                 Wire.readList(buffer, TxnCodec::readRef));
     }
 }

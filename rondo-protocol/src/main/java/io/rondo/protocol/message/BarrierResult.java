@@ -3,25 +3,27 @@ package io.rondo.protocol.message;
 import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.TxnRef;
 import java.util.List;
 
 /**
  * The union of a majority's {@link BarrierReply} messages.
  *
- * @param drainedEpoch {@code epoch} if no reply had a fence above {@code micros}, otherwise 0
+ * @param bound the barrier, with an exception for each token on which a transaction is stuck
+ * @param drainedEpoch {@code epoch} if no reply had a fence above the barrier, otherwise 0
  */
 public record BarrierResult(
-        int range, int epoch, long micros, int drainedEpoch, long watermarkMicros, List<TxnRef> witnessed)
+        int range, int epoch, Bound bound, int drainedEpoch, Bound watermark, List<TxnRef> witnessed)
         implements Message.ForRange {
 
     @Override
     public void writeTo(ByteBuf buffer) {
         buffer.writeInt(range);
         buffer.writeInt(epoch);
-        buffer.writeLong(micros);
+        TxnCodec.writeBound(buffer, bound);
         buffer.writeInt(drainedEpoch);
-        buffer.writeLong(watermarkMicros);
+        TxnCodec.writeBound(buffer, watermark);
         Wire.writeList(buffer, witnessed, TxnCodec::writeRef);
     }
 
@@ -29,9 +31,9 @@ public record BarrierResult(
         return new BarrierResult(
                 buffer.readInt(),
                 buffer.readInt(),
-                buffer.readLong(),
+                TxnCodec.readBound(buffer),
                 buffer.readInt(),
-                buffer.readLong(),
+                TxnCodec.readBound(buffer),
                 Wire.readList(buffer, TxnCodec::readRef));
     }
 }

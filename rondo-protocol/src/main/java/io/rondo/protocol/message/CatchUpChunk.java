@@ -2,8 +2,10 @@ package io.rondo.protocol.message;
 
 import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.codec.RowCodec;
+import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Bound;
 import java.util.List;
 
 /**
@@ -13,19 +15,19 @@ import java.util.List;
  * @param outcomes the whole outcomes of those of {@code applied} that are not yet replicated
  * @param applied outcomes on single tokens, in the order of application
  * @param rows the next rows of a snapshot, which are written after {@code applied}
- * @param completeMicros the source's value at that instant, like {@code drainedEpoch}
+ * @param complete the source's value at that instant, like {@code drainedEpoch}
  */
 public record CatchUpChunk(
         long sessionId,
         long copyId,
         int chunkIndex,
         boolean isSnapshot,
-        long watermarkMicros,
+        Bound watermark,
         List<Apply> outcomes,
         List<Apply> applied,
         List<Write> rows,
         boolean isLast,
-        long completeMicros,
+        Bound complete,
         int drainedEpoch)
         implements Message.Reply {
 
@@ -35,12 +37,12 @@ public record CatchUpChunk(
         buffer.writeLong(copyId);
         buffer.writeInt(chunkIndex);
         buffer.writeBoolean(isSnapshot);
-        buffer.writeLong(watermarkMicros);
+        TxnCodec.writeBound(buffer, watermark);
         Wire.writeList(buffer, outcomes, (output, element) -> element.writeTo(output));
         Wire.writeList(buffer, applied, (output, element) -> element.writeTo(output));
         Wire.writeList(buffer, rows, RowCodec::writeWrite);
         buffer.writeBoolean(isLast);
-        buffer.writeLong(completeMicros);
+        TxnCodec.writeBound(buffer, complete);
         buffer.writeInt(drainedEpoch);
     }
 
@@ -50,12 +52,12 @@ public record CatchUpChunk(
                 buffer.readLong(),
                 buffer.readInt(),
                 buffer.readBoolean(),
-                buffer.readLong(),
+                TxnCodec.readBound(buffer),
                 Wire.readList(buffer, Apply::readFrom),
                 Wire.readList(buffer, Apply::readFrom),
                 Wire.readList(buffer, RowCodec::readWrite),
                 buffer.readBoolean(),
-                buffer.readLong(),
+                TxnCodec.readBound(buffer),
                 buffer.readInt());
     }
 }

@@ -1,14 +1,26 @@
 package io.rondo.protocol.message;
 
 import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.txn.TokenDependencies;
+import java.util.List;
 
 /**
  * Asks for the next part of a copy of a range.
  *
  * @param fromMicros how far the sender is complete, or {@link #NO_ROWS}
  * @param requiredMicros how far the source must be complete in order to have all that the sender ever applied
+ * @param exceptions the sender's frontier on each exception of its watermark, which replaces {@code requiredMicros} there
  */
-public record CatchUpRequest(int range, int epoch, long sessionId, int chunkIndex, long fromMicros, long requiredMicros)
+public record CatchUpRequest(
+        int range,
+        int epoch,
+        long sessionId,
+        int chunkIndex,
+        long fromMicros,
+        long requiredMicros,
+        List<TokenDependencies> exceptions)
         implements Message.ForRange {
     public static final long NO_ROWS = -1;
 
@@ -20,6 +32,7 @@ public record CatchUpRequest(int range, int epoch, long sessionId, int chunkInde
         buffer.writeInt(chunkIndex);
         buffer.writeLong(fromMicros);
         buffer.writeLong(requiredMicros);
+        Wire.writeList(buffer, exceptions, TxnCodec::writeTokenDependencies);
     }
 
     static CatchUpRequest readFrom(ByteBuf buffer) {
@@ -29,6 +42,7 @@ public record CatchUpRequest(int range, int epoch, long sessionId, int chunkInde
                 buffer.readLong(),
                 buffer.readInt(),
                 buffer.readLong(),
-                buffer.readLong());
+                buffer.readLong(),
+                Wire.readList(buffer, TxnCodec::readTokenDependencies));
     }
 }

@@ -3,23 +3,27 @@ package io.rondo.protocol.message;
 import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.TxnRef;
 import java.util.List;
 
 /** The answer to {@link RestartNotice}, with the transactions of the older incarnations: those in memory, and a watermark for the rest. */
-public record NoticeStored(int range, int incarnation, long watermarkMicros, List<TxnRef> witnessed)
+public record NoticeStored(int range, int incarnation, Bound watermark, List<TxnRef> witnessed)
         implements Message.Reply, Message.Durable {
 
     @Override
     public void writeTo(ByteBuf buffer) {
         buffer.writeInt(range);
         buffer.writeInt(incarnation);
-        buffer.writeLong(watermarkMicros);
+        TxnCodec.writeBound(buffer, watermark);
         Wire.writeList(buffer, witnessed, TxnCodec::writeRef);
     }
 
     static NoticeStored readFrom(ByteBuf buffer) {
         return new NoticeStored(
-                buffer.readInt(), buffer.readInt(), buffer.readLong(), Wire.readList(buffer, TxnCodec::readRef));
+                buffer.readInt(),
+                buffer.readInt(),
+                TxnCodec.readBound(buffer),
+                Wire.readList(buffer, TxnCodec::readRef));
     }
 }

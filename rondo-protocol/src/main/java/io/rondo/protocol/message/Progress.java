@@ -1,22 +1,35 @@
 package io.rondo.protocol.message;
 
 import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.txn.Bound;
 
-/** Reports how far the sender is complete. */
-public record Progress(int range, int epoch, long completeMicros, long watermarkMicros, boolean isReplyExpected)
+/**
+ * Reports how far the sender is complete.
+ *
+ * @param exceptedMicros the highest barrier that the sender has completed with exceptions
+ */
+public record Progress(
+        int range, int epoch, Bound complete, long exceptedMicros, Bound watermark, boolean isReplyExpected)
         implements Message.ForRange, Message.Durable {
 
     @Override
     public void writeTo(ByteBuf buffer) {
         buffer.writeInt(range);
         buffer.writeInt(epoch);
-        buffer.writeLong(completeMicros);
-        buffer.writeLong(watermarkMicros);
+        TxnCodec.writeBound(buffer, complete);
+        buffer.writeLong(exceptedMicros);
+        TxnCodec.writeBound(buffer, watermark);
         buffer.writeBoolean(isReplyExpected);
     }
 
     static Progress readFrom(ByteBuf buffer) {
         return new Progress(
-                buffer.readInt(), buffer.readInt(), buffer.readLong(), buffer.readLong(), buffer.readBoolean());
+                buffer.readInt(),
+                buffer.readInt(),
+                TxnCodec.readBound(buffer),
+                buffer.readLong(),
+                TxnCodec.readBound(buffer),
+                buffer.readBoolean());
     }
 }

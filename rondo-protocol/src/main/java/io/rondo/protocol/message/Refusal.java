@@ -18,8 +18,10 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason, long v
         NOT_READY,
         /** A command was derived from a schema version below the replica's schema fence. */
         STALE_SCHEMA,
-        /** The transaction is below the watermark {@code value}: applied and evicted, or invalid. */
-        NO_RECORD
+        /** The transaction is below the watermark: applied and evicted, or invalid. The fence is {@code value}. */
+        NO_RECORD,
+        /** The token waits for a transaction that is stuck on another range. */
+        BLOCKED
     }
 
     @Override

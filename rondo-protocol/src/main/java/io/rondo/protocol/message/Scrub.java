@@ -3,6 +3,7 @@ package io.rondo.protocol.message;
 import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Timestamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks a replica to compare its rows in a key interval with the sender's.
  *
- * @param watermarkMicros the label of every token that {@code tokens} omits; those have no rows
+ * @param watermark the label of every token that {@code tokens} omits; those have no rows
  */
-public record Scrub(int range, byte[] startKey, byte[] endKey, long watermarkMicros, List<TokenDigest> tokens)
+public record Scrub(int range, byte[] startKey, byte[] endKey, Bound watermark, List<TokenDigest> tokens)
         implements Message.ForRange {
     /**
      * The checksum of the rows of one token.
@@ -35,7 +36,8 @@ public record Scrub(int range, byte[] startKey, byte[] endKey, long watermarkMic
     public void writeTo(ByteBuf buffer) {
         Wire.writeBytes(buffer.writeInt(range), startKey);
         Wire.writeBytes(buffer, endKey);
-        Wire.writeList(buffer.writeLong(watermarkMicros), tokens, (output, element) -> element.writeTo(output));
+        TxnCodec.writeBound(buffer, watermark);
+        Wire.writeList(buffer, tokens, (output, element) -> element.writeTo(output));
     }
 
     static Scrub readFrom(ByteBuf buffer) {
@@ -43,7 +45,7 @@ public record Scrub(int range, byte[] startKey, byte[] endKey, long watermarkMic
                 buffer.readInt(),
                 Wire.readBytes(buffer),
                 Wire.readBytes(buffer),
-                buffer.readLong(),
+                TxnCodec.readBound(buffer),
                 Wire.readList(buffer, TokenDigest::readFrom));
     }
 }

@@ -145,7 +145,11 @@ public final class Reader {
                     .map(Reader::getDependencies)
                     .toList();
         }
-        return new ProbeReply(probe.readId(), dependencies, range.getWatermarkMicros(), range.getCompleteMicros());
+        return new ProbeReply(
+                probe.readId(),
+                dependencies,
+                range.getWatermark(),
+                range.getComplete().micros());
     }
 
     private static TokenDependencies getDependencies(TokenState token) {
@@ -216,8 +220,8 @@ public final class Reader {
             if (replica == null || hasQuorum) {
                 return;
             }
-            if (reply.watermarkMicros() > replica.getCompleteMicros()) {
-                watermarks.adopt(replica, reply.watermarkMicros());
+            if (!replica.getComplete().covers(reply.watermark())) {
+                watermarks.adopt(replica, reply.watermark());
             }
             observedMicros = Math.max(observedMicros, reply.completeMicros());
             for (int index = 0; index < reply.dependencies().size(); index++) {
@@ -268,7 +272,7 @@ public final class Reader {
             }
             boolean isScan = probe.firstToken() != probe.lastToken();
             long committedMicros = isScan
-                    ? replica.getWatermarkMicros()
+                    ? replica.getWatermark().getLowestMicros()
                     : state.getFrontier(replica, probe.firstToken()).micros();
             state.readRows(replica, spans, pages -> {
                 if (pages == null) {

@@ -23,6 +23,7 @@ import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
@@ -159,7 +160,7 @@ public final class Resolver implements Waits.Unblocker {
     @Override
     public void fetchThrough(RangeState range, long token, Timestamp frontier) {
         if (frontier.isBound()) {
-            watermarks.adopt(range, frontier.micros());
+            watermarks.adopt(range, Bound.of(0, Map.of(token, frontier.micros())));
             return;
         }
         // Waits for higher frontiers must not starve the lowest, on which they all depend.

@@ -151,7 +151,7 @@ public final class Acceptor {
         TxnId id = definition.id();
         for (long token : definition.tokens()) {
             RangeState range = state.findRangeOfToken(token);
-            if (range != null && range.isSettled(id) && state.findEntry(id, token) == null) {
+            if (range != null && range.isSettled(id, token) && state.findEntry(id, token) == null) {
                 refuseFenced(sender, range, id, token);
             }
         }
@@ -181,6 +181,12 @@ public final class Acceptor {
         }
         if (context.isSchemaStale(request.schemaVersion())) {
             refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.STALE_SCHEMA, 0);
+            return null;
+        }
+        TokenState tokenState = range.getComplete().hasExceptions() ? state.findToken(token) : null;
+        if (tokenState != null && tokenState.isBlocked()) {
+            context.count(Event.VOTE_BLOCKED);
+            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.BLOCKED, 0);
             return null;
         }
         return state.castVote(range, id, token);
@@ -214,7 +220,7 @@ public final class Acceptor {
                 refuse(sender, id, ballot, token, Refusal.Reason.STALE_EPOCH, ring.getEpoch());
             }
         } else if (state.hasNoRecord(range, id, token)) {
-            refuse(sender, id, ballot, token, Refusal.Reason.NO_RECORD, range.getWatermarkMicros());
+            refuse(sender, id, ballot, token, Refusal.Reason.NO_RECORD, range.getFenceMicros());
         } else if (txn != null && txn.getPromised().isAfter(ballot)) {
             refuse(
                     sender,

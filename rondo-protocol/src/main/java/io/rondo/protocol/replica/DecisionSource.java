@@ -38,8 +38,8 @@ public final class DecisionSource {
             RangeState range = state.findRangeOfToken(token);
             // Above the watermark, a transaction that was applied here would still be in memory.
             isInvalid |= range != null
-                    && range.isSettled(id)
-                    && id.micros() >= range.getWatermarkMicros()
+                    && range.isSettled(id, token)
+                    && id.micros() >= range.getWatermark().getMicros(token)
                     && !context.getRing().predatesLoss(id, token);
         }
         if (isInvalid) {

@@ -14,6 +14,7 @@ import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Timestamp;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -71,10 +72,10 @@ public final class Learner {
      * Makes {@code range} complete. What is behind the new bounds and still unapplied can never commit, and outcomes that
      * waited for the bounds can be applied.
      */
-    public void markComplete(RangeState range, long micros, int drainedEpoch) {
-        state.markComplete(range, micros, drainedEpoch);
+    public void markComplete(RangeState range, Bound bound, int drainedEpoch) {
+        state.markComplete(range, bound, drainedEpoch);
         if (range.isCurrent()) {
-            context.getObserver().onComplete(range.getIndex(), range.getCompleteMicros(), range.getDrainedEpoch());
+            context.getObserver().onComplete(range.getIndex(), range.getComplete(), range.getDrainedEpoch());
         }
         advanceRange(range);
     }
@@ -87,7 +88,7 @@ public final class Learner {
             if (entry.isApplied() || entry.getTxn().isInvalid()) {
                 continue;
             }
-            if (range.isSettled(entry.getTxn().getId())) {
+            if (range.isSettled(entry.getTxn().getId(), entry.getTokenState().getToken())) {
                 context.count(Event.BARRIER_RULED_OUT);
                 context.deliverLocally(new Invalidate(
                         entry.getTxn().getId(),

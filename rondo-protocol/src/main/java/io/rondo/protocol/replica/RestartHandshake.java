@@ -114,8 +114,7 @@ public final class RestartHandshake {
         context.getOutbox()
                 .send(
                         sender,
-                        new NoticeStored(
-                                range.getIndex(), notice.incarnation(), range.getWatermarkMicros(), witnessed));
+                        new NoticeStored(range.getIndex(), notice.incarnation(), range.getWatermark(), witnessed));
     }
 
     public void onNoticeStored(Address sender, NoticeStored reply) {
@@ -125,7 +124,7 @@ public final class RestartHandshake {
         }
         RangeState range = state.findRange(reply.range());
         if (range != null) {
-            watermarks.adopt(range, reply.watermarkMicros());
+            watermarks.adopt(range, reply.watermark());
         }
         for (TxnRef ref : reply.witnessed()) {
             TxnState txn = state.witnessHeld(ref.id(), new long[] {ref.token()});

@@ -89,7 +89,7 @@ public final class Waits {
     }
 
     private boolean isBlocking(RangeState range, long token, TxnId id, @Nullable Timestamp bound) {
-        if (range.isSettled(id)) {
+        if (range.isSettled(id, token)) {
             return false;
         }
         TxnState txn = state.findTxn(id);

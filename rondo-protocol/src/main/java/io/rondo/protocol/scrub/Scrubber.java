@@ -13,6 +13,7 @@ import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Timestamp;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -102,10 +103,10 @@ public final class Scrubber {
 
     /** The result ends where the read did. It is null if the replica is not current or its watermark moved. */
     private void readDigests(RangeState range, Span span, Consumer<@Nullable Scrub> consumer) {
-        long watermarkMicros = range.getWatermarkMicros();
+        Bound watermark = range.getWatermark();
         Long2ObjectMap<Timestamp> frontiersBefore = getFrontiers(range);
         state.readRows(range, List.of(span), pages -> {
-            if (pages == null || range.getWatermarkMicros() != watermarkMicros) {
+            if (pages == null || !range.getWatermark().equals(watermark)) {
                 consumer.accept(null);
                 return;
             }
@@ -120,13 +121,13 @@ public final class Scrubber {
             List<Scrub.TokenDigest> tokens = new ArrayList<>(checksums.size());
             checksums.forEach((token, checksum) -> {
                 Timestamp label = state.getFrontier(range, token);
-                boolean isUnchanged =
-                        label.equals(frontiersBefore.getOrDefault(token, Timestamp.createBound(watermarkMicros)));
+                boolean isUnchanged = label.equals(
+                        frontiersBefore.getOrDefault(token, Timestamp.createBound(watermark.getMicros(token))));
                 tokens.add(new Scrub.TokenDigest(token, isUnchanged ? label : null, checksum.getValue()));
             });
             byte[] endKey =
                     page.isTruncated() ? Keys.getSuccessor(page.rows().getLast().key()) : requireNonNull(span.end());
-            consumer.accept(new Scrub(range.getIndex(), span.start(), endKey, watermarkMicros, tokens));
+            consumer.accept(new Scrub(range.getIndex(), span.start(), endKey, watermark, tokens));
         });
     }
 
@@ -145,6 +146,7 @@ public final class Scrubber {
     }
 
     private static Scrub.TokenDigest createEmptyDigest(Scrub scrub, long token) {
-        return new Scrub.TokenDigest(token, Timestamp.createBound(scrub.watermarkMicros()), new CRC32C().getValue());
+        return new Scrub.TokenDigest(
+                token, Timestamp.createBound(scrub.watermark().getMicros(token)), new CRC32C().getValue());
     }
 }

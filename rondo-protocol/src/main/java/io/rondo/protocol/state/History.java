@@ -67,9 +67,11 @@ public final class History {
         }
     }
 
+    /** Only the transactions of a former exception of the watermark belong before the end. */
     void add(long micros, long position) {
-        timestampsMicros.add(micros);
-        positions.add(position);
+        int index = countBelow(micros + 1);
+        timestampsMicros.add(index, micros);
+        positions.add(index, position);
         oldestPosition = Math.min(oldestPosition, position);
     }
 

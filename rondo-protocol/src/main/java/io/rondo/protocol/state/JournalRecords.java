@@ -14,6 +14,7 @@ import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TxnId;
@@ -30,7 +31,7 @@ final class JournalRecords {
     private static final int APPLIED = 2;
     /** A copy of an older {@code APPLIED} record, whose writes must not be repeated out of order. */
     private static final int RELOCATED = 3;
-    /** The bounds and notices of a range. */
+    /** The bounds and notices of a range, followed by the exceptions if it has had any. */
     private static final int RANGE = 4;
     /** Rows of a snapshot. */
     private static final int ROWS = 5;
@@ -89,10 +90,14 @@ final class JournalRecords {
         return journal.append(buffer -> {
             buffer.writeByte(RANGE).writeInt(range.index);
             buffer.writeLong(range.fenceMicros).writeInt(range.fenceEpoch);
-            buffer.writeLong(range.completeMicros).writeInt(range.drainedEpoch);
+            buffer.writeLong(range.complete.micros()).writeInt(range.drainedEpoch);
             buffer.writeBoolean(range.hasRows).writeLong(range.appliedBoundMicros);
-            buffer.writeLong(range.history.getFloorMicros()).writeLong(range.getWatermarkMicros());
+            buffer.writeLong(range.history.getFloorMicros()).writeLong(range.watermark.micros());
             Wire.writeList(buffer, range.notices, TxnCodec::writeNotice);
+            if (range.exceptedMicros > 0 || range.watermark.hasExceptions()) {
+                TxnCodec.writeExceptions(buffer.writeLong(range.exceptedMicros), range.complete);
+                TxnCodec.writeExceptions(buffer, range.watermark);
+            }
         });
     }
 
@@ -170,14 +175,20 @@ final class JournalRecords {
         RangeState range = tables.getOrCreateRange(buffer.readInt());
         range.fenceMicros = buffer.readLong();
         range.fenceEpoch = buffer.readInt();
-        range.completeMicros = buffer.readLong();
+        range.complete = Bound.of(buffer.readLong());
         range.drainedEpoch = buffer.readInt();
         range.hasRows = buffer.readBoolean();
         range.appliedBoundMicros = buffer.readLong();
         range.history.raiseFloor(buffer.readLong());
-        tables.evictBelow(range, buffer.readLong());
+        Bound watermark = Bound.of(buffer.readLong());
         range.notices.clear();
         range.notices.addAll(Wire.readList(buffer, TxnCodec::readNotice));
+        if (buffer.isReadable()) {
+            range.exceptedMicros = buffer.readLong();
+            range.complete = TxnCodec.readExceptions(buffer, range.complete.micros());
+            watermark = TxnCodec.readExceptions(buffer, watermark.micros());
+        }
+        tables.evictBelow(range, watermark);
     }
 
     private void dropRange(long position, RangeState range) {

@@ -1,5 +1,6 @@
 package io.rondo.protocol.state;
 
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.TxnId;
 import java.util.ArrayList;
@@ -28,9 +29,10 @@ public final class RangeState {
     final List<LongConsumer> applyListeners = new ArrayList<>(0);
     long fenceMicros;
     int fenceEpoch;
-    long completeMicros;
+    Bound complete = Bound.ZERO;
+    long exceptedMicros;
     int drainedEpoch;
-    long watermarkMicros;
+    Bound watermark = Bound.ZERO;
     boolean hasRows;
     long appliedBoundMicros;
     long highestMicros;
@@ -82,16 +84,21 @@ public final class RangeState {
         return fenceEpoch;
     }
 
-    public long getCompleteMicros() {
-        return completeMicros;
+    public Bound getComplete() {
+        return complete;
+    }
+
+    /** The highest barrier that this replica has completed with exceptions. */
+    public long getExceptedMicros() {
+        return exceptedMicros;
     }
 
     public int getDrainedEpoch() {
         return drainedEpoch;
     }
 
-    public long getWatermarkMicros() {
-        return watermarkMicros;
+    public Bound getWatermark() {
+        return watermark;
     }
 
     /** False from the creation of a learner, or the start of a snapshot, until the copy is finished. */
@@ -100,7 +107,7 @@ public final class RangeState {
     }
 
     public boolean isCurrent() {
-        return hasRows && completeMicros >= watermarkMicros && !isDropped;
+        return hasRows && complete.covers(watermark) && !isDropped;
     }
 
     public boolean isDropped() {
@@ -127,9 +134,9 @@ public final class RangeState {
         return oldestPosition;
     }
 
-    /** Whether {@code id} is applied here or can never commit, judged by completeness alone. */
-    public boolean isSettled(TxnId id) {
-        return id.micros() < completeMicros || id.getEpoch() < drainedEpoch;
+    /** Whether {@code id} is applied to {@code token} here or can never commit, judged by completeness alone. */
+    public boolean isSettled(TxnId id, long token) {
+        return id.micros() < complete.getMicros(token) || id.getEpoch() < drainedEpoch;
     }
 
     public @Nullable Notice findNotice(int nodeId) {

@@ -13,6 +13,7 @@ import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.Timestamp;
@@ -77,19 +78,20 @@ public final class ReplicaState {
 
     public Timestamp getFrontier(RangeState range, long token) {
         TokenState tokenState = tables.tokens.get(token);
-        return tokenState == null ? Timestamp.createBound(range.watermarkMicros) : tokenState.getFrontier();
+        return tokenState == null ? Timestamp.createBound(range.watermark.getMicros(token)) : tokenState.getFrontier();
     }
 
     /** Whether the rows of {@code token} include every transaction at or below {@code frontier}. */
     public boolean hasReached(RangeState range, long token, Timestamp frontier) {
-        return frontier.micros() < range.completeMicros
-                || (frontier.isBound() && frontier.micros() == range.completeMicros)
+        long completeMicros = range.complete.getMicros(token);
+        return frontier.micros() < completeMicros
+                || (frontier.isBound() && frontier.micros() == completeMicros)
                 || !frontier.isAfter(getFrontier(range, token));
     }
 
     /** "No record, below my watermark": {@code id} is either applied and evicted, or invalid. */
     public boolean hasNoRecord(RangeState range, TxnId id, long token) {
-        return id.micros() < range.getWatermarkMicros() && tables.findEntry(id, token) == null;
+        return id.micros() < range.watermark.getMicros(token) && tables.findEntry(id, token) == null;
     }
 
     /** False only if this engine has never promised or accepted a recovery ballot for {@code id}. */
@@ -104,7 +106,7 @@ public final class ReplicaState {
                         range.hasRows,
                         range.isCurrent(),
                         range.drainedEpoch,
-                        range.hasRows ? range.completeMicros : 0,
+                        range.hasRows ? range.complete.getLowestMicros() : 0,
                         range.pendingCount)
                 : new RangeStatus(range.index, false, false, 0, 0, range.pendingCount);
     }
@@ -153,7 +155,7 @@ public final class ReplicaState {
         for (long token : tokens) {
             RangeState range = findRangeOfToken(token);
             if (range != null
-                    && id.micros() >= range.getWatermarkMicros()
+                    && id.micros() >= range.watermark.getMicros(token)
                     && !context.getRing().predatesLoss(id, token)) {
                 txn = witness(range, id, token).txn;
             }
@@ -253,9 +255,9 @@ public final class ReplicaState {
         range.hasRows = true;
         range.fenceEpoch = lossEpoch;
         range.drainedEpoch = lossEpoch;
-        range.completeMicros = micros;
+        range.complete = Bound.of(micros);
         range.history.raiseFloor(micros);
-        tables.evictBelow(range, micros);
+        tables.evictBelow(range, range.complete);
         range.statusPosition = records.appendRange(range);
     }
 
@@ -276,26 +278,30 @@ public final class ReplicaState {
         range.highestMicros = Math.max(range.highestMicros, micros);
     }
 
-    public void markComplete(RangeState range, long micros, int drainedEpoch) {
+    public void markComplete(RangeState range, Bound bound, int drainedEpoch) {
         boolean hasStatusChanged = !range.hasRows || drainedEpoch > range.drainedEpoch;
         range.hasRows = true;
-        range.completeMicros = Math.max(range.completeMicros, micros);
+        range.complete = Bound.max(range.complete, bound);
+        if (range.complete.hasExceptions()) {
+            range.exceptedMicros = range.complete.micros();
+        }
         range.drainedEpoch = Math.max(range.drainedEpoch, drainedEpoch);
         if (hasStatusChanged) {
             range.statusPosition = context.getHost().journal().getEndPosition();
         }
-        raiseFence(range, micros, drainedEpoch);
+        raiseFence(range, bound.getHighestMicros(), drainedEpoch);
     }
 
     /**
-     * Evicts below {@code micros}, up to which a majority is complete. The history keeps what is at or above
+     * Evicts below {@code watermark}, up to which a majority is complete. The history keeps what is at or above
      * {@code neededMicros}, unless this replica is itself behind.
      */
-    public void raiseWatermark(RangeState range, long micros, long neededMicros) {
-        if (micros > range.getWatermarkMicros() && !range.isDropped) {
-            boolean isCurrent = range.hasRows && range.completeMicros >= micros;
-            range.history.raiseFloor(isCurrent ? Math.min(neededMicros, micros) : micros);
-            tables.evictBelow(range, micros);
+    public void raiseWatermark(RangeState range, Bound watermark, long neededMicros) {
+        if (!range.watermark.covers(watermark) && !range.isDropped) {
+            boolean isCurrent = range.hasRows && range.complete.covers(watermark);
+            range.history.raiseFloor(
+                    isCurrent ? Math.min(neededMicros, watermark.getLowestMicros()) : watermark.getHighestMicros());
+            tables.evictBelow(range, watermark);
             records.appendRange(range);
         }
     }

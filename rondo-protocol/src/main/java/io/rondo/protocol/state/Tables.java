@@ -8,6 +8,7 @@ import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -135,7 +136,7 @@ final class Tables {
     /** Marks the single token of {@code apply} as applied. A transaction below the watermark leaves no entry. */
     void markApplied(RangeState range, Apply apply, long position) {
         range.appliedBoundMicros = Math.max(range.appliedBoundMicros, apply.micros() + 1);
-        if (apply.micros() >= range.getWatermarkMicros()) {
+        if (apply.micros() >= range.watermark.getMicros(apply.tokens()[0])) {
             markApplied(getOrCreateEntry(range, apply.id(), apply.tokens()[0]), apply, position);
         }
     }
@@ -159,23 +160,21 @@ final class Tables {
     }
 
     /** Raises the watermark and evicts what is below it. An applied transaction stays until its commit timestamp is. */
-    void evictBelow(RangeState range, long watermarkMicros) {
-        if (watermarkMicros <= range.getWatermarkMicros()) {
+    void evictBelow(RangeState range, Bound watermark) {
+        if (range.watermark.covers(watermark)) {
             return;
         }
-        range.watermarkMicros = watermarkMicros;
-        range.fenceMicros = Math.max(range.fenceMicros, watermarkMicros);
+        range.watermark = Bound.max(range.watermark, watermark);
+        range.fenceMicros = Math.max(range.fenceMicros, watermark.getHighestMicros());
         History history = range.history;
-        if (history.getFloorMicros() < watermarkMicros) {
-            for (Entry entry : range.findApplied(entry -> entry.txn.decidedMicros < watermarkMicros)) {
+        if (history.getFloorMicros() < watermark.getHighestMicros()) {
+            for (Entry entry : range.findApplied(Tables::isBelowWatermark)) {
                 if (entry.txn.decidedMicros >= history.getFloorMicros()) {
                     history.add(entry.txn.decidedMicros, entry.appliedPosition);
                 }
             }
         }
-        removeEntries(
-                range,
-                entry -> (entry.isApplied() ? entry.txn.decidedMicros : entry.txn.id.micros()) < watermarkMicros);
+        removeEntries(range, Tables::isBelowWatermark);
     }
 
     void dropRange(RangeState range) {
@@ -240,6 +239,11 @@ final class Tables {
             remaining[index] = txn.entries[remaining.length];
         }
         txn.entries = remaining;
+    }
+
+    private static boolean isBelowWatermark(Entry entry) {
+        long micros = entry.isApplied() ? entry.txn.decidedMicros : entry.txn.id.micros();
+        return micros < entry.token.range.watermark.getMicros(entry.token.token);
     }
 
     private static void raiseHighest(TokenState token, long micros) {

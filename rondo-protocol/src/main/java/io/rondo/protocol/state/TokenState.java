@@ -1,5 +1,6 @@
 package io.rondo.protocol.state;
 
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The order of the transactions on one token. It exists while the token has an {@link Entry}. */
 public final class TokenState {
+    private static final int MAX_ENTRIES_OF_EXCEPTION = 1 << 17;
+
     final long token;
     final RangeState range;
     long highestMicros;
@@ -48,9 +51,8 @@ public final class TokenState {
 
     /** What this replica tells others that it has applied. */
     public Timestamp getFrontier() {
-        return lastAppliedMicros >= range.watermarkMicros
-                ? getLastApplied()
-                : Timestamp.createBound(range.watermarkMicros);
+        long watermarkMicros = range.watermark.getMicros(token);
+        return lastAppliedMicros >= watermarkMicros ? getLastApplied() : Timestamp.createBound(watermarkMicros);
     }
 
     /**
@@ -97,6 +99,23 @@ public final class TokenState {
             count += entry.txn.id.micros() < range.fenceMicros ? 1 : 0;
         }
         return count;
+    }
+
+    /**
+     * Whether a transaction that is stuck on another range keeps new ones from executing, which would then block their other
+     * tokens too, or has kept too many from being evicted.
+     */
+    public boolean isBlocked() {
+        Bound complete = range.complete;
+        if (complete.getMicros(token) == complete.micros()) {
+            return false;
+        }
+        for (Entry entry = firstPending; entry != null; entry = entry.nextPending) {
+            if (entry.txn.id.micros() < complete.micros()) {
+                return true;
+            }
+        }
+        return entryCount >= MAX_ENTRIES_OF_EXCEPTION;
     }
 
     void raiseLastApplied(Timestamp timestamp) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.protocol.ring.Loss;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
@@ -32,9 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class ProtocolChecker {
     private record ReplicaToken(Object replica, long token) {}
 
-    private record Completeness(long micros, int drainedEpoch) {
-        boolean covers(CommittedTransaction transaction) {
-            return transaction.timestamp.micros() < micros || transaction.id.getEpoch() < drainedEpoch;
+    private record Completeness(Bound bound, int drainedEpoch) {
+        boolean covers(CommittedTransaction transaction, long token) {
+            return transaction.timestamp.micros() < bound.getMicros(token) || transaction.id.getEpoch() < drainedEpoch;
         }
     }
 
@@ -148,18 +149,18 @@ public final class ProtocolChecker {
         lastApplied.keySet().removeIf(key -> key.replica().equals(replica));
     }
 
-    public void checkCompleteness(int range, long completeMicros, int drainedEpoch) {
+    public void checkCompleteness(int range, Bound complete, int drainedEpoch) {
         Completeness completeness = completenessByRange.merge(
                 range,
-                new Completeness(completeMicros, drainedEpoch),
+                new Completeness(complete, drainedEpoch),
                 (first, second) -> new Completeness(
-                        Math.max(first.micros(), second.micros()),
+                        Bound.max(first.bound(), second.bound()),
                         Math.max(first.drainedEpoch(), second.drainedEpoch())));
         for (CommittedTransaction transaction : unexecuted) {
-            if (completeness.covers(transaction)
-                    && LongStream.of(transaction.tokens)
-                            .anyMatch(
-                                    token -> ranges.getRange(token) == range && !predatesLoss(transaction.id, token))) {
+            if (LongStream.of(transaction.tokens)
+                    .anyMatch(token -> ranges.getRange(token) == range
+                            && completeness.covers(transaction, token)
+                            && !predatesLoss(transaction.id, token))) {
                 throw createViolation(
                         Invariant.COMPLETENESS,
                         transaction.id,
@@ -195,7 +196,7 @@ public final class ProtocolChecker {
                 continue;
             }
             Completeness completeness = completenessByRange.get(ranges.getRange(token));
-            if (completeness != null && completeness.covers(transaction)) {
+            if (completeness != null && completeness.covers(transaction, token)) {
                 throw createViolation(
                         Invariant.COMPLETENESS,
                         transaction.id,

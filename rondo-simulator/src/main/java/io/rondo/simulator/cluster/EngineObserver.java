@@ -2,6 +2,7 @@ package io.rondo.simulator.cluster;
 
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
@@ -76,8 +77,8 @@ final class EngineObserver implements Observer {
     }
 
     @Override
-    public void onComplete(int range, long completeMicros, int drainedEpoch) {
-        trace.log(loop, "is complete in range, up to, drained epoch:", range, completeMicros, drainedEpoch);
-        checker.checkCompleteness(range, completeMicros, drainedEpoch);
+    public void onComplete(int range, Bound complete, int drainedEpoch) {
+        trace.log(loop, "is complete in range, up to, drained epoch:", range, complete, drainedEpoch);
+        checker.checkCompleteness(range, complete, drainedEpoch);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
@@ -35,7 +36,7 @@ class ProtocolCheckerTest {
         assertThat(checker.findUnexecuted()).isEqualTo(SECOND);
         execute(SECOND, FIRST.toTimestamp(10), 2);
         execute(SECOND, Timestamp.createBound(15), 2);
-        checker.checkCompleteness(RANGES.getRange(TOKEN), 30, 1);
+        checker.checkCompleteness(RANGES.getRange(TOKEN), Bound.of(30), 1);
         assertThat(checker.findUnexecuted()).isNull();
     }
 
@@ -99,20 +100,21 @@ class ProtocolCheckerTest {
 
     @Test
     void rejectsCommitBelowCompleteness() {
-        checker.checkCompleteness(RANGES.getRange(TOKEN), 15, 1);
+        checker.checkCompleteness(RANGES.getRange(TOKEN), Bound.of(15), 1);
         assertViolation(Invariant.COMPLETENESS, () -> commit(FIRST, 10, Dependencies.NONE));
     }
 
     @Test
     void rejectsCommitInDrainedEpoch() {
-        checker.checkCompleteness(RANGES.getRange(TOKEN), 0, 2);
+        checker.checkCompleteness(RANGES.getRange(TOKEN), Bound.of(0), 2);
         assertViolation(Invariant.COMPLETENESS, () -> commit(FIRST, 10, Dependencies.NONE));
     }
 
     @Test
     void rejectsCompletenessAboveUnexecutedCommit() {
         commit(FIRST, 10, Dependencies.NONE);
-        assertViolation(Invariant.COMPLETENESS, () -> checker.checkCompleteness(RANGES.getRange(TOKEN), 15, 1));
+        assertViolation(
+                Invariant.COMPLETENESS, () -> checker.checkCompleteness(RANGES.getRange(TOKEN), Bound.of(15), 1));
     }
 
     private void commit(TxnId id, long micros, Dependencies dependencies) {

@@ -1,0 +1,35 @@
+# Watermark exceptions
+
+## Problem
+
+A transaction over two ranges is stuck when one of them loses its majority. It should block only its own tokens. It did more:
+
+- No barrier passed it, so the healthy range evicted nothing. At a million transactions the event loop refused all writes, on every range.
+- A later transaction on a blocked token and a free one committed, waited, and so blocked the free one. The block could spread over
+  every token that trades connect.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse writes only on the range that cannot evict | Still blocks 1/4,096 of all tokens per stuck transaction. |
+| Exceptions that each replica keeps to itself | A replica that lags adopts the watermark without them, and evicts its promise. |
+| Exceptions by transaction | A frontier is one timestamp per token, and later transactions of the token are stuck too. It would suit an outcome that is applied but not replicated, which does not block its token. But a copy replays outcomes in order, and could not include one old outcome alone. |
+| Completeness and watermark become a timestamp per token: one value and a list of exceptions | Each token then runs the existing protocol, so no safety argument changes. |
+
+## Wrong on paper: the watermark of each token is what a majority has reached
+
+If three replicas each lack a different token, that watermark has no exception, none of them is current, and none can be the source
+of a copy. Requiring one majority to cover the whole watermark is not enough either. A and B can raise it without exceptions while
+B and C raise it further with one. If B then dies, A and C each lack something that the other has.
+
+So watermarks must be ordered. The barrier's initiator chooses the exceptions, and a replica completes that bound exactly or not at
+all. It counts toward a watermark with exceptions only by equality, and never again toward a lower one. Any two majorities share a
+replica, whose bounds only rise.
+
+## Checks
+
+`StuckTransactionScenarioTest` has both failures. In 6,000 simulator seeds, 7,764 barriers completed with exceptions and 11,108 votes were
+refused on blocked tokens. A probe reply grows by one byte.

@@ -1,0 +1,69 @@
+package io.rondo.protocol.txn;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A timestamp for each token of a range: {@code micros}, unless the token is an exception. Each rule about completeness or
+ * the watermark holds token by token.
+ *
+ * @param exceptions microseconds by token, none equal to {@code micros}; never modified
+ */
+public record Bound(long micros, SortedMap<Long, Long> exceptions) {
+    public static final Bound ZERO = of(0);
+
+    public static Bound of(long micros) {
+        return new Bound(micros, Collections.emptySortedMap());
+    }
+
+    public static Bound of(long micros, Map<Long, Long> microsByToken) {
+        if (microsByToken.isEmpty()) {
+            return of(micros);
+        }
+        SortedMap<Long, Long> exceptions = new TreeMap<>(microsByToken);
+        exceptions.values().removeIf(value -> value == micros);
+        return new Bound(micros, exceptions);
+    }
+
+    /** The higher timestamp of each token. */
+    public static Bound max(Bound first, Bound second) {
+        if (first.covers(second)) {
+            return first;
+        }
+        if (second.covers(first)) {
+            return second;
+        }
+        Map<Long, Long> microsByToken = new TreeMap<>(first.exceptions);
+        microsByToken.putAll(second.exceptions);
+        microsByToken.replaceAll((token, _) -> Math.max(first.getMicros(token), second.getMicros(token)));
+        return of(Math.max(first.micros, second.micros), microsByToken);
+    }
+
+    public boolean hasExceptions() {
+        return !exceptions.isEmpty();
+    }
+
+    public long getMicros(long token) {
+        return hasExceptions() ? exceptions.getOrDefault(token, micros) : micros;
+    }
+
+    public long getLowestMicros() {
+        return hasExceptions() ? Math.min(micros, Collections.min(exceptions.values())) : micros;
+    }
+
+    public long getHighestMicros() {
+        return hasExceptions() ? Math.max(micros, Collections.max(exceptions.values())) : micros;
+    }
+
+    /** Whether this is at least {@code other} on every token. */
+    public boolean covers(Bound other) {
+        return micros >= other.micros && coversOnExceptionsOf(this, other) && coversOnExceptionsOf(other, other);
+    }
+
+    private boolean coversOnExceptionsOf(Bound source, Bound other) {
+        return !source.hasExceptions()
+                || source.exceptions.keySet().stream().allMatch(token -> getMicros(token) >= other.getMicros(token));
+    }
+}

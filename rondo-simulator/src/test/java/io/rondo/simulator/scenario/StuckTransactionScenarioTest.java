@@ -1,0 +1,90 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.decisions;
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.simulator.workload.Operation;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A transaction on the tokens A and B is stuck, because the replicas of B are down. Nodes 7 and 8 replicate nothing. */
+class StuckTransactionScenarioTest {
+    private final Scenario scenario = new Scenario(8, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+
+    @Test
+    void memoryAndJournalOfHealthyRangeLevelOff() {
+        leaveUndecidedTransaction();
+        scenario.crash(3);
+
+        for (int index = 0; index < 8; index++) {
+            writeToOtherToken(200);
+            assertThat(scenario.getEngine(1).getTransactionCount()).isLessThan(150);
+            assertThat(scenario.getMachine(1).getDataDirectory().journal().listFiles())
+                    .hasSizeLessThan(30);
+        }
+        scenario.finish();
+    }
+
+    @Test
+    void blockedTokenDoesNotSpreadToOthers() {
+        leaveUndecidedTransaction();
+        scenario.runFor(3 * SECOND);
+
+        for (int nodeId : new int[] {1, 8}) {
+            Operation write = scenario.append(nodeId, TOKEN_A2, TOKEN_A);
+            scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A2));
+            assertThat(scenario.awaitAnswer(write)).isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
+        }
+        assertThat(scenario.getEventCount(Event.VOTE_BLOCKED)).isPositive();
+        scenario.finish();
+    }
+
+    @Test
+    void replicaCatchesUpAndRestartsWhileOutcomeIsUnreplicated() {
+        scenario.block(ofType(Apply.class).and(sentTo(4, 5, 6)));
+        scenario.append(7, TOKEN_A, TOKEN_B);
+        scenario.runFor(2 * MILLISECOND);
+        IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
+        scenario.awaitSuccess(scenario.append(3, TOKEN_A));
+        scenario.runFor(50 * MILLISECOND);
+        scenario.crash(3);
+        writeToOtherToken(300);
+        Operation last = scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+
+        scenario.restart(3);
+        scenario.runFor(3 * SECOND);
+        scenario.restart(2);
+        scenario.crash(1);
+
+        assertThat(scenario.getEngine(3).getRangeStatuses()).allMatch(status -> status.isCurrent());
+        assertThat(scenario.getEngine(3).getTransactionCount()).isLessThan(10);
+        assertThat(scenario.readVersion(3, TOKEN_A)).isEqualTo(last.getId());
+        scenario.finish();
+    }
+
+    private void leaveUndecidedTransaction() {
+        Interception decisions = scenario.block(decisions());
+        scenario.append(7, TOKEN_A, TOKEN_B);
+        scenario.runFor(2 * MILLISECOND);
+        IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
+        decisions.remove();
+    }
+
+    private void writeToOtherToken(int writeCount) {
+        for (int index = 0; index < writeCount; index++) {
+            scenario.awaitSuccess(scenario.append(1 + index % 2, TOKEN_A2));
+            scenario.runFor(10 * MILLISECOND);
+        }
+    }
+}
