@@ -10,6 +10,7 @@ import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.protocol.api.Database;
 import io.rondo.server.client.ClientInitializer;
+import io.rondo.server.client.ClientLimits;
 import io.rondo.server.loop.DeferredFlushHandler;
 import io.rondo.server.loop.Sockets;
 import java.io.IOException;
@@ -42,6 +43,7 @@ final class ClientService {
             Database database,
             Membership membership,
             DriverView view,
+            ClientLimits limits,
             @Nullable SslContext sslContext) {
         this.loops = loops;
         this.sslContext = sslContext;
@@ -56,7 +58,7 @@ final class ClientService {
                 membership.getClock(),
                 executor,
                 accessControl);
-        initializer = new ClientInitializer(processor);
+        initializer = new ClientInitializer(processor, limits);
         sweeper = new Sweeper(
                 database,
                 view.getRanges(),

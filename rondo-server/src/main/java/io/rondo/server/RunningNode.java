@@ -24,6 +24,7 @@ import io.rondo.server.admin.AdminApi;
 import io.rondo.server.admin.AdministeredNode;
 import io.rondo.server.admin.HttpInitializer;
 import io.rondo.server.backup.BackupService;
+import io.rondo.server.client.ClientLimits;
 import io.rondo.server.config.ConfigException;
 import io.rondo.server.config.NodeConfig;
 import io.rondo.server.disk.DataDirectory;
@@ -306,7 +307,12 @@ final class RunningNode implements MembershipListener, AdministeredNode {
 
     private void startClients() throws IOException {
         ClientService service = new ClientService(
-                loops, database, membership, requireNonNull(driverView), tls == null ? null : tls.cqlServer());
+                loops,
+                database,
+                membership,
+                requireNonNull(driverView),
+                ClientLimits.createDefault(config.announcementWindow()),
+                tls == null ? null : tls.cqlServer());
         clients = service;
         InetSocketAddress address =
                 config.getSocketAddress(config.getDescriptor().clientPort());

@@ -54,6 +54,7 @@ enum Profile {
                         Map.entry("history_bytes", "32MiB"),
                         Map.entry("scrub_interval_ms", "30000"),
                         Map.entry("sweep_interval_ms", "3000"),
+                        Map.entry("announcement_window_ms", "1000"),
                         Map.entry("max_requests", "4096"));
         };
     }

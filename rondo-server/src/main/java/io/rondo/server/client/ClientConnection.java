@@ -4,6 +4,7 @@ import com.datastax.oss.protocol.internal.Frame;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.response.Event;
+import com.datastax.oss.protocol.internal.response.event.TopologyChangeEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -19,6 +20,7 @@ import io.rondo.server.loop.EventLoop;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +55,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final ResponseBacklog responseBacklog;
     private final Runnable flushTask = this::flush;
     private final ScheduledFuture<?> handshakeTimer;
+    private final long announcementDelayNanos;
     private @Nullable ByteBuf output;
     private int outputCapacity = MIN_OUTPUT_CAPACITY;
     private boolean isFlushScheduled;
@@ -69,6 +72,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.channel = channel;
         this.processor = processor;
         this.limits = limits;
+        announcementDelayNanos =
+                ThreadLocalRandom.current().nextLong(limits.announcementWindow().toNanos() + 1);
         handshake = new Handshake(processor.requiresLogin(), session);
         reader = new FrameReader(this, largeFrameBytes);
         pendingRequests = new PendingRequests(pendingRequestBytes);
@@ -176,10 +181,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
 
     private void writeEvent(Event event) {
-        switch (handshake.isJavaDriver() ? javaDriverEventFilter.filter(event) : JavaDriverEventFilter.Action.SEND) {
-            case SEND -> write(EVENT_STREAM_ID, event, List.of());
-            case CLOSE -> drain();
-            case DISCARD -> {}
+        JavaDriverEventFilter.Action action =
+                handshake.isJavaDriver() ? javaDriverEventFilter.filter(event) : JavaDriverEventFilter.Action.SEND;
+        if (action == JavaDriverEventFilter.Action.DISCARD) {
+            return;
+        }
+        Runnable delivery = action == JavaDriverEventFilter.Action.CLOSE
+                ? this::drain
+                : () -> write(EVENT_STREAM_ID, event, List.of());
+        // A node that has left is about to close its connections, so drivers must hear of that at once.
+        if (event instanceof TopologyChangeEvent change
+                && !change.changeType.equals(ProtocolConstants.TopologyChangeType.REMOVED_NODE)) {
+            var _ = channel.eventLoop().schedule(delivery, announcementDelayNanos, TimeUnit.NANOSECONDS);
+        } else {
+            delivery.run();
         }
     }
 

@@ -22,10 +22,6 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
     private boolean isDraining;
 
-    public ClientInitializer(RequestProcessor processor) {
-        this(processor, ClientLimits.DEFAULT);
-    }
-
     public ClientInitializer(RequestProcessor processor, ClientLimits limits) {
         this.processor = processor;
         this.limits = limits;

@@ -12,6 +12,8 @@ import java.time.Duration;
  * @param maxUnsentResponseBytes for the responses that clients have not read
  * @param maxRequestsPerConnection a connection with this many unanswered requests is not read
  * @param handshakeTimeout a connection that has not logged in by then is closed
+ * @param announcementWindow each connection hears of new nodes and tokens after its own random delay below this, so
+ *     that a joiner's load rises while its code is being compiled, not all at once
  */
 public record ClientLimits(
         int maxConnections,
@@ -19,8 +21,17 @@ public record ClientLimits(
         int maxLargeRequestBytes,
         long maxUnsentResponseBytes,
         int maxRequestsPerConnection,
-        Duration handshakeTimeout) {
+        Duration handshakeTimeout,
+        Duration announcementWindow) {
     /** Responses wait in direct memory, of which the JVM allows as much as of heap. */
-    public static final ClientLimits DEFAULT = new ClientLimits(
-            16_384, 16 << 20, 128 << 20, Runtime.getRuntime().maxMemory() / 4, 4096, Duration.ofSeconds(30));
+    public static ClientLimits createDefault(Duration announcementWindow) {
+        return new ClientLimits(
+                16_384,
+                16 << 20,
+                128 << 20,
+                Runtime.getRuntime().maxMemory() / 4,
+                4096,
+                Duration.ofSeconds(30),
+                announcementWindow);
+    }
 }

@@ -11,6 +11,8 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -34,12 +36,14 @@ public record NodeConfig(
         long scrubIntervalMicros,
         long sweepIntervalMicros,
         long slowRequestMicros,
+        Duration announcementWindow,
         @Nullable Path tlsDirectory,
         @Nullable Path faultFile) {
     public static final int MAX_LOOP_COUNT = Long.SIZE;
 
     private static final long DEFAULT_SCRUB_INTERVAL_MICROS = 1_000_000;
     private static final long DEFAULT_SLOW_REQUEST_MICROS = 250_000;
+    private static final long DEFAULT_ANNOUNCEMENT_WINDOW_MICROS = 30_000_000;
 
     /** Throws {@link ConfigException} if a key is unknown, missing or invalid. */
     public static NodeConfig parse(ConfigValues values) {
@@ -62,6 +66,8 @@ public record NodeConfig(
         long scrubIntervalMicros = values.findMicros("scrub_interval_ms").orElse(DEFAULT_SCRUB_INTERVAL_MICROS);
         long sweepIntervalMicros = values.findMicros("sweep_interval_ms").orElse(Sweeper.STEP_INTERVAL_MILLIS * 1000);
         long slowRequestMicros = values.findMicros("slow_request_ms").orElse(DEFAULT_SLOW_REQUEST_MICROS);
+        long announcementWindowMicros =
+                values.findMicros("announcement_window_ms").orElse(DEFAULT_ANNOUNCEMENT_WINDOW_MICROS);
         Optional<Path> tlsDirectory = values.findPath("tls_directory");
         boolean isInsecure = values.findBoolean("insecure").orElse(false);
         Optional<Path> faultFile = values.findPath("fault_file");
@@ -83,6 +89,7 @@ public record NodeConfig(
                 scrubIntervalMicros,
                 sweepIntervalMicros,
                 slowRequestMicros,
+                Duration.of(announcementWindowMicros, ChronoUnit.MICROS),
                 tlsDirectory.orElse(null),
                 faultFile.orElse(null));
     }

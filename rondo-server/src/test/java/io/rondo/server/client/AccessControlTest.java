@@ -39,7 +39,7 @@ class AccessControlTest {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = new TestCluster(2, ClientLimits.DEFAULT, true);
+        cluster = new TestCluster(2, TestCluster.DEFAULT_LIMITS, true);
         admin = RawClient.start(cluster.nodes.getFirst().address);
         assertError(logIn(admin, "cassandra", "cassandra"), ErrorCode.AUTH_ERROR, "incorrect");
         cluster.nodes.getLast().accessControl.setSuperuser("admin", "pässword").get();

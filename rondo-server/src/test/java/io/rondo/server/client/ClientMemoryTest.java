@@ -40,7 +40,13 @@ class ClientMemoryTest {
         cluster = new TestCluster(
                 1,
                 new ClientLimits(
-                        8, MAX_FRAME_BYTES, 5 * VALUE_BYTES / 2, MAX_UNSENT_BYTES, 4096, Duration.ofMinutes(1)));
+                        8,
+                        MAX_FRAME_BYTES,
+                        5 * VALUE_BYTES / 2,
+                        MAX_UNSENT_BYTES,
+                        4096,
+                        Duration.ofMinutes(1),
+                        Duration.ZERO));
         node = cluster.nodes.getFirst();
         client = RawClient.start(node.address);
         otherClient = RawClient.start(node.address);

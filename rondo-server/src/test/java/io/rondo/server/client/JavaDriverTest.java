@@ -45,7 +45,7 @@ class JavaDriverTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = new TestCluster(6, ClientLimits.DEFAULT);
+        cluster = new TestCluster(6, TestCluster.DEFAULT_LIMITS);
         session = cluster.createSessionBuilder().build();
         session.execute("CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
         session.execute("USE ks");
@@ -112,7 +112,7 @@ class JavaDriverTest {
 
     @Test
     void reloadsAllTokensAfterAJoin() throws Exception {
-        try (TestCluster growing = new TestCluster(3, ClientLimits.DEFAULT);
+        try (TestCluster growing = new TestCluster(3, TestCluster.DEFAULT_LIMITS);
                 CqlSession client = growing.createSessionBuilder().build()) {
             TestCluster.TestNode joiner = growing.addNode();
             growing.announce(ClusterView.Change.ADDED, joiner);

@@ -40,10 +40,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NativeProtocolTest {
     private static final ClientLimits LIMITS =
-            new ClientLimits(8, 1 << 20, 1 << 20, 1 << 30, 16, Duration.ofMinutes(1));
+            new ClientLimits(8, 1 << 20, 1 << 20, 1 << 30, 16, Duration.ofMinutes(1), Duration.ZERO);
     private static final String SELECT = "SELECT * FROM ks.t WHERE k = 1";
 
     private TestCluster cluster;
@@ -210,6 +212,22 @@ class NativeProtocolTest {
         assertThat(event.message.toString()).contains("DOWN", "127.0.12.2");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, NEW_NODE", "100000, REMOVED_NODE"})
+    void delaysAJoinButNotARemoval(int windowDays, String firstEvent) throws Exception {
+        try (TestCluster delaying = new TestCluster(2, ClientLimits.createDefault(Duration.ofDays(windowDays)));
+                RawClient listener = new RawClient(delaying.nodes.getFirst().address)) {
+            listener.call(new Startup());
+            listener.call(new Register(List.of("TOPOLOGY_CHANGE")));
+            delaying.announce(ClusterView.Change.ADDED, delaying.nodes.getLast());
+            if (windowDays > 0) {
+                delaying.announce(ClusterView.Change.MOVED, delaying.nodes.getLast());
+                delaying.announce(ClusterView.Change.REMOVED, delaying.nodes.getLast());
+            }
+            assertThat(listener.receive().message.toString()).contains(firstEvent);
+        }
+    }
+
     @Test
     void skipsAnOversizedFrame() throws IOException {
         assertError(client.query(" ".repeat(2 << 20)), ErrorCode.INVALID, "the limit is 1048576");
@@ -248,8 +266,8 @@ class NativeProtocolTest {
 
     @Test
     void closesAConnectionThatNeverStarts() throws Exception {
-        try (TestCluster strict =
-                        new TestCluster(1, new ClientLimits(8, 1 << 20, 1 << 20, 1 << 30, 16, Duration.ofMillis(50)));
+        try (TestCluster strict = new TestCluster(
+                        1, new ClientLimits(8, 1 << 20, 1 << 20, 1 << 30, 16, Duration.ofMillis(50), Duration.ZERO));
                 RawClient silent = new RawClient(strict.nodes.getFirst().address)) {
             assertThat(silent.isClosedByServer()).isTrue();
         }

@@ -40,6 +40,8 @@ import java.util.function.BooleanSupplier;
 
 /** Nodes in this process that serve real sockets and share one {@link MemoryDatabase}. */
 final class TestCluster implements AutoCloseable {
+    static final ClientLimits DEFAULT_LIMITS = ClientLimits.createDefault(Duration.ZERO);
+
     final AtomicLong monotonicOffsetMicros = new AtomicLong();
 
     private final Clock clock = new Clock() {
@@ -84,7 +86,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestNode addNode() throws IOException {
-        nodes.add(new TestNode(nodes.size(), nodes.getFirst().address.getPort(), ClientLimits.DEFAULT, false));
+        nodes.add(new TestNode(nodes.size(), nodes.getFirst().address.getPort(), DEFAULT_LIMITS, false));
         return nodes.getLast();
     }
 

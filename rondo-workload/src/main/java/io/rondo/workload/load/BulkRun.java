@@ -25,6 +25,7 @@ final class BulkRun {
     private final int count;
     private final BenchListener listener;
     private final AtomicInteger nextIndex = new AtomicInteger();
+    private final AtomicInteger completedCount = new AtomicInteger();
     private final AtomicInteger runningClientCount = new AtomicInteger();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
 
@@ -46,7 +47,7 @@ final class BulkRun {
         clients.forEach(client -> client.schedule(client::sendNextIndex, 0));
         while (!CompletableFutures.getUninterruptibly(
                 completion.copy().completeOnTimeout(false, 1, TimeUnit.SECONDS))) {
-            listener.onProgress(step, Math.min(nextIndex.get(), count), count);
+            listener.onProgress(step, completedCount.get(), count);
         }
     }
 
@@ -67,6 +68,7 @@ final class BulkRun {
                     send(operation, System.nanoTime());
                     return;
                 }
+                completedCount.incrementAndGet();
             }
             if (runningClientCount.decrementAndGet() == 0) {
                 completion.complete(true);
@@ -86,6 +88,7 @@ final class BulkRun {
         private void handleResponse(Operation operation, Response response) {
             Operation followUp = operation.responseHandler().apply(response);
             if (followUp == null) {
+                completedCount.incrementAndGet();
                 sendNextIndex();
             } else {
                 send(followUp, System.nanoTime());
