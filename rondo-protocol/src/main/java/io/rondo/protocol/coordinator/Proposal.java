@@ -59,6 +59,7 @@ final class Proposal {
         SYNCING_COMMIT,
         /** An {@code Accept} for a timestamp is out. A unanimous vote may still come first. */
         ACCEPTING,
+        /** This proposal will never commit the transaction, although a recovery may. */
         INVALIDATING,
         COMMITTED,
         FINISHED
@@ -279,6 +280,13 @@ final class Proposal {
         }
         timeoutCount++;
         scheduleTimeout();
+        if (shards.length > 1 && !hasLiveMajority && (phase == Phase.ACCEPTING || phase == Phase.INVALIDATING)) {
+            // Ballot zero is spent or preempted, and waiting would block the tokens that are still available.
+            phase = Phase.INVALIDATING;
+            acceptRound = null;
+            coordinator.resolver.resolveAbandoned(definition);
+            return;
+        }
         if (acceptRound != null && isUndecided()) {
             acceptRound.send();
         }

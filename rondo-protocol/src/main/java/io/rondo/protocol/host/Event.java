@@ -32,6 +32,8 @@ public enum Event {
     RECOVERY_FOUND_NO_DEFINITION,
     RECOVERY_FOUND_DISOWNED,
     RECOVERY_FOUND_NO_RECORD,
+    /** A coordinator invalidated its own transaction without a majority of every shard, in a later ballot. */
+    RECOVERY_FOUND_ABANDONED,
     /** Transactions that a peer returned to a restarted coordinator. */
     NOTICE_RETURNED,
     /** An execution used rows that were read before the commit. */

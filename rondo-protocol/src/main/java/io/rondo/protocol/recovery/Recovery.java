@@ -20,6 +20,7 @@ final class Recovery {
     private final Context context;
     private final Recover request;
     private final boolean followsNoRecord;
+    private final boolean isAbandoned;
     private final Shards[] shards;
     private final Tally promised;
     private final Tally votedYes;
@@ -27,8 +28,12 @@ final class Recovery {
     private @Nullable Acceptance highestAccepted;
     private @Nullable AcceptRound acceptRound;
 
-    /** @param followsNoRecord whether a replica answered "no record" before {@code request} was made */
-    Recovery(Context context, Recover request, boolean followsNoRecord) {
+    /**
+     * @param followsNoRecord whether a replica answered "no record" before {@code request} was made
+     * @param isAbandoned whether this engine is the coordinator, and will never commit on a fast path or in ballot zero
+     */
+    Recovery(Context context, Recover request, boolean followsNoRecord, boolean isAbandoned) {
+        this.isAbandoned = isAbandoned;
         this.context = context;
         this.request = request;
         this.followsNoRecord = followsNoRecord;
@@ -70,17 +75,29 @@ final class Recovery {
             context.count(Event.RECOVERY_FOUND_NO_RECORD);
             return new Invalidate(request.id(), request.tokens());
         }
-        if (promised.hasMajorityOnEveryToken()) {
-            Acceptance value = new Acceptance(request.ballot(), chooseValue());
-            acceptRound = new AcceptRound(
-                    context, new Accept(request.id(), request.tokens(), value, request.definition()), shards);
-            acceptRound.send();
+        if (isAbandoned && promised.hasMajorityOnAnyToken() && !mayHaveCommittedInRecovery()) {
+            context.count(Event.RECOVERY_FOUND_ABANDONED);
+            sendAccept(Acceptance.INVALID);
+        } else if (promised.hasMajorityOnEveryToken()) {
+            sendAccept(chooseValue());
         }
         return null;
     }
 
     Message.@Nullable ForTransaction countAcceptance(int nodeId, Accepted accepted) {
         return acceptRound == null ? null : acceptRound.countAcceptance(nodeId, accepted);
+    }
+
+    /** A commit in an earlier recovery was accepted by a majority of every token, so one token's majority shows it. */
+    private boolean mayHaveCommittedInRecovery() {
+        return highestAccepted != null && !highestAccepted.ballot().isZero() && !highestAccepted.isInvalidation();
+    }
+
+    private void sendAccept(long micros) {
+        Acceptance value = new Acceptance(request.ballot(), micros);
+        acceptRound = new AcceptRound(
+                context, new Accept(request.id(), request.tokens(), value, request.definition()), shards);
+        acceptRound.send();
     }
 
     private long chooseValue() {

@@ -70,6 +70,7 @@ public final class Resolver implements Waits.Unblocker {
         int recoveryCount;
         boolean hasSeenNoRecord;
         boolean isCoordinatorWaiting;
+        boolean isAbandoned;
         boolean isCommitted;
         boolean hasWholeOutcome;
 
@@ -155,6 +156,16 @@ public final class Resolver implements Waits.Unblocker {
         resolution.isCoordinatorWaiting = true;
         resolution.isCommitted |= isCommitted;
         requestIfDue(resolution);
+    }
+
+    /** Recovers {@code definition} for its coordinator, which has not committed it and never will. */
+    public void resolveAbandoned(Definition definition) {
+        Resolution resolution = track(definition.id(), definition.tokens()[0]);
+        if (!resolution.isAbandoned) {
+            resolution.isAbandoned = true;
+            resolution.nextRecoveryMicros = 0;
+        }
+        resolveOwn(definition, false);
     }
 
     @Override
@@ -410,7 +421,10 @@ public final class Resolver implements Waits.Unblocker {
         long origin = TxnId.createOrigin(context.getNodeId(), context.getHost().incarnation(), 0);
         Ballot ballot = new Ballot(++resolution.highestRound, origin, context.createSequence());
         resolution.recovery = new Recovery(
-                context, new Recover(id, tokens, ballot, resolution.definition), resolution.hasSeenNoRecord);
+                context,
+                new Recover(id, tokens, ballot, resolution.definition),
+                resolution.hasSeenNoRecord,
+                resolution.isAbandoned);
         resolution.recovery.start();
     }
 

@@ -1,0 +1,58 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.involving;
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentBy;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.simulator.workload.Operation;
+import org.junit.jupiter.api.Test;
+
+/** Token A is the hot token, on nodes 1 to 3. Token B is a buyer, on nodes 4 to 6. */
+class HotTokenScenarioTest {
+    private final Scenario scenario = new Scenario(6, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+
+    @Test
+    void majorityLostDuringAcceptDoesNotBlockOtherTokens() {
+        Operation purchase = startSlowPath(scenario.block(ofType(Accepted.class).and(sentBy(5, 6))));
+        scenario.crash(5);
+        scenario.crash(6);
+        scenario.awaitSuccess(scenario.append(2, TOKEN_A));
+        assertThat(scenario.awaitAnswer(purchase)).isEqualTo(new Operation.Answer.Failed(Failure.UNAVAILABLE));
+        scenario.finish();
+    }
+
+    @Test
+    void coordinatorThatAbandonsKeepsCommitOfRecovery() {
+        Interception decisions = scenario.block(Packets.decisions());
+        Interception acceptances = scenario.block(sentTo(1).and(ofType(Accepted.class)));
+        startSlowPath(acceptances);
+        scenario.read(3, TOKEN_A);
+        scenario.runUntil(decisions::hasPackets);
+        scenario.block(involving(3).or(sentTo(1).and(sentBy(5, 6))));
+        acceptances.remove();
+        Interception promises = scenario.observe(sentTo(1).and(sentBy(2)).and(ofType(Promise.class)));
+        scenario.runUntil(promises::hasPackets);
+        scenario.runFor(10 * MILLISECOND);
+        assertThat(scenario.getEventCount(Event.RECOVERY_FOUND_ABANDONED)).isZero();
+        scenario.finish();
+    }
+
+    /** Node 1 proposes a write of both tokens. One vote on B is lost, so the call returns during the slow path. */
+    private Operation startSlowPath(Interception acceptPhase) {
+        scenario.block(ofType(Vote.class).and(sentBy(6)));
+        Operation purchase = scenario.append(1, TOKEN_A, TOKEN_B);
+        scenario.runUntil(acceptPhase::hasPackets);
+        return purchase;
+    }
+}
