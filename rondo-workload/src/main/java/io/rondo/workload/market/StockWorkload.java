@@ -34,7 +34,9 @@ public final class StockWorkload implements Workload {
         PURCHASE
     }
 
-    private static final long DROP_ID = 0;
+    /** No player's ID. Equal keys have one token in all tables, so that player's writes would queue with the drop. */
+    private static final long DROP_ID = -1;
+
     private static final String SELECT_STOCK = "SELECT stock FROM $keyspace.drops WHERE id = ?";
     private static final String DECREMENT_STOCK =
             "UPDATE $keyspace.drops SET stock = stock - 1 WHERE id = ? IF stock > 0";
