@@ -62,9 +62,7 @@ public final class LoopRowStore implements RowStore {
         }
         Change change = Change.of(++lastSequence, journalPosition, writes);
         overlay.add(change);
-        for (Write write : change.writes()) {
-            cache.apply(write);
-        }
+        cache.apply(change.writes());
         changes.add(change);
         backlogBytes.setRelease(backlogBytes.getPlain() + change.sizeBytes());
         queue.add(change);

@@ -143,26 +143,37 @@ final class RowCache implements AutoCloseable {
         cached.markLarge();
     }
 
-    void apply(Write write) {
-        long token = Keys.getToken(write.key());
-        if (write instanceof Write.DeleteInterval interval && Keys.getToken(interval.end()) != token) {
-            arena.removeBlocks(token, Keys.getToken(interval.end()));
-        } else if (cached.load(token)) {
-            switch (write) {
-                case Write.Put put -> applyToKey(put.key(), put.value());
-                case Write.Delete delete -> applyToKey(delete.key(), null);
-                case Write.DeleteInterval interval -> cached.replaceInterval(interval.key(), interval.end(), List.of());
+    /** Loads a token once for consecutive writes that leave its block's layout unchanged. */
+    void apply(List<Write> writes) {
+        boolean isLoaded = false;
+        long loadedToken = 0;
+        for (Write write : writes) {
+            long token = Keys.getToken(write.key());
+            if (write instanceof Write.DeleteInterval interval && Keys.getToken(interval.end()) != token) {
+                arena.removeBlocks(token, Keys.getToken(interval.end()));
+                isLoaded = false;
+            } else {
+                isLoaded = ((isLoaded && token == loadedToken) || cached.load(token)) && applyToLoadedToken(write);
+                loadedToken = token;
             }
         }
     }
 
-    private void applyToKey(byte[] key, byte @Nullable [] value) {
+    /** Returns whether the view of the token is still valid. */
+    private boolean applyToLoadedToken(Write write) {
+        byte[] key = write.key();
+        if (write instanceof Write.DeleteInterval interval) {
+            cached.replaceInterval(key, interval.end(), List.of());
+            return false;
+        }
+        byte[] value = write instanceof Write.Put put ? put.value() : null;
         int item = cached.findItem(key);
         boolean hasItem = cached.isItemAt(item, key);
-        if (isKeyKnown(item, hasItem) && !(hasItem && value != null && cached.tryOverwriteValue(item, value))) {
-            cached.replaceInterval(
-                    key, Keys.getSuccessor(key), value == null ? List.of() : List.of(new Row(key, value)));
+        if (!isKeyKnown(item, hasItem) || (hasItem && value != null && cached.tryOverwriteValue(item, value))) {
+            return true;
         }
+        cached.replaceInterval(key, Keys.getSuccessor(key), value == null ? List.of() : List.of(new Row(key, value)));
+        return false;
     }
 
     @Override

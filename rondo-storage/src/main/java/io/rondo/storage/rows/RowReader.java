@@ -19,6 +19,9 @@ final class RowReader {
     /** The reads of a task share two thread wake-ups, but each waits for the disk reads of the others. */
     private static final int MAX_READS_PER_TASK = 8;
 
+    /** A lookup in the database's memory takes 3 µs, so a read of more keys than this leaves them to a reader thread. */
+    private static final int MAX_LOOKUPS_ON_LOOP = 32;
+
     private static final int MAX_PREFETCH_ROWS = 64;
     private static final int MAX_PREFETCH_BYTES = 16 << 10;
 
@@ -83,7 +86,9 @@ final class RowReader {
         List<SpanRead> spanReads = null;
         for (Span span : spans) {
             SpanRead spanRead = span.end() == null ? null : new SpanRead(span);
-            Page page = spanRead == null ? readKey(span, isFirstAttempt) : readInterval(spanRead, isFirstAttempt);
+            Page page = spanRead == null
+                    ? readKey(span, isFirstAttempt, spans.size() <= MAX_LOOKUPS_ON_LOOP)
+                    : readInterval(spanRead, isFirstAttempt);
             if (page != null && spanReads == null) {
                 pages.add(page);
                 continue;
@@ -142,13 +147,16 @@ final class RowReader {
         return read;
     }
 
-    private @Nullable Page readKey(Span span, boolean isFirstAttempt) {
+    private @Nullable Page readKey(Span span, boolean isFirstAttempt, boolean mayUseDatabase) {
         Page page = cache.readKey(span);
         if (page != null) {
             if (isFirstAttempt) {
                 countRead(ReadSource.ROW_CACHE);
             }
             return page;
+        }
+        if (!mayUseDatabase) {
+            return null;
         }
         Overlay.Entry entry = overlay.find(span.start());
         page = entry == null ? readKeyFromMemory(span) : PageBuilder.createKeyPage(span, entry.value());
