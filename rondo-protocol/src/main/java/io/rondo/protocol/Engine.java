@@ -121,8 +121,8 @@ public final class Engine implements Database {
         replicator = new OutcomeReplicator(context);
         resolver = new Resolver(context, state, decisions, watermarks, replicator, this::executeForCoordinator);
         Waits waits = new Waits(context, state, resolver);
-        learner = new Learner(context, state, waits);
         rowSource = new RowSource(context, state, waits, decisions);
+        learner = new Learner(context, state, waits, rowSource::onApplied);
         executor = new Executor(context, state, rowSource, replicator);
         outcomeSearch = new OutcomeSearch(context, state, decisions, executor::dropCommands);
         coordinator = new Coordinator(context, state, handshake, executor, resolver);

@@ -26,6 +26,14 @@ public final class Batcher {
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int MAX_BATCH_EXTRA_TOKENS = 256;
     private static final int MAX_BATCH_READ_ONLY_COMMANDS = 32;
+
+    // A batch occupies an event loop without interruption, and each one adds a message delay to its token's chain. So
+    // it
+    // gets about one round trip of processor time, at these approximate costs. See journal/hot-tokens.md.
+    private static final long MIN_BATCH_MICROS = 1000;
+    private static final long MICROS_PER_COMMAND = 3;
+    private static final long MICROS_PER_EXTRA_TOKEN = 20;
+
     /** Bounds the replica's memory while barriers cannot pass. */
     private static final int MAX_TXNS_IN_MEMORY = 1 << 20;
 
@@ -253,10 +261,14 @@ public final class Batcher {
             int byteCount = 0;
             int extraTokenCount = 0;
             int readOnlyCount = 0;
+            long budgetMicros = waiting.size() == 1
+                    ? MIN_BATCH_MICROS
+                    : Math.max(MIN_BATCH_MICROS, context.getPeers().getBaseRoundTripMicros(getShards(token)));
             while (!waiting.isEmpty()
                     && batch.size() < context.getSettings().maxBatchCommands()
                     && byteCount < MAX_BATCH_BYTES
                     && extraTokenCount < MAX_BATCH_EXTRA_TOKENS
+                    && batch.size() * MICROS_PER_COMMAND + extraTokenCount * MICROS_PER_EXTRA_TOKEN < budgetMicros
                     && readOnlyCount < MAX_BATCH_READ_ONLY_COMMANDS
                     && (batch.size() == readOnlyCount
                             || waiting.element().command.isReadOnly()

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of one execution. It keeps only the last write to each key, so a batch on a hot row yields one write. */
 final class BatchWorkspace implements Workspace {
+    /** The input without the deleted intervals. It lacks those of {@link #keyWrites} that no scan has needed. */
     private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+
     private final NavigableMap<byte[], Write> keyWrites = new TreeMap<>(Keys.ORDER);
     private final List<Write> intervalDeletes = new ArrayList<>(0);
 
@@ -34,18 +36,20 @@ final class BatchWorkspace implements Workspace {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        return rows.get(key);
+        Write write = keyWrites.get(key);
+        return write == null ? rows.get(key) : write instanceof Write.Put put ? put.value() : null;
     }
 
     @Override
     public Page scan(Span span) {
+        span.selectFrom(keyWrites).values().forEach(write -> write.applyTo(rows));
         return span.readFrom(rows);
     }
 
     @Override
     public void write(Write write) {
-        write.applyTo(rows);
         if (write instanceof Write.DeleteInterval interval) {
+            interval.applyTo(rows);
             keyWrites.subMap(interval.key(), interval.end()).clear();
             intervalDeletes.add(interval);
         } else {

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gathers the input of committed transactions and executes them. The coordinator normally does so alone, on rows that it
  * read during the vote. When it has to wait for dependencies it sends {@link Commit}, and each replica of a single-token
- * transaction then executes too, so that a chain of conflicting transactions costs no round trip per link.
+ * transaction then executes too if that is faster than a message, so that a chain of small conflicting transactions costs
+ * no message delay per link. See journal/hot-tokens.md.
  */
 public final class Executor {
     private enum Role {
@@ -38,6 +39,12 @@ public final class Executor {
         /** A replica that executes on its own rows, and sends nothing. */
         REPLICA
     }
+
+    /** The approximate time in which a replica decodes a command, reads its rows and executes it. */
+    private static final long REPLICA_MICROS_PER_COMMAND = 10;
+
+    /** The approximate delay of a message between the event loops of two nodes without network distance. */
+    private static final long MIN_HOP_MICROS = 200;
 
     private final Context context;
     private final ReplicaState state;
@@ -63,7 +70,9 @@ public final class Executor {
         long[] tokens = program.getTokens();
         long[] readerNodeIds = new long[tokens.length];
         for (int index = 0; index < tokens.length; index++) {
-            if (rowSource.findReadableRange(tokens[index]) != null) {
+            if (rowSource.startPrefetch(id, tokens[index], program.getSpans(index))) {
+                execution.hasPrefetch = true;
+            } else if (rowSource.findReadableRange(tokens[index]) != null) {
                 rowSource.readEarly(
                         id, tokens[index], program.getSpans(index), rows -> execution.offerRows(rows, false));
             } else {
@@ -80,7 +89,9 @@ public final class Executor {
         Execution execution = executions.get(commit.id());
         if (execution != null) {
             execution.start(commit);
-        } else if (commit.tokens().length == 1 && rowSource.findReadableRange(commit.tokens()[0]) != null) {
+        } else if (commit.tokens().length == 1
+                && rowSource.findReadableRange(commit.tokens()[0]) != null
+                && isFasterThanAwaitingOutcome(commit)) {
             execute(commit, Role.REPLICA);
         }
     }
@@ -126,7 +137,18 @@ public final class Executor {
         if (execution != null) {
             execution.isFinished = true;
             execution.retry.cancel();
+            if (execution.hasPrefetch) {
+                for (long token : execution.program.getTokens()) {
+                    rowSource.cancelPrefetch(id, token);
+                }
+            }
         }
+    }
+
+    private boolean isFasterThanAwaitingOutcome(Commit commit) {
+        Shards shards = context.getRing().getShards(context.getRing().getRange(commit.tokens()[0]));
+        long hopMicros = Math.max(MIN_HOP_MICROS, context.getPeers().getBaseRoundTripMicros(shards) / 2);
+        return commit.definition().commands().size() * REPLICA_MICROS_PER_COMMAND <= hopMicros;
     }
 
     private void execute(Commit commit, Role role) {
@@ -165,6 +187,7 @@ public final class Executor {
 
         int missingCount;
         int retryCount;
+        boolean hasPrefetch;
         boolean isFinished;
 
         Execution(TxnId id, Program program, Role role) {
@@ -268,7 +291,9 @@ public final class Executor {
                     }
                 });
             }
-            if (role != Role.REPLICA && inputs[index] == null && (!isReadable || retryCount > 0)) {
+            if (role != Role.REPLICA
+                    && inputs[index] == null
+                    && (!isReadable || (retryCount > 0 && !rowSource.isAdvancing(token)))) {
                 Shards shards = context.getRing().getShards(context.getRing().getRange(token));
                 if (selectReader(token, shards, triedMasks[index]) == 0) {
                     triedMasks[index] = 0;

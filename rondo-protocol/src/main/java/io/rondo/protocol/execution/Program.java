@@ -17,16 +17,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** The decoded commands of a transaction, and the rows that they read on each token. */
 public final class Program {
     /** Bounds an outcome, which travels as one message. The coordinator proposes the commands after this point again. */
     private static final int MAX_RESULT_BYTES = 4 << 20;
 
-    private static final Comparator<Span> SPAN_ORDER = Comparator.comparing(Span::start, Keys.ORDER)
-            .thenComparing(Span::end, Comparator.nullsFirst(Keys.ORDER))
+    private static final Comparator<Span> EXTENT_ORDER = Comparator.comparing(
+                    Span::end, Comparator.nullsFirst(Keys.ORDER))
             .thenComparing(Span::isReversed)
             .thenComparingInt(Span::rowLimit)
             .thenComparingInt(Span::byteLimit);
@@ -43,19 +41,22 @@ public final class Program {
             return;
         }
         LongSet distinctTokens = new LongOpenHashSet();
-        Set<Span> distinctSpans = new TreeSet<>(SPAN_ORDER);
         for (Command command : commands) {
             for (long token : command.getTokens()) {
                 distinctTokens.add(token);
             }
-            distinctSpans.addAll(command.getReads());
         }
         this.tokens = distinctTokens.toLongArray();
         Arrays.sort(tokens);
         this.spansByToken = createLists(tokens.length);
-        for (Span span : distinctSpans) {
-            spansByToken.get(Arrays.binarySearch(tokens, span.getFirstToken())).add(span);
+        for (Command command : commands) {
+            for (Span span : command.getReads()) {
+                spansByToken
+                        .get(Arrays.binarySearch(tokens, span.getFirstToken()))
+                        .add(span);
+            }
         }
+        spansByToken.forEach(Program::sortAndDeduplicate);
     }
 
     static Program decode(Definition definition, CommandDecoder decoder) {
@@ -107,6 +108,24 @@ public final class Program {
             effects.add(new Effect(tokens[index], inputs.get(index).label(), writesByToken.get(index)));
         }
         return new Apply(commit.id(), commit.micros(), tokens, effects, results, tokens.length == 1);
+    }
+
+    private static void sortAndDeduplicate(List<Span> spans) {
+        spans.sort(Program::compareSpans);
+        int distinctCount = 0;
+        for (int index = 0; index < spans.size(); index++) {
+            if (distinctCount == 0 || compareSpans(spans.get(distinctCount - 1), spans.get(index)) != 0) {
+                spans.set(distinctCount++, spans.get(index));
+            }
+        }
+        spans.subList(distinctCount, spans.size()).clear();
+    }
+
+    private static int compareSpans(Span first, Span second) {
+        int order = Arrays.compareUnsigned(first.start(), second.start());
+        return order != 0 || (first.end() == null && second.end() == null)
+                ? order
+                : EXTENT_ORDER.compare(first, second);
     }
 
     private static <T> List<List<T>> createLists(int count) {

@@ -5,6 +5,7 @@ import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
@@ -13,12 +14,17 @@ import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
+import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenRows;
 import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +38,7 @@ public final class RowSource {
     private final Waits waits;
     private final DecisionSource decisions;
     private final Set<RemoteRead> remoteReads = new HashSet<>();
+    private final Long2ObjectMap<Map<TxnId, Prefetch>> prefetchesByToken = new Long2ObjectOpenHashMap<>();
 
     public RowSource(Context context, ReplicaState state, Waits waits, DecisionSource decisions) {
         this.context = context;
@@ -88,15 +95,43 @@ public final class RowSource {
         });
     }
 
+    boolean isAdvancing(long token) {
+        return waits.isAdvancing(token);
+    }
+
+    public void onApplied(Effect effect) {
+        Map<TxnId, Prefetch> prefetches = prefetchesByToken.isEmpty() ? null : prefetchesByToken.get(effect.token());
+        if (prefetches != null) {
+            prefetches.values().forEach(prefetch -> prefetch.addWrites(effect.writes()));
+        }
+    }
+
+    /**
+     * Starts a {@link Prefetch} for {@link #readExactly} if other transactions are about to change the rows, and returns
+     * whether it did. It lasts until {@link #cancelPrefetch}.
+     */
+    boolean startPrefetch(TxnId id, long token, List<Span> spans) {
+        RangeState range = findReadableRange(token);
+        if (range == null || !hasOtherPending(id, token) || spans.stream().anyMatch(span -> span.end() != null)) {
+            return false;
+        }
+        Prefetch prefetch = new Prefetch(range, spans);
+        prefetchesByToken.computeIfAbsent(token, _ -> new LinkedHashMap<>()).put(id, prefetch);
+        state.readRows(range, spans, pages -> prefetch.setStoredRows(pages == null ? null : joinPages(pages)));
+        return true;
+    }
+
+    void cancelPrefetch(TxnId id, long token) {
+        Map<TxnId, Prefetch> prefetches = prefetchesByToken.get(token);
+        if (prefetches != null && prefetches.remove(id) != null && prefetches.isEmpty()) {
+            prefetchesByToken.remove(token);
+        }
+    }
+
     /** Reads before the commit, unless another transaction is about to change the rows. {@code consumer} may not be called. */
     void readEarly(TxnId id, long token, List<Span> spans, Consumer<TokenRows> consumer) {
         RangeState range = findReadableRange(token);
-        TokenState tokenState = state.findToken(token);
-        Entry pending = tokenState == null ? null : tokenState.getFirstPending();
-        if (range == null
-                || (pending != null
-                        && (pending.getNextPending() != null
-                                || !pending.getTxn().getId().equals(id)))) {
+        if (range == null || hasOtherPending(id, token)) {
             return;
         }
         Timestamp label = state.getFrontier(range, token);
@@ -117,32 +152,47 @@ public final class RowSource {
             return;
         }
         waits.await(range, token, request.dependencies(), timestamp, isSatisfied -> {
-            if (isSatisfied) {
-                // Only the transaction itself can be applied next, so a label below it shows that nothing changed.
-                readRows(
-                        range,
-                        token,
-                        request.spans(),
-                        rows -> consumer.accept(rows != null && timestamp.isAfter(rows.label()) ? rows : null));
-            } else {
+            // Only the transaction itself can be applied next, so a label below it shows that nothing changed.
+            Consumer<@Nullable TokenRows> checkedConsumer =
+                    rows -> consumer.accept(rows != null && timestamp.isAfter(rows.label()) ? rows : null);
+            Prefetch prefetch = prefetchesByToken.getOrDefault(token, Map.of()).get(request.id());
+            if (!isSatisfied) {
                 consumer.accept(null);
+            } else if (prefetch != null && prefetch.isValid()) {
+                prefetch.readRows(rows -> checkedConsumer.accept(rows == null ? null : labelRows(range, token, rows)));
+            } else {
+                readRows(range, token, request.spans(), checkedConsumer);
             }
         });
     }
 
+    private boolean hasOtherPending(TxnId id, long token) {
+        TokenState tokenState = state.findToken(token);
+        Entry pending = tokenState == null ? null : tokenState.getFirstPending();
+        return pending != null
+                && (pending.getNextPending() != null
+                        || !pending.getTxn().getId().equals(id));
+    }
+
     /** Labels the rows with the frontier at the end of the read. */
     private void readRows(RangeState range, long token, List<Span> spans, Consumer<@Nullable TokenRows> consumer) {
-        state.readRows(range, spans, pages -> {
-            if (pages == null) {
-                consumer.accept(null);
-                return;
-            }
-            List<Row> rows = pages.size() == 1 ? pages.getFirst().rows() : new ArrayList<>();
-            if (pages.size() > 1) {
-                pages.forEach(page -> rows.addAll(page.rows()));
-            }
-            consumer.accept(new TokenRows(token, state.getFrontier(range, token), rows));
-        });
+        state.readRows(
+                range,
+                spans,
+                pages -> consumer.accept(pages == null ? null : labelRows(range, token, joinPages(pages))));
+    }
+
+    private TokenRows labelRows(RangeState range, long token, List<Row> rows) {
+        return new TokenRows(token, state.getFrontier(range, token), rows);
+    }
+
+    private static List<Row> joinPages(List<Page> pages) {
+        if (pages.size() == 1) {
+            return pages.getFirst().rows();
+        }
+        List<Row> rows = new ArrayList<>();
+        pages.forEach(page -> rows.addAll(page.rows()));
+        return rows;
     }
 
     private void sendRows(Address receiver, TxnId id, TokenRows rows, boolean isExact) {

@@ -16,10 +16,12 @@ import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +30,11 @@ public final class Learner {
     private final Context context;
     private final ReplicaState state;
     private final Waits waits;
+    private final Consumer<Effect> applyListener;
     private final LongSet blockedTokens = new LongOpenHashSet();
 
-    public Learner(Context context, ReplicaState state, Waits waits) {
+    public Learner(Context context, ReplicaState state, Waits waits, Consumer<Effect> applyListener) {
+        this.applyListener = applyListener;
         this.context = context;
         this.state = state;
         this.waits = waits;
@@ -115,6 +119,7 @@ public final class Learner {
                 break;
             }
             state.applyOutcome(next, apply);
+            applyListener.accept(apply.effects().getFirst());
         }
         waits.wake(token.getToken());
     }

@@ -69,12 +69,20 @@ public final class Waits {
             return;
         }
         Wait wait = new Wait(range, token, dependencies, bound, continuation);
-        waitsByToken.computeIfAbsent(token, _ -> new ArrayList<>(2)).add(wait);
+        List<Wait> waits = waitsByToken.computeIfAbsent(token, _ -> new ArrayList<>(2));
+        waits.add(wait);
+        wait.advancingUntilMicros = waits.getFirst().advancingUntilMicros;
         // What has been missing for longer than a timeout is not on its way.
         long timeoutMicros = wait.getTimeoutMicros();
         long ageMicros = context.getClusterMicros() - wait.getOldestBlockerMicros();
         wait.timer = context.getScheduler()
                 .schedule(timeoutMicros - Math.clamp(ageMicros, 0, timeoutMicros), wait::onTimeout);
+    }
+
+    /** Whether something waits on {@code token}, and has seen its frontier rise within the last timeout. */
+    public boolean isAdvancing(long token) {
+        List<Wait> waits = waitsByToken.get(token);
+        return waits != null && waits.getFirst().isAdvancing();
     }
 
     /** Notes that a transaction on {@code token} was decided or applied. */
@@ -110,6 +118,8 @@ public final class Waits {
         final Continuation continuation;
         final long deadlineMicros = context.createDeadlineMicros();
         Scheduler.Timer timer = Scheduler.Timer.NONE;
+        Timestamp lastFrontier;
+        long advancingUntilMicros;
         int timeoutCount;
         boolean isExpired;
         boolean isFinished;
@@ -125,6 +135,11 @@ public final class Waits {
             this.dependencies = dependencies;
             this.bound = bound;
             this.continuation = continuation;
+            this.lastFrontier = state.getFrontier(range, token);
+        }
+
+        boolean isAdvancing() {
+            return context.getNowMicros() < advancingUntilMicros;
         }
 
         boolean finishIfDone() {
@@ -133,6 +148,9 @@ public final class Waits {
                 isFinished = true;
                 timer.cancel();
                 context.getScheduler().defer(() -> continuation.resume(isSatisfied && range.isCurrent()));
+            } else if (state.getFrontier(range, token).isAfter(lastFrontier)) {
+                lastFrontier = state.getFrontier(range, token);
+                advancingUntilMicros = context.getNowMicros() + getTimeoutMicros();
             }
             return isFinished;
         }
@@ -143,16 +161,19 @@ public final class Waits {
                 wake(token);
                 return;
             }
-            timer = context.getScheduler()
-                    .schedule(
-                            context.getPeers().getBackoffMicros(getTimeoutMicros(), timeoutCount++ / 4),
-                            this::onTimeout);
+            // While the token advances, committed blockers are only queued, and resolving them would add to the load.
+            boolean isAdvancing = isAdvancing();
+            long delayMicros = isAdvancing
+                    ? advancingUntilMicros - context.getNowMicros()
+                    : context.getPeers().getBackoffMicros(getTimeoutMicros(), timeoutCount++ / 4);
+            timer = context.getScheduler().schedule(delayMicros, this::onTimeout);
             for (TxnId id : dependencies.pending()) {
-                if (isBlocking(range, token, id, bound)) {
+                TxnState txn = state.findTxn(id);
+                if (isBlocking(range, token, id, bound) && !(isAdvancing && txn != null && txn.isCommitted())) {
                     unblocker.resolveTransaction(id, token);
                 }
             }
-            if (!state.hasReached(range, token, dependencies.frontier())) {
+            if (!isAdvancing && !state.hasReached(range, token, dependencies.frontier())) {
                 unblocker.fetchThrough(range, token, dependencies.frontier());
             }
         }

@@ -36,12 +36,14 @@ public record Span(byte[] start, byte @Nullable [] end, boolean isReversed, int 
         return rowLimit != UNLIMITED || byteLimit != UNLIMITED;
     }
 
+    /** A view of the entries of {@code map}, which is ordered by {@link Keys#ORDER}, between the bounds of this span. */
+    public <T> NavigableMap<byte[], T> selectFrom(NavigableMap<byte[], T> map) {
+        return map.subMap(start, true, end == null || Keys.ORDER.compare(start, end) > 0 ? start : end, end == null);
+    }
+
     /** Reads this span from {@code rows}, which are ordered by {@link Keys#ORDER}. */
     public Page readFrom(NavigableMap<byte[], byte[]> rows) {
-        if (end != null && Keys.ORDER.compare(start, end) >= 0) {
-            return Page.EMPTY;
-        }
-        NavigableMap<byte[], byte[]> interval = rows.subMap(start, true, end == null ? start : end, end == null);
+        NavigableMap<byte[], byte[]> interval = selectFrom(rows);
         List<Row> result = new ArrayList<>();
         long byteCount = 0;
         for (Map.Entry<byte[], byte[]> entry : (isReversed ? interval.descendingMap() : interval).entrySet()) {

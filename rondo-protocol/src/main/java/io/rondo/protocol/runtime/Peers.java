@@ -167,6 +167,16 @@ public final class Peers {
                 && hasMajorityWithin(shards, peer.timeoutMicros / OUTLIER_FACTOR);
     }
 
+    /** The highest round trip to a voter of {@code shards} without queueing, or 0 if none is measured. */
+    public long getBaseRoundTripMicros(Shards shards) {
+        long roundTripMicros = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            Peer peer = peers.get(shards.voters().get(index));
+            roundTripMicros = Math.max(roundTripMicros, peer == null ? 0 : peer.baseRoundTripMicros);
+        }
+        return roundTripMicros;
+    }
+
     public long getTimeoutMicros(Shards[] shards) {
         long timeoutMicros = 0;
         for (Shards element : shards) {

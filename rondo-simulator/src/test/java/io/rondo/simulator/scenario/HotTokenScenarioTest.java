@@ -12,10 +12,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Token A is the hot token, on nodes 1 to 3. Token B is a buyer, on nodes 4 to 6. */
@@ -45,6 +47,22 @@ class HotTokenScenarioTest {
         scenario.runUntil(promises::hasPackets);
         scenario.runFor(10 * MILLISECOND);
         assertThat(scenario.getEventCount(Event.RECOVERY_FOUND_ABANDONED)).isZero();
+        scenario.finish();
+    }
+
+    @Test
+    void longQueueIsSplitIntoBatchesOfBoundedCost() {
+        Interception preAccepts = scenario.observe(ofType(PreAccept.class));
+        IntStream.range(0, 600)
+                .mapToObj(index -> scenario.append(1, TOKEN_A, TOKEN_B + index))
+                .toList()
+                .forEach(scenario::awaitSuccess);
+        assertThat(preAccepts.getPayloads().stream()
+                        .mapToInt(message ->
+                                ((PreAccept) message).definition().commands().size())
+                        .max()
+                        .orElseThrow())
+                .isBetween(16, 64);
         scenario.finish();
     }
 
