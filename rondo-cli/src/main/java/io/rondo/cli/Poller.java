@@ -14,7 +14,7 @@ public final class Poller {
     @FunctionalInterface
     public interface Condition {
         /** Empty if the condition holds; otherwise what is still missing. */
-        Optional<String> findObstacle() throws IOException, InterruptedException;
+        Optional<String> findUnmetCondition() throws IOException, InterruptedException;
     }
 
     private Poller() {}
@@ -24,15 +24,15 @@ public final class Poller {
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         Duration nextReport = REPORT_INTERVAL;
-        for (Optional<String> obstacle = condition.findObstacle();
-                obstacle.isPresent();
-                obstacle = condition.findObstacle()) {
+        for (Optional<String> unmetCondition = condition.findUnmetCondition();
+                unmetCondition.isPresent();
+                unmetCondition = condition.findUnmetCondition()) {
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
             if (elapsed.compareTo(timeout) > 0) {
-                throw new CommandException("timed out after " + timeout.toSeconds() + " s: " + obstacle.get());
+                throw new CommandException("timed out after " + timeout.toSeconds() + " s: " + unmetCondition.get());
             }
             if (elapsed.compareTo(nextReport) > 0) {
-                progress.printf("[%d s] %s%n", elapsed.toSeconds(), obstacle.get());
+                progress.printf("[%d s] %s%n", elapsed.toSeconds(), unmetCondition.get());
                 nextReport = elapsed.plus(REPORT_INTERVAL);
             }
             Thread.sleep(POLL_INTERVAL);

@@ -18,10 +18,10 @@ final class HedgeLimiter {
     static final int BURST_SIZE = 8;
     static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     static final int ANSWERS_PER_HEDGE = 10;
-    static final int MAX_EARNED_HEDGE_COUNT = 256;
+    static final int MAX_HEDGE_CREDITS = 256;
 
     private final Map<Node, AtomicLong> lastAnswerTimesNanos = new ConcurrentHashMap<>();
-    private final AtomicInteger unspentAnswerCount = new AtomicInteger();
+    private final AtomicInteger answerCredits = new AtomicInteger();
     /** The time at which the token bucket is full again. Guarded by this. */
     private long refillTimeNanos;
 
@@ -33,8 +33,8 @@ final class HedgeLimiter {
         lastAnswerTimesNanos
                 .computeIfAbsent(node, key -> new AtomicLong(nowNanos))
                 .lazySet(nowNanos);
-        if (unspentAnswerCount.get() < ANSWERS_PER_HEDGE * MAX_EARNED_HEDGE_COUNT) {
-            unspentAnswerCount.incrementAndGet();
+        if (answerCredits.get() < ANSWERS_PER_HEDGE * MAX_HEDGE_CREDITS) {
+            answerCredits.incrementAndGet();
         }
     }
 
@@ -64,8 +64,8 @@ final class HedgeLimiter {
     }
 
     private synchronized boolean takeToken(long nowNanos) {
-        if (unspentAnswerCount.get() >= ANSWERS_PER_HEDGE) {
-            unspentAnswerCount.addAndGet(-ANSWERS_PER_HEDGE);
+        if (answerCredits.get() >= ANSWERS_PER_HEDGE) {
+            answerCredits.addAndGet(-ANSWERS_PER_HEDGE);
             return true;
         }
         long deficitNanos = Math.max(0, refillTimeNanos - nowNanos) + INTERVAL_NANOS;

@@ -48,7 +48,7 @@ class HedgeLimiterTest {
     void limitsTheBurstWhenEveryNodeStallsAfterManyAnswers() {
         recordAnswers(FIRST_CANDIDATE, 100_000);
 
-        assertThat(acquireTargets(100)).hasSize(HedgeLimiter.MAX_EARNED_HEDGE_COUNT + HedgeLimiter.BURST_SIZE);
+        assertThat(acquireTargets(100)).hasSize(HedgeLimiter.MAX_HEDGE_CREDITS + HedgeLimiter.BURST_SIZE);
     }
 
     private void recordAnswers(Node node, int count) {

@@ -72,7 +72,7 @@ final class Maintenance {
         for (int index = tickIndex; index < ranges.size(); index += stride) {
             RangeState range = ranges.get(index);
             hasWork |= barriers.startIfDue(range, nowMicros);
-            watermarks.remindIfDue(range, nowMicros);
+            watermarks.resendProgressIfDue(range, nowMicros);
             needsCatchUp |= !range.isCurrent();
         }
         hasWork |= needsCatchUp && catchUp.startSessions();

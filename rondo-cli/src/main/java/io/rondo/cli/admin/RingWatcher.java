@@ -37,10 +37,10 @@ public final class RingWatcher {
     public static void waitUntilStable(
             AdminClient client, Address node, Predicate<ClusterStatus> condition, PrintWriter output)
             throws IOException, InterruptedException {
-        Poller.waitUntil(new RingWatcher(client, node, condition)::findObstacle, TIMEOUT, output);
+        Poller.waitUntil(new RingWatcher(client, node, condition)::findUnmetCondition, TIMEOUT, output);
     }
 
-    private Optional<String> findObstacle() throws IOException, InterruptedException {
+    private Optional<String> findUnmetCondition() throws IOException, InterruptedException {
         Address node = candidates.getFirst();
         try {
             ClusterStatus status = client.getClusterStatus(node);

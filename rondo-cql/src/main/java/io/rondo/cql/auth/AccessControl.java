@@ -77,7 +77,7 @@ public final class AccessControl {
             return identity;
         }
         StoredValue.Snapshot<Roles> snapshot = roles.getSnapshot();
-        return identity.under(snapshot.value(), snapshot.version());
+        return identity.withRoles(snapshot.value(), snapshot.version());
     }
 
     /** Fails unless {@code identity} holds {@code required} under the cluster's current roles. */

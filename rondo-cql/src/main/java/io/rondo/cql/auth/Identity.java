@@ -64,7 +64,7 @@ public final class Identity {
         return version;
     }
 
-    Identity under(Roles roles, long rolesVersion) {
+    Identity withRoles(Roles roles, long rolesVersion) {
         return new Identity(name, roleId, roles, rolesVersion);
     }
 

@@ -33,7 +33,7 @@ final class RoleEditor {
 
     RoleEditor(Roles roles, Identity actor, SchemaScope scope) {
         this.roles = roles;
-        this.actor = actor.under(roles, 0);
+        this.actor = actor.withRoles(roles, 0);
         this.scope = scope;
         this.actor.checkHolds(List.of());
     }
@@ -48,7 +48,7 @@ final class RoleEditor {
             case RoleStatement.ChangePermissions change -> changePermissions(change);
             case RoleStatement.ListRoles _, RoleStatement.ListPermissions _ -> roles;
         };
-        if (actor.isSuperuser() && !actor.under(result, 0).isSuperuser()) {
+        if (actor.isSuperuser() && !actor.withRoles(result, 0).isSuperuser()) {
             throw CqlException.unauthorized(
                     "Role '" + actor.getName() + "' cannot remove its own login or superuser status");
         }

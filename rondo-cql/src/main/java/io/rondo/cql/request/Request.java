@@ -114,7 +114,7 @@ final class Request implements Execution {
     }
 
     /** Wraps {@code step} so that an exception from it fails this request. */
-    Runnable guard(Runnable step) {
+    Runnable wrapWithErrorHandler(Runnable step) {
         return () -> {
             try {
                 step.run();

@@ -351,7 +351,7 @@ public final class RequestProcessor {
         }
         environment.executor().execute(() -> {
             queuePermits.release();
-            request.guard(step).run();
+            request.wrapWithErrorHandler(step).run();
         });
     }
 }

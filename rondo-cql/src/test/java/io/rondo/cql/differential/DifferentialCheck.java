@@ -76,7 +76,7 @@ final class DifferentialCheck {
                     && KnownDifferences.matchesDeletedElement(statement, cassandra)) {
                 counts.merge("Cassandra's CONTAINS matches a deleted element of a static column", 1, Integer::sum);
             } else {
-                KnownDifferences.explain(statement, expected, actual)
+                KnownDifferences.findExplanation(statement, expected, actual)
                         .ifPresentOrElse(
                                 explanation -> counts.merge(explanation, 1, Integer::sum),
                                 () -> reportDifference(context, expected, actual));

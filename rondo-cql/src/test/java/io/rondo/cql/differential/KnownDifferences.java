@@ -27,7 +27,7 @@ final class KnownDifferences {
     }
 
     /** The name of the deliberate difference between the observations, if there is one. */
-    static Optional<String> explain(GeneratedStatement statement, Observation cassandra, Observation rondo) {
+    static Optional<String> findExplanation(GeneratedStatement statement, Observation cassandra, Observation rondo) {
         String cql = statement.withLiterals();
         boolean areBothAnswered = cassandra.error().isEmpty() && rondo.error().isEmpty();
         if (statement.isSelect()

@@ -30,7 +30,7 @@ final class SelectTest {
     }
 
     @Test
-    void slicesFollowValueOrderWhateverTheClusteringOrder() {
+    void slicesFollowValueOrderForEachClusteringOrder() {
         assertThat(select("x, y", "id = 0 AND (x, y) > (0, 1) AND (x, y) <= (2, 0)"))
                 .containsExactly("0, 2", "1, 2", "1, 1", "1, 0", "2, 0");
         assertThat(select("y", "id = 0 AND x = 1 AND y >= 1")).containsExactly("2", "1");

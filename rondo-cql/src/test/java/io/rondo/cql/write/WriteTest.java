@@ -184,7 +184,7 @@ final class WriteTest {
     }
 
     @Test
-    void refusesExpressionsThatExplode() {
+    void refusesExpressionsWithOversizedResults() {
         session.run("INSERT INTO wallets (player, note) VALUES (1, ?)", Values.ofText("\"".repeat(1 << 20)));
         session.assertInvalid("SELECT " + "toJson(".repeat(12) + "note" + ")".repeat(12) + " FROM wallets", "limit");
         session.assertInvalid("SELECT [" + "note, ".repeat(100) + "note] FROM wallets", "limit");

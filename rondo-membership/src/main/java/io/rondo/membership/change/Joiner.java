@@ -19,7 +19,7 @@ public final class Joiner {
     private final int replacedNodeId;
     private int attemptCount;
     private long nextWarningMicros;
-    private String obstacle;
+    private String failureReason;
 
     public Joiner(Context context, List<Address> seeds, int replacedNodeId) {
         this.context = context;
@@ -27,7 +27,8 @@ public final class Joiner {
                 .filter(seed -> !seed.equals(context.descriptor.address()))
                 .toList();
         this.replacedNodeId = replacedNodeId;
-        this.obstacle = "none of the seeds " + seeds + " has answered as a member; a new cluster needs 'admin init'";
+        this.failureReason =
+                "none of the seeds " + seeds + " has answered as a member; a new cluster needs 'admin init'";
         this.nextWarningMicros = context.getNowMicros() + WARNING_INTERVAL_MICROS;
     }
 
@@ -52,12 +53,13 @@ public final class Joiner {
             nextWarningMicros = context.getNowMicros() + WARNING_INTERVAL_MICROS;
             context.host
                     .listener()
-                    .onWarning("this node is not registered at " + context.descriptor.address() + " yet: " + obstacle);
+                    .onWarning("this node is not registered at " + context.descriptor.address() + " yet: "
+                            + failureReason);
         }
         context.scheduler.schedule(RETRY_INTERVAL_MICROS, this::requestJoin);
     }
 
     public void onRefusal(JoinRefusal refusal) {
-        obstacle = refusal.reason();
+        failureReason = refusal.reason();
     }
 }

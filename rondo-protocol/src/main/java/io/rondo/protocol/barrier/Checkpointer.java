@@ -57,7 +57,7 @@ public final class Checkpointer {
             state.saveRange(range);
         }
         state.saveRecoveryBounds();
-        discountOwnWrites(checkpointPosition);
+        excludeOwnWrites(checkpointPosition);
         long neededPosition = findNeededPosition();
         releasedPosition = neededPosition;
         context.getOutbox().runAfterSync(() -> journal.release(neededPosition));
@@ -90,7 +90,7 @@ public final class Checkpointer {
         state.readApplied(positions, outcomes -> {
             long startPosition = journal.getEndPosition();
             state.relocateApplied(range, outcomes);
-            discountOwnWrites(startPosition);
+            excludeOwnWrites(startPosition);
             if (outcomes.size() < positions.length) {
                 relocateApplied(range);
             }
@@ -98,7 +98,7 @@ public final class Checkpointer {
     }
 
     /** Keeps the checkpoints of the node's engines from triggering each other without end. */
-    private void discountOwnWrites(long startPosition) {
+    private void excludeOwnWrites(long startPosition) {
         dueNodeBytes += 2
                 * (journal.getEndPosition() - startPosition)
                 * context.getHost().loopCount();

@@ -41,7 +41,7 @@ public final class Watermarks {
         Bound majority = Bound.ZERO;
 
         long laggingSinceMicros;
-        long nextReminderMicros;
+        long nextResendMicros;
 
         Report get(int nodeId) {
             return reportsByNode.getOrDefault(nodeId, Report.NONE);
@@ -96,12 +96,12 @@ public final class Watermarks {
     }
 
     /** Reminds replicas that are behind the watermark, so that they catch up on an idle range too. */
-    public void remindIfDue(RangeState range, long nowMicros) {
+    public void resendProgressIfDue(RangeState range, long nowMicros) {
         Reports reports = getReports(range);
-        if (nowMicros < reports.nextReminderMicros || !range.isCurrent()) {
+        if (nowMicros < reports.nextResendMicros || !range.isCurrent()) {
             return;
         }
-        reports.nextReminderMicros = nowMicros + context.getSettings().barrierIntervalMicros();
+        reports.nextResendMicros = nowMicros + context.getSettings().barrierIntervalMicros();
         advance(range, reports);
         if (range.getHistory().getOldestPosition() != ReplicaState.NO_POSITION) {
             trimHistory(range); // The replica that needed it may have left.

@@ -40,7 +40,7 @@ public final class Acceptor extends ChannelInitializer<Channel> {
             connection.send(Handshake.createAnonymous(Status.READY).encodeFrame());
             return;
         }
-        Status status = handshaker.judge(request);
+        Status status = handshaker.validateHandshake(request);
         List<EngineTransport> transports = engineTransports;
         if (status == Status.READY && !transports.isEmpty()) {
             transports.get(request.loopIndex() % transports.size()).accept(connection, request);

@@ -155,7 +155,7 @@ public final class EngineTransport implements Network {
 
         @Override
         public boolean onHandshake(Connection connection, Handshake answer) {
-            if (handshaker.judge(answer) != Status.READY || peers.get(nodeId) != this) {
+            if (handshaker.validateHandshake(answer) != Status.READY || peers.get(nodeId) != this) {
                 return false;
             }
             register(connection, answer, member.nodeId() < nodeId);

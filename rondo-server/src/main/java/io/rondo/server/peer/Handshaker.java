@@ -49,7 +49,7 @@ public final class Handshaker {
     }
 
     /** Returns {@code READY} if engine messages may flow on the connection that delivered {@code received}. */
-    Status judge(Handshake received) {
+    Status validateHandshake(Handshake received) {
         ClusterState state = states.get();
         LocalMember local = member;
         if (state == null) {

@@ -29,7 +29,7 @@ public final class RollbackCheck {
                     var _ = loop.getIo().schedule(connection::close, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
                     return connection
                             .getPeerHandshake()
-                            .thenAccept(handshaker::judge)
+                            .thenAccept(handshaker::validateHandshake)
                             .exceptionally(_ -> null);
                 })
                 .toArray(CompletableFuture<?>[]::new);

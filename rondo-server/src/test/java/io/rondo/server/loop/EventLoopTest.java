@@ -51,7 +51,7 @@ class EventLoopTest {
         second.start();
         CompletableFuture<Integer> result = new CompletableFuture<>();
 
-        first.execute(() -> handOver(0, 20_000, result));
+        first.execute(() -> forwardTask(0, 20_000, result));
 
         assertThat(result.join()).isEqualTo(20_000);
     }
@@ -97,11 +97,11 @@ class EventLoopTest {
                 .isEqualTo(1 << 16);
     }
 
-    private void handOver(int count, int limit, CompletableFuture<Integer> result) {
+    private void forwardTask(int count, int limit, CompletableFuture<Integer> result) {
         if (count == limit) {
             result.complete(count);
         } else {
-            (EventLoop.getCurrent() == first ? second : first).execute(() -> handOver(count + 1, limit, result));
+            (EventLoop.getCurrent() == first ? second : first).execute(() -> forwardTask(count + 1, limit, result));
         }
     }
 }

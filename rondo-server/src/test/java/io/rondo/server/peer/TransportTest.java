@@ -163,7 +163,7 @@ class TransportTest {
     }
 
     @Test
-    void framesPassOnASchemaFenceThatTheSenderOnlyHeardOf() {
+    void framesPassOnASchemaFenceThatTheSenderOnlyReceived() {
         joinBoth();
         first.schemaFence.recordPeerVersion(9);
 

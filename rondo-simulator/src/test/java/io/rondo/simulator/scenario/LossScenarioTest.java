@@ -54,7 +54,7 @@ class LossScenarioTest {
         assertThat(getStatus(3).pendingCount()).isZero();
         scenario.restart(3);
         assertThat(scenario.readVersion(4, TOKEN_A)).isEqualTo(retained.getId());
-        regrow(scenario);
+        restoreReplication(scenario);
         assertThat(scenario.readVersion(5, TOKEN_A)).isEqualTo(retained.getId());
         scenario.finishAfterLoss();
     }
@@ -129,7 +129,7 @@ class LossScenarioTest {
         assertThat(getStatus(4).hasRows()).isFalse();
         chunks.remove();
         scenario.awaitPhase(4);
-        regrow(scenario);
+        restoreReplication(scenario);
         assertThat(scenario.readVersion(4, TOKEN_A)).isEqualTo(TestRows.NO_WRITER);
         scenario.finishAfterLoss();
     }
@@ -162,16 +162,16 @@ class LossScenarioTest {
 
         run.forceRange(3);
         for (int count = 0; count < 6; count++) {
-            run.inform(random.nextInt(3, 7));
+            run.deliverTopology(random.nextInt(3, 7));
             submitLoad(run, random, 3, 3);
             run.runFor(random.nextLong(50 * MILLISECOND));
             if (random.nextInt(6) == 0) {
                 run.restart(random.nextInt(3, 7));
             }
         }
-        run.inform(REMAINING_NODE_IDS);
+        run.deliverTopology(REMAINING_NODE_IDS);
         submitLoad(run, random, 3, 5);
-        regrow(run);
+        restoreReplication(run);
         if (replicasOfB.contains(2)) {
             run.moveRange(1, new Move(6, 2).applyTo(replicasOfB), REMAINING_NODE_IDS);
         }
@@ -186,7 +186,7 @@ class LossScenarioTest {
         }
     }
 
-    private static void regrow(Scenario run) {
+    private static void restoreReplication(Scenario run) {
         run.moveRange(NodeSet.of(3, 4), REMAINING_NODE_IDS);
         run.moveRange(NodeSet.of(3, 4, 5), REMAINING_NODE_IDS);
     }

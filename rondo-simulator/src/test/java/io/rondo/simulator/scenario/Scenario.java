@@ -211,7 +211,7 @@ final class Scenario {
         ring.publish(
                 range,
                 new Placement(epoch, phase, phase == Placement.Phase.STABLE ? target : current.source(), target));
-        inform(informedNodeIds);
+        deliverTopology(informedNodeIds);
     }
 
     /** Waits until each of {@code nodeIds} has rows of range 0 and, after the learning phase, has drained its placement. */
@@ -260,11 +260,11 @@ final class Scenario {
                 new Loss(ring.getTopology().epoch() + 1, getMachine(survivorId).getWallMicros(), lostIds, ranges);
         checker.acceptLoss(loss);
         ring.publishLoss(loss, survivorId);
-        inform(informedNodeIds);
+        deliverTopology(informedNodeIds);
     }
 
     /** Gives the newest topology to {@code nodeIds}. */
-    void inform(int... nodeIds) {
+    void deliverTopology(int... nodeIds) {
         IntStream.of(nodeIds).forEach(nodeId -> ring.install(getMachine(nodeId), ring.getTopology()));
     }
 
@@ -319,7 +319,7 @@ final class Scenario {
     /** The final checks of a scenario that has forced a range. */
     void finishAfterLoss() {
         healNetwork();
-        inform(IntStream.rangeClosed(1, cluster.getMachines().size()).toArray());
+        deliverTopology(IntStream.rangeClosed(1, cluster.getMachines().size()).toArray());
         finalChecks.checkRecoveredCluster();
         finalChecks.checkProgress();
         finalChecks.checkRecoveredCluster();

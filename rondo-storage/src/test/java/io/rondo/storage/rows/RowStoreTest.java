@@ -123,7 +123,7 @@ class RowStoreTest {
     }
 
     @Test
-    void missLoadsASmallTokenWholeWhileTheCacheHasRoom() throws IOException {
+    void missLoadsASmallTokenWholeWhileTheCacheIsNotFull() throws IOException {
         insertRows(7, 20);
         insertRows(8, 1000);
         fixture.drainWrites();

@@ -52,10 +52,10 @@ public final class RingFaults {
             return;
         }
         Set<Integer> joiners = reserveJoiners(injector, random);
-        int victim = Collections.min(joiners);
+        int targetNode = Collections.min(joiners);
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             Future<?> join = Tasks.submitTask(executor, () -> addNodes(injector, joiners));
-            while (!join.isDone() && !injector.getCluster().isRunning(victim)) {
+            while (!join.isDone() && !injector.getCluster().isRunning(targetNode)) {
                 Thread.sleep(POLL_INTERVAL_MILLIS);
             }
             Thread.sleep(random.nextInt(MAX_INTERRUPTION_DELAY_MILLIS));
@@ -64,7 +64,7 @@ public final class RingFaults {
                     injector,
                     pause ? "pause" : "kill",
                     pause ? "resume" : "restart",
-                    Set.of(victim),
+                    Set.of(targetNode),
                     FaultInjector.chooseHoldMillis(random));
             Tasks.awaitAll(List.of(join));
         }

@@ -66,7 +66,7 @@ class BalanceCheckerTest {
     }
 
     @Test
-    void rejectsFailedConditionOnlyIfTheAmountSufficed() {
+    void rejectsFailedConditionOnlyIfTheAmountWasSufficient() {
         addTransfer(11, createAttempt(2, 3, NOT_APPLIED));
         assertThat(history.findViolatedPromises()).isEmpty();
         addTransfer(10, createAttempt(4, 5, NOT_APPLIED));
