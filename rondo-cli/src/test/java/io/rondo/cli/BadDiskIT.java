@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +21,10 @@ class BadDiskIT {
 
     @Test
     void emptyDiskRejoins() throws IOException {
-        assertRejoins(_ -> {}, Directories::delete, "Waiting for 'rondo admin init', or to join");
+        assertRejoins(
+                _ -> {},
+                data -> FileUtils.deleteDirectory(data.toFile()),
+                "Waiting for 'rondo admin init', or to join");
     }
 
     @Test
@@ -34,7 +38,7 @@ class BadDiskIT {
         assertRejoins(
                 data -> copyDirectory(data, copy),
                 data -> {
-                    Directories.delete(data);
+                    FileUtils.deleteDirectory(data.toFile());
                     Files.move(copy, data);
                 },
                 "the disk was rolled back");

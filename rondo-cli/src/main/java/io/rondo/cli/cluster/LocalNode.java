@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.rondo.cli.CommandException;
-import io.rondo.cli.Directories;
 import io.rondo.cli.RondoCommand;
 import io.rondo.membership.state.Address;
 import io.rondo.server.config.Addresses;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.commons.io.FileUtils;
 
 /** One node of a local cluster. */
 record LocalNode(int number, String host, Path directory) {
@@ -69,7 +69,7 @@ record LocalNode(int number, String host, Path directory) {
     }
 
     void eraseData() throws IOException {
-        Directories.delete(directory.resolve("data"));
+        FileUtils.deleteDirectory(directory.resolve("data").toFile());
     }
 
     /** @throws CommandException with the end of the log if the process has exited */

@@ -6,12 +6,10 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.MapWorkspace;
 import io.rondo.protocol.api.ReadResult;
-import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.row.Keys;
-import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
-import io.rondo.protocol.row.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -21,7 +19,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The metadata partition: one linearizable map, reached after a delay. */
-public final class FakeDatabase implements Workspace {
+public final class FakeDatabase {
     private static final long DELAY_MICROS = 1000;
     private static final long TIMEOUT_MICROS = 1_500_000;
     private static final CommandDecoder DECODER = Membership.extendDecoder(encoded -> {
@@ -61,7 +59,7 @@ public final class FakeDatabase implements Workspace {
             public void read(List<Span> spans, Callback<ReadResult> callback) {
                 respond(
                         () -> new ReadResult(
-                                spans.stream().map(FakeDatabase.this::scan).toList(), 0, 0),
+                                spans.stream().map(span -> span.readFrom(rows)).toList(), 0, 0),
                         callback);
             }
 
@@ -79,21 +77,6 @@ public final class FakeDatabase implements Workspace {
     }
 
     private byte[] execute(byte[] encoded) {
-        return DECODER.decode(encoded).execute(this, events.getNowMicros());
-    }
-
-    @Override
-    public byte[] get(byte[] key) {
-        return rows.get(key);
-    }
-
-    @Override
-    public Page scan(Span span) {
-        return span.readFrom(rows);
-    }
-
-    @Override
-    public void write(Write write) {
-        write.applyTo(rows);
+        return DECODER.decode(encoded).execute(new MapWorkspace(rows), events.getNowMicros());
     }
 }

@@ -3,7 +3,6 @@ package io.rondo.protocol.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.Settings;
-import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
@@ -13,18 +12,7 @@ class PeersTest {
     private static final Settings SETTINGS = Settings.createDefault(1);
     private static final Shards SHARDS = Shards.of(NodeSet.of(1, 2, 3), NodeSet.of(1, 2, 3));
 
-    private long nowMicros = 10_000_000;
-    private final Clock clock = new Clock() {
-        @Override
-        public long getClusterMicros() {
-            return nowMicros;
-        }
-
-        @Override
-        public long getMonotonicMicros() {
-            return nowMicros;
-        }
-    };
+    private final ManualClock clock = new ManualClock(10_000_000);
     private final Peers peers = new Peers(new Address(1, 0), 1, clock, (_, _, _) -> {}, SETTINGS);
 
     @Test
@@ -47,7 +35,7 @@ class PeersTest {
 
         for (int index = 0; index < 100; index++) {
             receivePongs(3, 80_000, 1);
-            nowMicros += 320_000;
+            clock.nowMicros += 320_000;
         }
 
         assertThat(peers.getTimeoutMicros(SHARDS)).isGreaterThan(80_000);
@@ -73,14 +61,14 @@ class PeersTest {
         receivePongs(3, 100_000, 10);
 
         peers.expectReply(2);
-        nowMicros += SETTINGS.requestTimeoutMicros();
+        clock.nowMicros += SETTINGS.requestTimeoutMicros();
 
         assertThat(peers.getTimeoutMicros(SHARDS)).isGreaterThan(100_000);
     }
 
     private void receivePongs(int nodeId, long roundTripMicros, int count) {
         for (int index = 0; index < count; index++) {
-            peers.onPong(nodeId, new Pong(nowMicros - roundTripMicros));
+            peers.onPong(nodeId, new Pong(clock.nowMicros - roundTripMicros));
         }
     }
 }

@@ -2,27 +2,13 @@ package io.rondo.protocol.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rondo.protocol.host.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SchedulerTest {
-    private static final class ManualClock implements Clock {
-        long nowMicros;
 
-        @Override
-        public long getClusterMicros() {
-            return nowMicros;
-        }
-
-        @Override
-        public long getMonotonicMicros() {
-            return nowMicros;
-        }
-    }
-
-    private final ManualClock clock = new ManualClock();
+    private final ManualClock clock = new ManualClock(0);
     private final Scheduler scheduler = new Scheduler(clock);
     private final List<Long> firedDeadlines = new ArrayList<>();
 

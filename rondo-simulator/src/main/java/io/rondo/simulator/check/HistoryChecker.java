@@ -1,6 +1,7 @@
 package io.rondo.simulator.check;
 
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.MapWorkspace;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;

@@ -4,6 +4,7 @@ import static io.rondo.simulator.Violations.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.MapWorkspace;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;

@@ -3,6 +3,7 @@ package io.rondo.storage.rows;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.rondo.protocol.codec.Wire;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -21,7 +22,7 @@ final class BatchEncoder {
 
     void put(byte[] key, byte[] value) {
         addRecord(TYPE_PUT, key);
-        writeString(value);
+        Wire.writeBytes(buffer, value);
     }
 
     void delete(byte[] key) {
@@ -30,7 +31,7 @@ final class BatchEncoder {
 
     void deleteRange(byte[] start, byte[] end) {
         addRecord(TYPE_DELETE_RANGE, start);
-        writeString(end);
+        Wire.writeBytes(buffer, end);
     }
 
     /** Returns the batch, which the caller must close, and starts a new one. */
@@ -44,14 +45,6 @@ final class BatchEncoder {
     private void addRecord(int type, byte[] key) {
         recordCount++;
         buffer.writeByte(type);
-        writeString(key);
-    }
-
-    private void writeString(byte[] bytes) {
-        int length = bytes.length;
-        for (; length >= 0x80; length >>>= 7) {
-            buffer.writeByte(length | 0x80);
-        }
-        buffer.writeByte(length).writeBytes(bytes);
+        Wire.writeBytes(buffer, key);
     }
 }

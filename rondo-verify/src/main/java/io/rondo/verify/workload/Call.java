@@ -24,6 +24,17 @@ public record Call(
         BoundStatement statement,
         Function<List<Row>, Answer> parser) {
 
+    static Call createRead(
+            long id,
+            Model model,
+            String action,
+            String table,
+            List<Long> partitions,
+            BoundStatement statement,
+            Function<List<Row>, Answer> parser) {
+        return new Call(id, model, action, table, partitions, Map.of(), Map.of(), statement, parser);
+    }
+
     /** Arithmetic is refused without a request ID. */
     public boolean needsRequestId() {
         return model == Model.BALANCE;

@@ -129,27 +129,23 @@ final class DeletionWorkload implements Workload {
         List<Slot> slots = scanned.stream()
                 .flatMap(partition -> Slot.listSlots(partition, 0, SLOT_COUNT).stream())
                 .toList();
-        return new Call(
+        return Call.createRead(
                 keyspace.allocateId(),
                 Model.DELETION,
                 "scan",
                 TABLE,
                 scanned,
-                Map.of(),
-                Map.of(),
                 scan.bind(firstToken, keyspace.getToken(scanned.getLast())),
                 rows -> Answer.createRead(Slot.parseVersions(rows, slots)));
     }
 
     private Call createRead(long partition) {
-        return new Call(
+        return Call.createRead(
                 keyspace.allocateId(),
                 Model.DELETION,
                 "read",
                 TABLE,
                 List.of(partition),
-                Map.of(),
-                Map.of(),
                 select.bind(partition),
                 rows -> Answer.createRead(Slot.parseVersions(rows, Slot.listSlots(partition, 0, SLOT_COUNT))));
     }

@@ -56,14 +56,12 @@ final class ExpiryWorkload implements Workload {
     }
 
     private Call createRead(long partition) {
-        return new Call(
+        return Call.createRead(
                 keyspace.allocateId(),
                 Model.EXPIRY,
                 "read",
                 TABLE,
                 List.of(partition),
-                Map.of(),
-                Map.of(),
                 select.bind(partition),
                 rows -> Answer.createRead(Slot.parseVersions(rows, Slot.listSlots(partition, 0, 1))));
     }

@@ -39,14 +39,12 @@ final class RegisterTable {
     }
 
     Call createRead(long partition) {
-        return new Call(
+        return Call.createRead(
                 keyspace.allocateId(),
                 Model.REGISTER,
                 "read",
                 TABLE,
                 List.of(partition),
-                Map.of(),
-                Map.of(),
                 select.bind(partition),
                 rows -> parseRead(partition, rows));
     }

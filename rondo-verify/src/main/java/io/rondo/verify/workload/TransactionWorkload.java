@@ -111,14 +111,12 @@ final class TransactionWorkload implements Workload {
                 .flatMap(partition -> Slot.listSlots(partition, 0, SLOT_COUNT).stream())
                 .toList();
         boolean snapshot = partitions.size() > 1;
-        return new Call(
+        return Call.createRead(
                 keyspace.allocateId(),
                 Model.TRANSACTION,
                 snapshot ? "snapshot" : "read",
                 TABLE,
                 partitions,
-                Map.of(),
-                Map.of(),
                 (snapshot ? selectGroup : selectPartition).bind(partitions.toArray()),
                 rows -> Answer.createRead(observeVersions(Slot.parseVersions(rows, slots))));
     }
