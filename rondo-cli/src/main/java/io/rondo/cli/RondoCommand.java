@@ -9,7 +9,9 @@ import io.rondo.cli.verify.VerifyCommand;
 import io.rondo.server.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -57,6 +59,8 @@ public final class RondoCommand {
         String message = switch (exception) {
             case CommandException failure -> failure.getMessage();
             case ConfigException failure -> failure.getMessage();
+            case NoSuchFileException failure -> failure.getMessage() + ": no such file or directory";
+            case AccessDeniedException failure -> failure.getMessage() + ": permission denied";
             case FileSystemException failure -> failure.toString();
             case IOException failure -> failure.getMessage();
             case UncheckedIOException failure -> failure.getMessage();

@@ -4,8 +4,9 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import java.io.File;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
 
@@ -27,17 +28,19 @@ public record TlsContexts(SslContext peerServer, SslContext peerClient, SslConte
     }
 
     public static TlsContexts load(Path directory) throws IOException {
-        File authority = directory.resolve(AUTHORITY_FILE).toFile();
-        File certificate = directory.resolve(CERTIFICATE_FILE).toFile();
-        File key = directory.resolve(KEY_FILE).toFile();
+        // Netty would report a missing or unreadable file as one with invalid contents.
+        byte[] authority = Files.readAllBytes(directory.resolve(AUTHORITY_FILE));
+        byte[] certificate = Files.readAllBytes(directory.resolve(CERTIFICATE_FILE));
+        byte[] key = Files.readAllBytes(directory.resolve(KEY_FILE));
         try {
-            SslContextBuilder server =
-                    SslContextBuilder.forServer(certificate, key).trustManager(authority);
+            SslContextBuilder server = SslContextBuilder.forServer(
+                            new ByteArrayInputStream(certificate), new ByteArrayInputStream(key))
+                    .trustManager(new ByteArrayInputStream(authority));
             return new TlsContexts(
                     server.clientAuth(ClientAuth.REQUIRE).build(),
                     SslContextBuilder.forClient()
-                            .keyManager(certificate, key)
-                            .trustManager(authority)
+                            .keyManager(new ByteArrayInputStream(certificate), new ByteArrayInputStream(key))
+                            .trustManager(new ByteArrayInputStream(authority))
                             .build(),
                     server.clientAuth(ClientAuth.OPTIONAL).build(),
                     server.clientAuth(ClientAuth.NONE).build());
