@@ -83,16 +83,17 @@ class ShellIT {
                 INSERT INTO source (k, c, s, "Note", b, d, f, t, day, h, span, u, ip, ok, m, a, p) VALUES (
                   'é,"x"\r\n', 1, ' padded ', '', 0x00ff, 1.50, NaN, '1969-07-20 20:17:40.123', '1900-02-28', '08:12:54.123456789', 1mo2d3h,
                   123e4567-e89b-12d3-a456-426614174000, '::1', true, {'it''s': [1, 2]}, {"Street": 'a,b'}, (null, 5));
-                INSERT INTO source (k, c, "Note", b) VALUES ('formula', 2, '=1+1', 0x);
+                INSERT INTO source (k, c, "Note", b) VALUES ('''-escaped', 2, '=1+1', 0x);
                 INSERT INTO source (k, s) VALUES ('static only', 'x');""");
         Path file = directory.resolve("source.csv");
-        assertThat(run("COPY source TO '" + file + "'")).contains("Exported 3 rows", "1 text values as formulas");
+        assertThat(run("COPY source TO '" + file + "'")).contains("Exported 3 rows", "2 text values have a leading '");
+        assertThat(Files.readString(file)).contains("\"'=1+1\"", "\"''-escaped\"");
         assertThat(run("COPY copy FROM '" + file + "'")).contains("Imported 3 rows");
         assertThat(run("SELECT JSON * FROM copy")).contains("(3 rows)").isEqualTo(run("SELECT JSON * FROM source"));
 
         assertThat(runShell("-e", "COPY source TO '" + file + "'").output()).contains("exists");
-        run("COPY source (\"Note\") TO '" + file + "' WITH OVERWRITE = true AND SPREADSHEET = true");
-        assertThat(Files.readString(file)).contains("\"'=1+1\"");
+        run("COPY source (\"Note\") TO '" + file + "' WITH OVERWRITE = true AND SPREADSHEET = false");
+        assertThat(Files.readString(file)).contains("\"=1+1\"");
     }
 
     @ParameterizedTest

@@ -13,7 +13,7 @@ import org.apache.commons.csv.QuoteMode;
  * The options of COPY.
  *
  * @param skippedLineCount lines before the header or the first row
- * @param escapesFormulas whether to keep a spreadsheet from evaluating exported text, which changes that text
+ * @param escapesFormulas whether the file has {@link FormulaEscapes}
  */
 record CopyOptions(
         CSVFormat format,
@@ -23,7 +23,7 @@ record CopyOptions(
         boolean overwrites,
         boolean escapesFormulas) {
     private static final Set<String> IMPORT_OPTIONS =
-            Set.of("header", "delimiter", "null", "encoding", "skiprows", "trim");
+            Set.of("header", "delimiter", "null", "encoding", "skiprows", "trim", "spreadsheet");
     private static final Set<String> EXPORT_OPTIONS =
             Set.of("header", "delimiter", "null", "encoding", "overwrite", "spreadsheet");
 
@@ -50,7 +50,7 @@ record CopyOptions(
                     parseFlag(options, "header", true),
                     Integer.parseUnsignedInt(options.getOrDefault("skiprows", "0")),
                     parseFlag(options, "overwrite", false),
-                    parseFlag(options, "spreadsheet", false));
+                    parseFlag(options, "spreadsheet", true));
         } catch (IllegalArgumentException e) {
             throw new CommandException("invalid COPY options " + options + ": " + e.getMessage(), e);
         }

@@ -15,19 +15,16 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVPrinter;
 
 /** {@code COPY TO}. The file appears only once it is complete. */
 final class CsvExport {
-    private static final Pattern FORMULA = Pattern.compile("\\s*[-+=@]");
-
     private final CqlSession session;
     private final CopyOptions options;
     private final CopyTarget target;
     private final Path file;
     private final PrintWriter messages;
-    private long formulaCount;
+    private long escapedCount;
 
     CsvExport(CqlSession session, CopyStatement statement, PrintWriter messages) {
         this.session = session;
@@ -59,9 +56,10 @@ final class CsvExport {
         } finally {
             Files.deleteIfExists(partialFile);
         }
-        if (formulaCount > 0 && !options.escapesFormulas()) {
-            messages.println("Warning: a spreadsheet would run " + formulaCount
-                    + " text values as formulas; for one, export WITH SPREADSHEET = true");
+        if (escapedCount > 0) {
+            messages.println(
+                    escapedCount + " text values have a leading ' so that a spreadsheet does not run them as formulas."
+                            + " COPY FROM removes it; for other programs, export WITH SPREADSHEET = false");
         }
     }
 
@@ -86,10 +84,8 @@ final class CsvExport {
     }
 
     private String escapeFormula(String text) {
-        if (!FORMULA.matcher(text).lookingAt()) {
-            return text;
-        }
-        formulaCount++;
-        return options.escapesFormulas() ? "'" + text : text;
+        String escaped = options.escapesFormulas() ? FormulaEscapes.escape(text) : text;
+        escapedCount += escaped.length() - text.length();
+        return escaped;
     }
 }

@@ -64,7 +64,7 @@ final class CsvRows implements AutoCloseable {
             }
             for (int index = 0; index < header.size(); index++) {
                 if (!isEmpty(header.get(index))) {
-                    addColumn(findColumn(header.get(index)), index);
+                    addColumn(findColumn(unescapeFormula(header.get(index))), index);
                 }
             }
         } else {
@@ -95,7 +95,9 @@ final class CsvRows implements AutoCloseable {
         List<@Nullable ByteBuffer> values = new ArrayList<>(columns.size());
         for (int index = 0; index < columns.size(); index++) {
             try {
-                values.add(cells.get(index).parse(record.get(fieldIndexes.get(index))));
+                String field = record.get(fieldIndexes.get(index));
+                CellText cell = cells.get(index);
+                values.add(cell.parse(field != null && cell.isText() ? unescapeFormula(field) : field));
             } catch (CqlException e) {
                 throw createError("column " + columns.get(index).getName() + ": " + e.getMessage());
             }
@@ -115,6 +117,10 @@ final class CsvRows implements AutoCloseable {
     @Override
     public void close() throws IOException {
         parser.close();
+    }
+
+    private String unescapeFormula(String field) {
+        return options.escapesFormulas() ? FormulaEscapes.unescape(field) : field;
     }
 
     private void skipPreamble() {

@@ -21,9 +21,9 @@ final class Shell {
               COPY table [(columns)] TO 'file.csv' [WITH option = value AND ...]
               HELP
               EXIT
-            COPY options: HEADER (true), DELIMITER (','), NULL (''), ENCODING ('UTF-8');
+            COPY options: HEADER (true), DELIMITER (','), NULL (''), ENCODING ('UTF-8'), SPREADSHEET (true);
             for FROM, SKIPROWS (0) and TRIM (false);
-            for TO, OVERWRITE (false) and SPREADSHEET (false).""";
+            for TO, OVERWRITE (false).""";
 
     /** The commands that need no semicolon. */
     static final Set<String> WORD_COMMANDS = Set.of("help", "exit", "quit");
