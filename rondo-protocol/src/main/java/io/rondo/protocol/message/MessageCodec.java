@@ -6,7 +6,7 @@ import java.util.function.Function;
 
 /** The wire format of messages: a type byte, then the fields. */
 public final class MessageCodec {
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     private record Type(Class<? extends Message> messageClass, Function<ByteBuf, Message> reader) {}
 
