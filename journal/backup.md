@@ -29,18 +29,27 @@ writes each key with one value. That costs memory for the outcomes of the ranges
 The schema is not restored byte for byte. It contains its fence, a register version, and the new cluster's versions start
 again at 1. With the old fence, every statement would be stale.
 
-## What went wrong
+## The history limit
 
-`BackupIT` first ran with the small profile's 32 MiB of history, and the backup failed after five attempts, each time
-on a replica that had lost a range's history. An attempt took about 14 s, mostly waiting for barriers with one node
-down. With the default of 2 GiB, the second attempt succeeds. The limit overrides the pin on purpose, so that a backup
-cannot fill a disk; the price is that a large, busy cluster needs a higher `history_bytes`. Copying the outcomes continuously
-during the scan would remove that limit, and is not built.
+The first version copied all outcomes after all rows, so every replica had to retain its journal for the whole backup. `history_bytes`
+overrides the pin on purpose, so that a backup cannot fill a disk. With 32 MiB of history, `BackupIT` failed after five attempts, and with
+the default of 2 GiB a busy cluster would have had about a minute. Letting the pin override the limit would have traded that for full disks.
 
-## Measurements
+Now the command reads each range's outcomes below the watermark every few seconds, from the moment the range is pinned, and each request moves
+the pin up to its cursor. The pin could move to the end of the answer instead, which halves the retained history, but a repeated request
+would then skip outcomes.
 
-One run on a shared, overloaded 32-CPU virtual machine, with TLS, 4096 ranges and 6.5 MB of data: the backup of 3 nodes under
-500 trades a second took 38 s, without a client error, and the restore into 4 nodes took 14 s. That is the fixed cost of the
-ranges, since each request opens a TLS connection. Throughput on a large data set has not been measured.
+Measured with 4.8 GB in 4,096 ranges, 2,000 trades a second, TLS, one of three nodes down, and `history_bytes` at 128 MiB, on 14 shared and overloaded CPUs:
 
+| Version | Result |
+|---|---|
+| Outcomes on `--parallelism` (4) threads | The first two attempts lost history, and the run was stopped in the third. The likely cause: each request waits for a journal sync, so a pass over all ranges takes about as long as the history lasts. |
+| Outcomes on 24 threads | One attempt of 61 s, during which a node wrote 249 MB of journal. No client error; trade p99 27 ms over the 100 s of load. |
+
+Both had persistent HTTP connections. Before those, each request opened a TLS connection, and a backup of 6.5 MB in 4,096 ranges took 38 s.
+One request for all of a node's ranges would be cheaper still, and is not built.
+
+## Tests
+
+`BackupScenarioTest` shows that a backup which follows the outcomes outlasts the limit, and that one which does not is refused.
 When the second pass ignores the point, `BackupIT` fails because items are not conserved.

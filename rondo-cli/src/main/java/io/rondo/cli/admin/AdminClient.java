@@ -33,6 +33,11 @@ public final class AdminClient {
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
 
+    static {
+        // The JDK keeps only five idle connections to a node, and a backup would pay for TLS handshakes on the others.
+        System.setProperty("http.maxConnections", "64");
+    }
+
     private final @Nullable SSLSocketFactory socketFactory;
 
     /** @param tlsDirectory the credentials for a cluster that uses TLS, or null */
@@ -103,19 +108,22 @@ public final class AdminClient {
                 Json.MAPPER.writeValue(connection.getOutputStream(), request);
             }
             int code = connection.getResponseCode();
-            InputStream body =
-                    code == HttpURLConnection.HTTP_OK ? connection.getInputStream() : connection.getErrorStream();
+            byte[] body;
+            // Reading to the end lets the next request use the connection.
+            try (InputStream input =
+                    code == HttpURLConnection.HTTP_OK ? connection.getInputStream() : connection.getErrorStream()) {
+                body = input == null ? new byte[0] : input.readAllBytes();
+            }
             // Only /health answers 503, with its usual body.
             if (code == HttpURLConnection.HTTP_OK || code == HttpURLConnection.HTTP_UNAVAILABLE) {
                 return Json.MAPPER.readValue(body, answerType);
             }
             throw new IOException(Json.MAPPER.readValue(body, AdminResult.class).message());
         } catch (IOException e) {
+            connection.disconnect();
             boolean wasClosed = e instanceof SocketException && !(e instanceof ConnectException);
             String hint = wasClosed && socketFactory == null ? "; if the node uses TLS, pass --tls-directory" : "";
             throw new IOException(node + ": " + e.getMessage() + hint, e);
-        } finally {
-            connection.disconnect();
         }
     }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.cli.admin.AdminClient;
 import io.rondo.membership.state.Address;
-import io.rondo.protocol.backup.BackupChunk;
 import io.rondo.protocol.backup.BackupRequest;
 import io.rondo.protocol.backup.BackupSource;
 import io.rondo.protocol.ring.Ranges;
@@ -32,40 +31,30 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One backup. It copies each range's rows from one replica, chooses a point above every timestamp in them, and copies the
- * outcomes below that point from the same replica. If a replica fails, a new attempt copies the rows of its ranges again,
- * and all outcomes up to a new point.
+ * One backup. It copies each range's rows from one replica, and from then on that replica's outcomes. When it has all rows,
+ * it chooses a point above every timestamp so far, and copies the remaining outcomes below that point. If a replica fails,
+ * a new attempt copies its ranges again, and chooses a new point.
  */
 public final class Backup {
     private static final int MAX_ATTEMPTS = 5;
     private static final long RENEWAL_INTERVAL_MICROS = BackupSource.LEASE_MICROS / 6;
-    private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    /** Requests for outcomes are small and wait for a journal sync, so a pass over all ranges needs many at a time. */
+    private static final int OUTCOME_PARALLELISM = 24;
+
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
-
-    private record RowCopy(Address source, Manifest.FileDigest digest) {}
-
-    /** A failure of a replica, as opposed to one of the local disk, which no further attempt would repair. */
-    private static final class SourceException extends IOException {
-        SourceException(int range, @Nullable String reason) {
-            super("range " + range + ": " + reason);
-        }
-    }
 
     private final AdminClient client;
     private final Address contact;
     private final Path directory;
     private final RangeRunner runner;
+    private final ChunkSource chunks;
     private final long backupId = new SecureRandom().nextLong();
     private final Set<Address> leaseHolders = ConcurrentHashMap.newKeySet();
-    private final Map<Integer, RowCopy> rowCopies = new ConcurrentHashMap<>();
-    private final AtomicLong boundMicros = new AtomicLong();
+    private final Map<Integer, RangeCopy> copies = new ConcurrentHashMap<>();
     private volatile String lastFailure = "";
 
     public Backup(AdminClient client, Address contact, Path directory, RangeRunner runner) {
@@ -73,6 +62,7 @@ public final class Backup {
         this.contact = contact;
         this.directory = directory;
         this.runner = runner;
+        this.chunks = new ChunkSource(client, backupId);
     }
 
     public Manifest writeBackup() throws IOException, InterruptedException {
@@ -117,32 +107,24 @@ public final class Backup {
     private Optional<Manifest> runAttempt(UUID clusterId, Ranges ranges, int attempt)
             throws IOException, InterruptedException {
         int rangeCount = ranges.dataRangeCount();
-        ClusterStatus cluster = client.getClusterStatus(contact);
-        RingStatus ring = client.getRing(contact);
-        runner.runPhase("Copying rows", rangeCount, range -> {
-            if (!rowCopies.containsKey(range)) {
-                List<Address> sources = findSources(cluster, ring, ranges.getFirstToken(range));
-                Collections.rotate(sources, range + attempt);
-                copyRows(range, sources);
-            }
-        });
-        if (rowCopies.size() < rangeCount) {
+        chunks.clearTimeouts();
+        copyMissingRanges(ranges, attempt);
+        if (copies.size() < rangeCount) {
             return Optional.empty();
         }
         // Registers that are equal before the point is chosen and after barriers have passed it are those at the point.
         BackupMetadata metadata = readMetadata();
-        long pointMicros = Math.max(boundMicros.get(), metadata.clusterMicros());
+        long pointMicros = copies.values().stream()
+                .mapToLong(RangeCopy::getBoundMicros)
+                .reduce(metadata.clusterMicros(), Math::max);
         sendLeaseRequests("renew", pointMicros);
         Map<Integer, Manifest.RangeFiles> files = new ConcurrentSkipListMap<>();
-        runner.runPhase("Copying outcomes", rangeCount, range -> {
-            RowCopy rows = requireNonNull(rowCopies.get(range));
+        runner.withParallelism(OUTCOME_PARALLELISM).runPhase("Copying outcomes", rangeCount, range -> {
+            RangeCopy copy = requireNonNull(copies.get(range));
             try {
-                Manifest.FileDigest outcomes =
-                        copyChunks(rows.source(), range, pointMicros, Manifest.getOutcomeFile(directory, range));
-                files.put(range, new Manifest.RangeFiles(rows.digest(), outcomes));
-            } catch (SourceException e) {
-                lastFailure = String.valueOf(e.getMessage());
-                rowCopies.remove(range);
+                files.put(range, copy.finishCopy(pointMicros));
+            } catch (ChunkSource.ReplicaException e) {
+                discardCopy(range, copy, e);
             }
         });
         if (files.size() < rangeCount) {
@@ -153,6 +135,28 @@ public final class Backup {
             return Optional.empty();
         }
         return Optional.of(new Manifest(clusterId, pointMicros, metadata, List.copyOf(files.values())));
+    }
+
+    private void copyMissingRanges(Ranges ranges, int attempt) throws IOException, InterruptedException {
+        ClusterStatus cluster = client.getClusterStatus(contact);
+        RingStatus ring = client.getRing(contact);
+        RangeRunner.RangeTask copyRows = range -> {
+            if (!copies.containsKey(range)) {
+                List<Address> sources = findSources(cluster, ring, ranges.getFirstToken(range));
+                Collections.rotate(sources, range + attempt);
+                copyRows(range, sources);
+            }
+        };
+        runner.runPhaseWithPolling("Copying rows", ranges.dataRangeCount(), copyRows, OUTCOME_PARALLELISM, range -> {
+            RangeCopy copy = copies.get(range);
+            if (copy != null) {
+                try {
+                    copy.copyAvailableOutcomes();
+                } catch (ChunkSource.ReplicaException e) {
+                    discardCopy(range, copy, e);
+                }
+            }
+        });
     }
 
     /** The live replicas of {@code token} that no move is adding or removing, or if there is none, the other live ones. */
@@ -173,58 +177,27 @@ public final class Backup {
                         .collect(Collectors.toCollection(ArrayList::new));
     }
 
-    private void copyRows(int range, List<Address> sources) throws IOException, InterruptedException {
-        String failure = "range " + range + " has no live replica";
+    private void copyRows(int range, List<Address> sources) throws IOException {
+        if (sources.isEmpty()) {
+            lastFailure = "range " + range + " has no live replica";
+        }
         for (Address source : sources) {
             leaseHolders.add(source);
+            RangeCopy copy = new RangeCopy(chunks, source, directory, range);
+            copies.put(range, copy);
             try {
-                Manifest.FileDigest digest =
-                        copyChunks(source, range, BackupRequest.NO_POINT, Manifest.getRowFile(directory, range));
-                rowCopies.put(range, new RowCopy(source, digest));
+                copy.copyRows();
                 return;
-            } catch (SourceException e) {
-                failure = String.valueOf(e.getMessage());
+            } catch (ChunkSource.ReplicaException e) {
+                discardCopy(range, copy, e);
             }
-        }
-        lastFailure = failure;
-    }
-
-    private Manifest.FileDigest copyChunks(Address source, int range, long pointMicros, Path file)
-            throws IOException, InterruptedException {
-        try (BlockFile output = new BlockFile(file)) {
-            byte[] cursor = new byte[0];
-            BackupChunk chunk;
-            do {
-                chunk = fetchChunk(source, new BackupRequest(backupId, range, pointMicros, cursor));
-                output.appendBlock(chunk.writes());
-                boundMicros.accumulateAndGet(chunk.boundMicros(), Math::max);
-                cursor = chunk.cursor();
-            } while (chunk.status() == BackupChunk.Status.MORE);
-            return output.syncContents();
         }
     }
 
-    /** A barrier timeout ends the backup: it needs a majority of the range, so another source would not help. */
-    private BackupChunk fetchChunk(Address source, BackupRequest request) throws IOException, InterruptedException {
-        long deadlineNanos = System.nanoTime() + BARRIER_TIMEOUT.toNanos();
-        while (System.nanoTime() - deadlineNanos < 0) {
-            BackupChunk chunk;
-            try {
-                chunk = client.sendRequest(source, "backup/chunk", request, BackupChunk.class);
-            } catch (IOException e) {
-                throw new SourceException(request.range(), e.getMessage());
-            }
-            if (chunk.status() == BackupChunk.Status.UNAVAILABLE) {
-                throw new SourceException(
-                        request.range(), source + " lags, has restarted, or no longer has the range's history");
-            }
-            if (chunk.status() != BackupChunk.Status.PENDING) {
-                return chunk;
-            }
-            Thread.sleep(POLL_INTERVAL);
-        }
-        throw new IOException("range %d completed no barrier within %d s; check 'rondo admin status'"
-                .formatted(request.range(), BARRIER_TIMEOUT.toSeconds()));
+    private void discardCopy(int range, RangeCopy copy, ChunkSource.ReplicaException failure) {
+        lastFailure = String.valueOf(failure.getMessage());
+        copy.stopCopy();
+        copies.remove(range, copy);
     }
 
     private BackupMetadata readMetadata() throws IOException, InterruptedException {

@@ -2,21 +2,21 @@ package io.rondo.cli.backup;
 
 import io.rondo.protocol.backup.WriteBlocks;
 import io.rondo.protocol.row.Write;
-import java.io.Closeable;
 import java.io.DataInputStream;
-import java.io.FileOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** A file of blocks of writes, each preceded by its length. An instance writes one such file. */
-final class BlockFile implements Closeable {
+final class BlockFile {
     /** Receives the writes of a file in order. */
     @FunctionalInterface
     interface WriteVisitor {
@@ -24,12 +24,11 @@ final class BlockFile implements Closeable {
     }
 
     private final Path file;
-    private final FileOutputStream output;
+    private final MessageDigest digest = createDigest();
 
-    /** Creates or truncates {@code file}. */
+    /** Creates or truncates {@code file}. It is open only during a call, because a backup writes thousands at a time. */
     BlockFile(Path file) throws IOException {
-        this.file = file;
-        this.output = new FileOutputStream(file.toFile());
+        this.file = Files.write(file, new byte[0]);
     }
 
     static void readWrites(Path file, WriteVisitor visitor) throws IOException, InterruptedException {
@@ -63,31 +62,46 @@ final class BlockFile implements Closeable {
     }
 
     void appendBlock(byte[] block) throws IOException {
-        output.write(ByteBuffer.allocate(Integer.BYTES + block.length)
-                .putInt(block.length)
-                .put(block)
-                .array());
+        if (block.length > 0) {
+            try (DataOutputStream output = new DataOutputStream(
+                    new DigestOutputStream(Files.newOutputStream(file, StandardOpenOption.APPEND), digest))) {
+                output.writeInt(block.length);
+                output.write(block);
+            }
+        }
     }
 
     /** Makes the contents durable, and returns their digest. */
     Manifest.FileDigest syncContents() throws IOException {
-        output.getFD().sync();
-        return computeDigest(file);
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.force(true);
+        }
+        return toFileDigest(Files.size(file), copyDigest());
     }
 
-    @Override
-    public void close() throws IOException {
-        output.close();
+    /** Finishing a digest resets it, but a later attempt of the backup appends to the file. */
+    private MessageDigest copyDigest() {
+        try {
+            return (MessageDigest) digest.clone();
+        } catch (CloneNotSupportedException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private static Manifest.FileDigest computeDigest(Path file) throws IOException {
-        MessageDigest digest;
+        MessageDigest digest = createDigest();
+        return toFileDigest(Files.copy(file, new DigestOutputStream(OutputStream.nullOutputStream(), digest)), digest);
+    }
+
+    private static Manifest.FileDigest toFileDigest(long byteCount, MessageDigest digest) {
+        return new Manifest.FileDigest(byteCount, HexFormat.of().formatHex(digest.digest()));
+    }
+
+    private static MessageDigest createDigest() {
         try {
-            digest = MessageDigest.getInstance("SHA-256");
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
-        long byteCount = Files.copy(file, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-        return new Manifest.FileDigest(byteCount, HexFormat.of().formatHex(digest.digest()));
     }
 }

@@ -2,8 +2,10 @@ package io.rondo.cli.backup;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.time.Duration;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -14,11 +16,16 @@ import java.util.concurrent.TimeUnit;
 /** Runs a task for many ranges, {@code parallelism} at a time, and reports to {@code progress}. */
 public record RangeRunner(int parallelism, PrintWriter progress) {
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
     /** The work on one range. */
     @FunctionalInterface
     interface RangeTask {
         void processRange(int range) throws IOException, InterruptedException;
+    }
+
+    RangeRunner withParallelism(int count) {
+        return new RangeRunner(count, progress);
     }
 
     /** The first failure interrupts the other tasks, and is thrown once they have ended. */
@@ -35,11 +42,45 @@ public record RangeRunner(int parallelism, PrintWriter progress) {
             }
             awaitCompletions(phaseName, rangeCount, completions);
         } catch (ExecutionException e) {
-            throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+            throw unwrapFailure(e);
         } finally {
             executor.shutdownNow();
             executor.close();
         }
+    }
+
+    /**
+     * Like {@link #runPhase}. Meanwhile, {@code pollParallelism} other threads run {@code pollTask} for all ranges again
+     * and again. The last pass has ended when this returns.
+     */
+    void runPhaseWithPolling(String phaseName, int rangeCount, RangeTask task, int pollParallelism, RangeTask pollTask)
+            throws IOException, InterruptedException {
+        RangeRunner silentRunner = new RangeRunner(pollParallelism, new PrintWriter(Writer.nullWriter()));
+        CountDownLatch phaseEnd = new CountDownLatch(1);
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<?> polling = executor.submit(() -> {
+                do {
+                    silentRunner.runPhase(phaseName, rangeCount, pollTask);
+                } while (!phaseEnd.await(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
+                return null;
+            });
+            try {
+                runPhase(phaseName, rangeCount, range -> {
+                    if (!polling.isDone()) {
+                        task.processRange(range);
+                    }
+                });
+            } finally {
+                phaseEnd.countDown();
+            }
+            polling.get();
+        } catch (ExecutionException e) {
+            throw unwrapFailure(e);
+        }
+    }
+
+    private static IOException unwrapFailure(ExecutionException wrapper) {
+        return wrapper.getCause() instanceof IOException failure ? failure : new IOException(wrapper.getCause());
     }
 
     private void awaitCompletions(String phaseName, int rangeCount, CompletionService<Integer> completions)

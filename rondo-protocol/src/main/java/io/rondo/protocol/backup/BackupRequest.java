@@ -8,4 +8,7 @@ package io.rondo.protocol.backup;
  */
 public record BackupRequest(long backupId, int range, long pointMicros, byte[] cursor) {
     public static final long NO_POINT = 0;
+
+    /** Reads the outcomes so far, before the backup has chosen its point. */
+    public static final long FUTURE_POINT = Long.MAX_VALUE;
 }

@@ -18,14 +18,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves backups. The first request for a range's rows pins its history at the replica's completeness. The rows are read
  * without a storage snapshot, so each reflects every transaction below the pin, and some later ones. Writes are blind, so
  * replaying the outcomes from the pin up to any point above those later ones gives exactly the rows at that point.
  *
- * <p>Pins belong to a lease, which is only in memory. The limit on the journal's history overrides them.
+ * <p>The backup copies the outcomes all along, and each request moves the pin up to its cursor. So the history that a
+ * backup retains does not grow with its duration. Pins belong to a lease, which is only in memory. The limit on the
+ * journal's history overrides them.
  */
 public final class BackupSource {
     public static final long LEASE_MICROS = 60_000_000;
@@ -36,6 +37,23 @@ public final class BackupSource {
     private record Pin(RangeState range, long micros) {
         boolean isValid() {
             return range.isCurrent() && range.getHistory().getFloorMicros() <= micros;
+        }
+    }
+
+    /** The outcomes at or above {@code startMicros}, except for the first {@code skipCount}. */
+    private record OutcomeCursor(long startMicros, int skipCount) {
+        static final int LENGTH = Long.BYTES + Integer.BYTES;
+
+        static OutcomeCursor decode(byte[] bytes) {
+            ByteBuffer buffer = ByteBuffer.wrap(bytes);
+            return new OutcomeCursor(buffer.getLong(), buffer.getInt());
+        }
+
+        byte[] encode() {
+            return ByteBuffer.allocate(LENGTH)
+                    .putLong(startMicros)
+                    .putInt(skipCount)
+                    .array();
         }
     }
 
@@ -61,15 +79,16 @@ public final class BackupSource {
         }
         Lease lease = leasesByBackupId.get(request.backupId());
         Pin pin = lease == null ? null : lease.pinsByRange.get(request.range());
-        if (pin == null || !pin.isValid() || !isCursorValid(request)) {
-            callback.accept(BackupChunk.createEmpty(BackupChunk.Status.UNAVAILABLE));
+        if (lease == null || pin == null || !pin.isValid() || !isCursorValid(request, pin)) {
+            callback.accept(BackupChunk.UNAVAILABLE);
         } else if (isRowRequest) {
             readRows(pin.range(), request.cursor(), callback);
-        } else if (pin.range().getWatermark().getLowestMicros() < request.pointMicros()) {
-            requireBarrier(pin.range(), request.pointMicros());
-            callback.accept(BackupChunk.createEmpty(BackupChunk.Status.PENDING));
         } else {
-            readOutcomes(pin, request, callback);
+            OutcomeCursor cursor = request.cursor().length == 0
+                    ? new OutcomeCursor(pin.micros(), 0)
+                    : OutcomeCursor.decode(request.cursor());
+            setPin(lease, pin.range(), cursor.startMicros());
+            readOutcomes(pin.range(), cursor, request.pointMicros(), callback);
         }
     }
 
@@ -98,9 +117,13 @@ public final class BackupSource {
             if (!lease.expiry.isScheduled()) {
                 scheduleExpiry(backupId, lease);
             }
-            lease.pinsByRange.put(rangeIndex, new Pin(range, range.getComplete().getLowestMicros()));
-            updatePinnedMicros(range);
+            setPin(lease, range, range.getComplete().getLowestMicros());
         }
+    }
+
+    private void setPin(Lease lease, RangeState range, long micros) {
+        lease.pinsByRange.put(range.getIndex(), new Pin(range, micros));
+        updatePinnedMicros(range);
     }
 
     private void scheduleExpiry(long backupId, Lease lease) {
@@ -122,17 +145,20 @@ public final class BackupSource {
         state.requireBarrier(range, Math.min(pointMicros, context.getClusterMicros()));
     }
 
-    /** The cursor of rows is the next key, and that of outcomes is the number already read. */
-    private boolean isCursorValid(BackupRequest request) {
+    /** The cursor of rows is the next key. */
+    private boolean isCursorValid(BackupRequest request, Pin pin) {
         byte[] cursor = request.cursor();
         if (cursor.length == 0) {
             return true;
         }
-        return request.pointMicros() == BackupRequest.NO_POINT
-                ? cursor.length > Keys.TOKEN_LENGTH
-                        && cursor[Keys.TOKEN_LENGTH] != (byte) 0xFF
-                        && context.getRing().getRange(Keys.getToken(cursor)) == request.range()
-                : cursor.length == Integer.BYTES && cursor[0] >= 0;
+        if (request.pointMicros() == BackupRequest.NO_POINT) {
+            return cursor.length > Keys.TOKEN_LENGTH
+                    && cursor[Keys.TOKEN_LENGTH] != (byte) 0xFF
+                    && context.getRing().getRange(Keys.getToken(cursor)) == request.range();
+        }
+        return cursor.length == OutcomeCursor.LENGTH
+                && OutcomeCursor.decode(cursor).startMicros() >= pin.micros()
+                && OutcomeCursor.decode(cursor).skipCount() >= 0;
     }
 
     private void readRows(RangeState range, byte[] cursor, Consumer<BackupChunk> callback) {
@@ -145,44 +171,58 @@ public final class BackupSource {
                 context.getSettings().chunkBytes());
         state.readRows(range, List.of(span), pages -> {
             if (pages == null) {
-                callback.accept(BackupChunk.createEmpty(BackupChunk.Status.UNAVAILABLE));
+                callback.accept(BackupChunk.UNAVAILABLE);
                 return;
             }
             Page page = pages.getFirst();
             List<Write> rows = page.rows().stream()
                     .<Write>map(row -> new Write.Put(row.key(), row.value()))
                     .toList();
-            callback.accept(createChunk(
-                    range,
-                    rows,
-                    page.isTruncated() ? Keys.getSuccessor(rows.getLast().key()) : null));
+            callback.accept(
+                    page.isTruncated()
+                            ? createChunk(
+                                    range,
+                                    BackupChunk.Status.MORE,
+                                    rows,
+                                    Keys.getSuccessor(rows.getLast().key()))
+                            : createChunk(range, BackupChunk.Status.LAST, rows, new byte[0]));
         });
     }
 
-    /** The watermark has passed the point, so the history has all of these outcomes, and their indexes are final. */
-    private void readOutcomes(Pin pin, BackupRequest request, Consumer<BackupChunk> callback) {
-        LongList positions = pin.range().getHistory().getPositionsBetween(pin.micros(), request.pointMicros());
+    /** Reads only below the watermark, where the history has every outcome, and each one's index is final. */
+    private void readOutcomes(
+            RangeState range, OutcomeCursor cursor, long pointMicros, Consumer<BackupChunk> callback) {
+        long watermarkMicros = range.getWatermark().getLowestMicros();
+        boolean isPointPassed = watermarkMicros >= pointMicros;
+        if (!isPointPassed && pointMicros != BackupRequest.FUTURE_POINT) {
+            requireBarrier(range, pointMicros);
+        }
+        long endMicros = Math.max(cursor.startMicros(), Math.min(pointMicros, watermarkMicros));
+        LongList positions = range.getHistory().getPositionsBetween(cursor.startMicros(), endMicros);
         int outcomeCount = positions.size();
-        int startIndex = request.cursor().length == 0
-                ? 0
-                : Math.min(outcomeCount, ByteBuffer.wrap(request.cursor()).getInt());
+        int startIndex = Math.min(outcomeCount, cursor.skipCount());
         int endIndex = Math.min(outcomeCount, startIndex + MAX_OUTCOMES_PER_CHUNK);
         state.readApplied(positions.subList(startIndex, endIndex).toLongArray(), outcomes -> {
             int nextIndex = startIndex + outcomes.size();
             List<Write> writes = outcomes.stream()
                     .flatMap(outcome -> outcome.effects().getFirst().writes().stream())
                     .toList();
-            byte[] cursor = ByteBuffer.allocate(Integer.BYTES).putInt(nextIndex).array();
-            callback.accept(createChunk(pin.range(), writes, nextIndex < outcomeCount ? cursor : null));
+            if (nextIndex < outcomeCount) {
+                OutcomeCursor next = new OutcomeCursor(cursor.startMicros(), nextIndex);
+                callback.accept(createChunk(range, BackupChunk.Status.MORE, writes, next.encode()));
+            } else {
+                BackupChunk.Status status = isPointPassed ? BackupChunk.Status.LAST : BackupChunk.Status.PENDING;
+                callback.accept(createChunk(range, status, writes, new OutcomeCursor(endMicros, 0).encode()));
+            }
         });
     }
 
-    private BackupChunk createChunk(RangeState range, List<Write> writes, byte @Nullable [] cursor) {
+    private BackupChunk createChunk(RangeState range, BackupChunk.Status status, List<Write> writes, byte[] cursor) {
         long appliedBoundMicros = Math.max(range.getComplete().getHighestMicros(), range.getAppliedBoundMicros());
         return new BackupChunk(
-                cursor == null ? BackupChunk.Status.LAST : BackupChunk.Status.MORE,
-                WriteBlocks.encode(writes),
-                cursor == null ? new byte[0] : cursor,
+                status,
+                writes.isEmpty() ? new byte[0] : WriteBlocks.encode(writes),
+                cursor,
                 Math.max(appliedBoundMicros, context.getClusterMicros()));
     }
 }

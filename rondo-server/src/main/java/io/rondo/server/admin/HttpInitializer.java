@@ -6,10 +6,10 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -18,9 +18,9 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
 /** Serves an {@link AdminApi} over HTTP/1.1, one request at a time on each connection. */
 public final class HttpInitializer extends ChannelInitializer<Channel> {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpInitializer.class);
-    private static final int MAX_BODY_BYTES = 1 << 20;
-    private static final int MAX_RESTORE_BODY_BYTES = 32 << 20;
+    private static final int MAX_ANONYMOUS_BODY_BYTES = 1 << 20;
+    private static final int MAX_BODY_BYTES = 32 << 20;
     private static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final int MAX_CONCURRENT_REQUESTS = 64;
 
@@ -60,6 +60,7 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
                 .addLast(
                         new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
                         new HttpServerCodec(),
+                        new HttpServerKeepAliveHandler(),
                         new BodyLimitSelector(),
                         new RequestHandler());
     }
@@ -91,34 +92,27 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
         return HttpHeaderValues.APPLICATION_JSON.contentEqualsIgnoreCase(HttpUtil.getMimeType(request));
     }
 
-    private static void send(Channel channel, HttpAnswer answer) {
-        FullHttpResponse response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, answer.status(), Unpooled.copiedBuffer(answer.body(), UTF_8));
-        response.headers().set(HttpHeaderNames.CONTENT_TYPE, answer.contentType());
-        HttpUtil.setContentLength(response, response.content().readableBytes());
-        HttpUtil.setKeepAlive(response, false);
-        channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
-    }
-
-    /** Replaces itself with the aggregator. Only an authenticated restore may send a body that fits the largest row. */
+    /** Replaces itself with the aggregator. Only an authenticated client may send a body that fits the largest row. */
     private static final class BodyLimitSelector extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
-            boolean isRestore = message instanceof HttpRequest request
-                    && request.uri().startsWith("/admin/restore/")
-                    && isAuthenticated(context.channel());
-            context.pipeline()
-                    .replace(
-                            this,
-                            "aggregator",
-                            new HttpObjectAggregator(isRestore ? MAX_RESTORE_BODY_BYTES : MAX_BODY_BYTES));
+            int maxBytes = isAuthenticated(context.channel()) ? MAX_BODY_BYTES : MAX_ANONYMOUS_BODY_BYTES;
+            context.pipeline().replace(this, "aggregator", new HttpObjectAggregator(maxBytes));
             context.fireChannelRead(message);
         }
     }
 
     private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+        private boolean isAnswering;
+
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+            if (isAnswering) {
+                // Pipelined requests could be answered out of order, and could queue answers without bound.
+                var _ = context.close();
+                return;
+            }
+            isAnswering = true;
             Channel channel = context.channel();
             HttpMethod method = request.method();
             String path = new QueryStringDecoder(request.uri()).rawPath();
@@ -139,6 +133,18 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
                 byte[] body = ByteBufUtil.getBytes(request.content());
                 Thread.startVirtualThread(() -> send(channel, answerRequest(method, path, body)));
             }
+        }
+
+        private void send(Channel channel, HttpAnswer answer) {
+            FullHttpResponse response = new DefaultFullHttpResponse(
+                    HttpVersion.HTTP_1_1,
+                    answer.status(),
+                    Unpooled.wrappedBuffer(answer.body().getBytes(UTF_8)));
+            response.headers().set(HttpHeaderNames.CONTENT_TYPE, answer.contentType());
+            HttpUtil.setContentLength(response, response.content().readableBytes());
+            HttpUtil.setKeepAlive(response, answer.status().equals(HttpResponseStatus.OK));
+            ChannelPromise written = channel.newPromise().addListener(_ -> isAnswering = false);
+            var _ = channel.writeAndFlush(response, written);
         }
 
         @Override
