@@ -53,6 +53,7 @@ import io.rondo.protocol.message.RestartNotice;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Scrub;
 import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.read.ReadBatcher;
 import io.rondo.protocol.read.Reader;
 import io.rondo.protocol.recovery.OutcomeSearch;
 import io.rondo.protocol.recovery.Resolver;
@@ -101,6 +102,7 @@ public final class Engine implements Database {
     private final Coordinator coordinator;
     private final Batcher batcher;
     private final Reader reader;
+    private final ReadBatcher readBatcher;
     private final BarrierRounds barriers;
     private final Completion completion;
     private final CatchUpSource catchUpSource;
@@ -129,6 +131,7 @@ public final class Engine implements Database {
         batcher = new Batcher(context, state, coordinator);
         reader = new Reader(context, state, handshake, waits, watermarks);
         completion = new Completion(context, state, learner, watermarks, resolver);
+        readBatcher = new ReadBatcher(context, state, reader);
         barriers = new BarrierRounds(context, state, handshake, watermarks, completion);
         catchUpSource = new CatchUpSource(context, state, decisions);
         catchUp = new CatchUp(context, state, learner, watermarks);
@@ -207,7 +210,7 @@ public final class Engine implements Database {
 
     @Override
     public void read(List<Span> spans, Callback<ReadResult> callback) {
-        reader.read(spans, callback);
+        readBatcher.read(spans, callback);
     }
 
     /** Has the other replicas compare the next {@code chunkBytes} of this engine's rows. The host sets the pace. */

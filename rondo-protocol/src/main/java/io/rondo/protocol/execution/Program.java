@@ -15,19 +15,12 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 
 /** The decoded commands of a transaction, and the rows that they read on each token. */
 public final class Program {
     /** Bounds an outcome, which travels as one message. The coordinator proposes the commands after this point again. */
     private static final int MAX_RESULT_BYTES = 4 << 20;
-
-    private static final Comparator<Span> EXTENT_ORDER = Comparator.comparing(
-                    Span::end, Comparator.nullsFirst(Keys.ORDER))
-            .thenComparing(Span::isReversed)
-            .thenComparingInt(Span::rowLimit)
-            .thenComparingInt(Span::byteLimit);
 
     private final List<Command> commands;
     private final long[] tokens;
@@ -125,7 +118,7 @@ public final class Program {
         int order = Arrays.compareUnsigned(first.start(), second.start());
         return order != 0 || (first.end() == null && second.end() == null)
                 ? order
-                : EXTENT_ORDER.compare(first, second);
+                : Span.EXTENT_ORDER.compare(first, second);
     }
 
     private static <T> List<List<T>> createLists(int count) {

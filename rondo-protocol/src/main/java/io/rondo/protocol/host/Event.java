@@ -43,6 +43,8 @@ public enum Event {
     FETCH_SENT,
     READ_LOCAL,
     READ_FORWARDED,
+    /** A read shared the probe of another, and is not counted as local or forwarded. */
+    READ_MERGED,
     READ_HEDGED,
     BARRIER_COMPLETED,
     /** A barrier completed on all tokens but those on which a transaction is stuck. */

@@ -1,6 +1,7 @@
 package io.rondo.protocol.row;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,6 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record Span(byte[] start, byte @Nullable [] end, boolean isReversed, int rowLimit, int byteLimit) {
     public static final int UNLIMITED = Integer.MAX_VALUE;
+
+    /** Orders spans that have the same start. */
+    public static final Comparator<Span> EXTENT_ORDER = Comparator.comparing(
+                    Span::end, Comparator.nullsFirst(Keys.ORDER))
+            .thenComparing(Span::isReversed)
+            .thenComparingInt(Span::rowLimit)
+            .thenComparingInt(Span::byteLimit);
 
     public static Span ofKey(byte[] key) {
         return new Span(key, null, false, UNLIMITED, UNLIMITED);

@@ -13,6 +13,8 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Probe;
+import io.rondo.protocol.message.ProbeReply;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
@@ -63,6 +65,31 @@ class HotTokenScenarioTest {
                         .max()
                         .orElseThrow())
                 .isBetween(16, 64);
+        scenario.finish();
+    }
+
+    @Test
+    void readsOfOneIterationShareProbes() {
+        int writeId = scenario.awaitSuccess(scenario.append(2, TOKEN_A)).getId();
+        Interception probes = scenario.observe(ofType(Probe.class));
+        IntStream.range(0, 100)
+                .mapToObj(_ -> scenario.read(1, TOKEN_A))
+                .toList()
+                .forEach(scenario::awaitSuccess);
+        assertThat(probes.getPayloads()).hasSizeBetween(4, 10);
+        assertThat(scenario.readVersion(1, TOKEN_A)).isEqualTo(writeId);
+        scenario.finish();
+    }
+
+    @Test
+    void readDoesNotShareProbeThatLeftBeforeIt() {
+        Interception replies = scenario.block(ofType(ProbeReply.class));
+        scenario.read(1, TOKEN_A);
+        scenario.runUntil(replies::hasPackets);
+        Interception probes = scenario.observe(ofType(Probe.class));
+        scenario.read(1, TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        assertThat(probes.getPayloads()).hasSize(1);
         scenario.finish();
     }
 

@@ -1,0 +1,133 @@
+package io.rondo.protocol.read;
+
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.ReplicaState;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the reads of one token that arrive in one loop iteration. They share a probe, a wait and, if their spans are
+ * equal, the rows. The probe leaves after the last of them has arrived, so each is linearizable. An iteration grows with
+ * the backlog, so a hot token's reads become cheaper when its loop falls behind.
+ */
+public final class ReadBatcher {
+    private static final int MAX_BATCH_READS = 32;
+
+    /** A read of one span, with the {@code count - 1} earlier ones of its batch. */
+    private record Request(
+            List<Span> spans,
+            Callback<ReadResult> callback,
+            @Nullable Request previous,
+            int count) {}
+
+    private final Context context;
+    private final ReplicaState state;
+    private final Reader reader;
+    private final Long2ObjectLinkedOpenHashMap<Request> lastRequests = new Long2ObjectLinkedOpenHashMap<>();
+    private final Runnable startTask = this::startBatches;
+
+    /** The unanswered reads in batches. The reader limits only its own reads, each of which can be a batch. */
+    private int batchedCount;
+
+    public ReadBatcher(Context context, ReplicaState state, Reader reader) {
+        this.context = context;
+        this.state = state;
+        this.reader = reader;
+    }
+
+    public void read(List<Span> spans, Callback<ReadResult> callback) {
+        long token = spans.getFirst().getFirstToken();
+        // A forwarded read is not merged, because its result has to fit one message.
+        if (spans.size() > 1 || spans.getFirst().getLastToken() != token || state.findRangeOfToken(token) == null) {
+
+            reader.read(spans, callback);
+            return;
+        }
+        if (lastRequests.isEmpty()) {
+            context.getScheduler().defer(startTask);
+        }
+        Request previous = lastRequests.get(token);
+        Request request = new Request(spans, callback, previous, previous == null ? 1 : previous.count() + 1);
+        if (request.count() < MAX_BATCH_READS) {
+            lastRequests.put(token, request);
+        } else {
+            lastRequests.remove(token);
+            startBatch(request);
+        }
+    }
+
+    private void startBatches() {
+        while (!lastRequests.isEmpty()) {
+            startBatch(lastRequests.removeFirst());
+        }
+    }
+
+    private void startBatch(Request last) {
+        if (last.count() == 1) {
+            reader.read(last.spans(), last.callback());
+            return;
+        }
+        Batch batch = new Batch(last);
+        batchedCount += last.count();
+        if (batchedCount > context.getSettings().maxRequests()) {
+            context.fail(batch, Failure.OVERLOADED);
+        } else {
+            context.getObserver().onEvent(Event.READ_MERGED, last.count() - 1);
+            reader.read(batch.distinctSpans, batch);
+        }
+    }
+
+    private final class Batch implements Callback<ReadResult> {
+        final List<Span> distinctSpans = new ArrayList<>();
+        final List<Callback<ReadResult>> callbacks = new ArrayList<>();
+
+        /** For each callback, the index of its span. */
+        final int[] spanIndexes;
+
+        Batch(Request last) {
+            spanIndexes = new int[last.count()];
+            for (Request request = last; request != null; request = request.previous()) {
+                spanIndexes[callbacks.size()] = addSpan(request.spans().getFirst());
+                callbacks.add(request.callback());
+            }
+        }
+
+        @Override
+        public void onSuccess(ReadResult result) {
+            batchedCount -= callbacks.size();
+            for (int index = 0; index < callbacks.size(); index++) {
+                callbacks
+                        .get(index)
+                        .onSuccess(new ReadResult(
+                                List.of(result.pages().get(spanIndexes[index])),
+                                result.committedMicros(),
+                                result.observedMicros()));
+            }
+        }
+
+        @Override
+        public void onFailure(Failure failure) {
+            batchedCount -= callbacks.size();
+            callbacks.forEach(callback -> callback.onFailure(failure));
+        }
+
+        private int addSpan(Span span) {
+            for (int index = 0; index < distinctSpans.size(); index++) {
+                Span other = distinctSpans.get(index);
+                if (Arrays.equals(other.start(), span.start()) && Span.EXTENT_ORDER.compare(other, span) == 0) {
+                    return index;
+                }
+            }
+            distinctSpans.add(span);
+            return distinctSpans.size() - 1;
+        }
+    }
+}
