@@ -3,6 +3,7 @@ package io.rondo.storage.rows;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.NavigableMap;
@@ -29,7 +30,20 @@ final class Overlay {
 
     private final DeletedIntervals deletedIntervals = new DeletedIntervals();
 
+    /** The newest changes, which only a query moves into the trees. While the row cache answers every read, none does. */
+    private final ArrayDeque<Change> unindexedChanges = new ArrayDeque<>();
+
     void add(Change change) {
+        unindexedChanges.add(change);
+    }
+
+    private void indexChanges() {
+        while (!unindexedChanges.isEmpty()) {
+            indexChange(unindexedChanges.remove());
+        }
+    }
+
+    private void indexChange(Change change) {
         for (Write write : change.writes()) {
             switch (write) {
                 case Write.Put put -> putEntry(new Entry(put.key(), put.value(), change.sequence()));
@@ -62,6 +76,9 @@ final class Overlay {
 
     /** Removes what remains of the changes up to {@code sequence}. Most trees are dropped whole, without a visit. */
     void removeThrough(long sequence) {
+        while (!unindexedChanges.isEmpty() && unindexedChanges.element().sequence() <= sequence) {
+            unindexedChanges.remove();
+        }
         deletedIntervals.removeThrough(sequence);
         for (int bucket = 0; bucket < trees.length; bucket++) {
             TreeMap<byte[], Entry> tree = trees[bucket];
@@ -79,6 +96,7 @@ final class Overlay {
     /** The state of {@code key}, or null if no change affects it. */
     @Nullable
     Entry find(byte[] key) {
+        indexChanges();
         TreeMap<byte[], Entry> tree = trees[getBucket(key)];
         Entry entry = tree == null ? null : tree.get(key);
         if (entry != null) {
@@ -89,11 +107,13 @@ final class Overlay {
     }
 
     DeletedIntervals getDeletedIntervals() {
+        indexChanges();
         return deletedIntervals;
     }
 
     /** Visits every entry in key order. */
     void forEachEntry(Consumer<Entry> action) {
+        indexChanges();
         for (TreeMap<byte[], Entry> tree : trees) {
             if (tree != null) {
                 tree.forEach((_, entry) -> action.accept(entry));
@@ -103,6 +123,7 @@ final class Overlay {
 
     /** The entries from the start of {@code span} to {@code end}, in the direction of {@code span}. */
     Iterator<Entry> iterateEntries(Span span, byte[] end) {
+        indexChanges();
         return new EntryIterator(span.start(), end, span.isReversed());
     }
 
