@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -140,9 +141,12 @@ public final class EventLoop implements Executor {
     }
 
     private void runIterations() {
+        Pacer pacer = new Pacer(System.nanoTime());
         long waitNanos = NO_WAIT;
         while (!io.isShuttingDown()) {
             io.run(waitNanos);
+            long startNanos = System.nanoTime();
+            int taskCount = completions.size() + inputs.size() + localTasks.size();
             runQueuedTasks(completions);
             runQueuedTasks(inputs);
             long deadlineMicros = pollUntilIdle();
@@ -151,6 +155,7 @@ public final class EventLoop implements Executor {
                 flushTasks.remove().run();
             }
             wakeOtherLoops();
+            LockSupport.parkNanos(pacer.finishIteration(startNanos, System.nanoTime(), taskCount));
             long waitMicros = Math.min(deadlineMicros - getMonotonicMicros(), MAX_WAIT_MICROS);
             waitNanos = waitMicros > 0 ? waitMicros * 1000 : NO_WAIT;
         }
