@@ -13,6 +13,7 @@ import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.client.ClientLimits;
 import io.rondo.server.loop.DeferredFlushHandler;
 import io.rondo.server.loop.Sockets;
+import io.rondo.storage.CpuAffinity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -129,7 +130,8 @@ final class ClientService {
                 THREAD_KEEP_ALIVE_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+                CpuAffinity.createUnpinnedFactory(
+                        Thread.ofPlatform().name(namePrefix, 0).daemon()));
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }

@@ -140,7 +140,7 @@ public final class Storage implements Closeable {
                 READER_IDLE_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                createThreadBuilder().name(namePrefix, 0).factory());
+                CpuAffinity.createUnpinnedFactory(createThreadBuilder().name(namePrefix, 0)));
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }
