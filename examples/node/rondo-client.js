@@ -59,19 +59,32 @@ export class RondoClient {
    * @param {Statement} statusQuery `SELECT transaction_status(requestId)` on a partition that `statement` touches
    */
   async write(statement, requestId, statusQuery) {
+    let result;
     try {
-      return (await this.#executeWithRetries(statement, { 'request-id': requestId.getBuffer() })).wasApplied();
+      result = await this.#executeWithRetries(statement, { 'request-id': requestId.getBuffer() });
     } catch (writeError) {
       // An error describes one attempt. Another attempt may have been applied.
-      const result = await this.read(statusQuery).catch((cause) => {
-        throw new UnknownOutcomeError(`The outcome of request ${requestId} is unknown`, { cause });
-      });
-      const status = result.first().get(0);
+      const status = await this.#queryStatus(requestId, statusQuery);
       if (status === 'ABORTED' || (status === 'NOT_APPLIED' && !isRetryable(writeError))) {
         throw writeError;
       }
       return status === 'APPLIED';
     }
+    // The result of BEGIN TRANSACTION does not say whether its IF was true.
+    return /\bTRANSACTION\b/i.test(statement.query)
+      ? (await this.#queryStatus(requestId, statusQuery)) === 'APPLIED'
+      : result.wasApplied();
+  }
+
+  /**
+   * @param {cassandra.types.TimeUuid} requestId
+   * @param {Statement} statusQuery
+   */
+  async #queryStatus(requestId, statusQuery) {
+    const result = await this.read(statusQuery).catch((cause) => {
+      throw new UnknownOutcomeError(`The outcome of request ${requestId} is unknown`, { cause });
+    });
+    return result.first().get(0);
   }
 
   /**

@@ -47,6 +47,20 @@ test('a repeated request is applied once', async () => {
   assert.equal((await client.read(createStatusQuery(id, requestId))).first().get(0), 'APPLIED');
 });
 
+test('a transaction reports whether its condition was true', async () => {
+  const id = await createDrop(1);
+  const query = `
+    BEGIN TRANSACTION
+      LET offer = (SELECT stock FROM nodejs.drops WHERE id = ?);
+      IF offer.stock > 0 THEN UPDATE nodejs.drops SET stock = 0 WHERE id = ?; END IF
+    COMMIT TRANSACTION`;
+
+  for (const expected of [true, false]) {
+    const requestId = client.generateRequestId();
+    assert.equal(await client.write({ query, params: [id, id] }, requestId, createStatusQuery(id, requestId)), expected);
+  }
+});
+
 test('a status query aborts a write that was not sent', async () => {
   const id = await createDrop(5);
   const requestId = client.generateRequestId();

@@ -1,6 +1,7 @@
 """Exactly-once writes and hedged reads with the stock Python driver."""
 
 import random
+import re
 import time
 from uuid import UUID
 
@@ -14,6 +15,7 @@ from cassandra.util import unix_time_from_uuid1, uuid_from_time
 
 HEDGE_DELAY_SECONDS = 0.02
 ATTEMPT_TIMEOUT_SECONDS = 2.0
+TRANSACTION_KEYWORD = re.compile(r"\bTRANSACTION\b", re.IGNORECASE)
 REQUEST_ERRORS = (
     DriverException,
     NoHostAvailable,
@@ -54,16 +56,22 @@ class RondoClient:
         """
         try:
             result = self._execute_with_retries(statement, {"request-id": request_id.bytes})
-            return not result.current_rows or bool(result.one()[0])
         except REQUEST_ERRORS as write_error:
             # An error describes one attempt. Another attempt may have been applied.
-            try:
-                status = self.read(status_query).one()[0]
-            except REQUEST_ERRORS as status_error:
-                raise UnknownOutcomeError(f"The outcome of request {request_id} is unknown") from status_error
+            status = self._query_status(request_id, status_query)
             if status == "ABORTED" or (status == "NOT_APPLIED" and isinstance(write_error, RequestValidationException)):
                 raise
-            return bool(status == "APPLIED")
+            return status == "APPLIED"
+        # The result of BEGIN TRANSACTION does not say whether its IF was true.
+        if TRANSACTION_KEYWORD.search(getattr(getattr(statement, "prepared_statement", statement), "query_string", "")):
+            return self._query_status(request_id, status_query) == "APPLIED"
+        return not result.current_rows or bool(result.one()[0])
+
+    def _query_status(self, request_id: UUID, status_query: Statement) -> str:
+        try:
+            return str(self.read(status_query).one()[0])
+        except REQUEST_ERRORS as error:
+            raise UnknownOutcomeError(f"The outcome of request {request_id} is unknown") from error
 
     def _execute_with_retries(self, statement: Statement, payload: dict[str, bytes]) -> ResultSet:
         statement.is_idempotent = True

@@ -129,6 +129,17 @@ class RondoClientTest(unittest.TestCase):
         self.assertTrue(self.write(self.sell.bind([self.item]), self.client.generate_request_id()))
         self.assertFalse(self.write(self.sell.bind([self.item]), self.client.generate_request_id()))
 
+    def test_transaction_reports_whether_its_condition_was_true(self) -> None:
+        transaction = self.session.prepare("""
+            BEGIN TRANSACTION
+              LET item = (SELECT owner, sales FROM python.items WHERE id = :id);
+              SELECT item.sales;
+              IF item.owner = 'ann' THEN UPDATE python.items SET owner = 'bob', sales = 1 WHERE id = :id; END IF
+            COMMIT TRANSACTION""")
+
+        self.assertTrue(self.write(transaction.bind({"id": self.item}), self.client.generate_request_id()))
+        self.assertFalse(self.write(transaction.bind({"id": self.item}), self.client.generate_request_id()))
+
     def test_status_query_aborts_a_write_that_was_not_sent(self) -> None:
         request_id = self.client.generate_request_id()
 
