@@ -84,7 +84,7 @@ final class Proposal {
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
     private long highestVoteMicros;
     private int timeoutCount;
-    private boolean isRefusedForGood;
+    private boolean isRefusedPermanently;
     private boolean hasTimedOut;
 
     Proposal(Coordinator coordinator, Definition definition, List<Request> batch, Listener listener) {
@@ -142,7 +142,7 @@ final class Proposal {
     void onRefusal(int nodeId, Refusal refusal) {
         refused = refused != null ? refused : new Tally(definition.tokens(), shards);
         if (refused.add(refusal.token(), nodeId) >= 0) {
-            isRefusedForGood |= refusal.reason() != Refusal.Reason.NOT_READY;
+            isRefusedPermanently |= refusal.reason() != Refusal.Reason.NOT_READY;
             evaluateVotes();
         }
     }
@@ -224,10 +224,10 @@ final class Proposal {
                 && holdsOnEveryToken(index -> shards[index].hasFastQuorum(getYesMask(index), getMemberBit(index)))) {
             commitThroughJournal(txn);
         } else if (voted.hasMajorityOnEveryToken()) {
-            if (timeoutCount > 0 || !holdsOnEveryToken(index -> isFastPathInSight(index, mayUseQuorumPath))) {
+            if (timeoutCount > 0 || !holdsOnEveryToken(index -> isFastPathPossible(index, mayUseQuorumPath))) {
                 sendAccept(Phase.ACCEPTING, highestVoteMicros);
             }
-        } else if ((isRefusedForGood || shards.length > 1)
+        } else if ((isRefusedPermanently || shards.length > 1)
                 && !holdsOnEveryToken(
                         index -> shards[index].hasMajority(voted.getMask(index) | getAwaitedMask(index)))) {
             // Waiting would block the transaction's other tokens, or could never succeed.
@@ -294,7 +294,7 @@ final class Proposal {
         if (phase == Phase.VOTING) {
             refused = null;
             sendPreAccept(new long[0]);
-        } else if (phase != Phase.FINISHED && (isRefusedForGood || phase == Phase.COMMITTED) && timeoutCount > 1) {
+        } else if (phase != Phase.FINISHED && (isRefusedPermanently || phase == Phase.COMMITTED) && timeoutCount > 1) {
             coordinator.resolver.resolveOwn(definition, phase == Phase.COMMITTED);
         }
     }
@@ -330,7 +330,7 @@ final class Proposal {
         return new Commit(definition, id.micros(), List.of(dependencies));
     }
 
-    private boolean isFastPathInSight(int index, boolean mayUseQuorumPath) {
+    private boolean isFastPathPossible(int index, boolean mayUseQuorumPath) {
         return shards[index].hasFastQuorum(
                 getYesMask(index) | getAwaitedMask(index), mayUseQuorumPath ? getMemberBit(index) : 0);
     }

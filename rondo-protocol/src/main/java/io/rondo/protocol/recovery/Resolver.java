@@ -379,7 +379,7 @@ public final class Resolver implements Waits.Unblocker {
     private long getRecoveryDelayMicros(TxnId id, Shards shards) {
         long timeoutMicros = context.getPeers().getTimeoutMicros(shards);
         // A lagging coordinator's transaction is often old before anything waits for it, so its age counts.
-        boolean isOverdue = context.getPeers().isCoordinatorGone(id)
+        boolean isOverdue = context.getPeers().isCoordinatorUnreachable(id)
                 || (context.getPeers().isLagging(id.getNodeId(), shards)
                         && context.getClusterMicros() - id.micros()
                                 >= TIMEOUTS_BEFORE_PREEMPTING_LAGGING * timeoutMicros);

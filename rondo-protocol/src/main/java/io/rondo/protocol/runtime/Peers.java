@@ -110,7 +110,7 @@ public final class Peers {
 
     /** The voters that are not suspected. */
     public int getLiveMask(Shards shards) {
-        return getAudibleMask(shards, 0);
+        return getResponsiveMask(shards, 0);
     }
 
     /**
@@ -124,7 +124,7 @@ public final class Peers {
                     confirmationMicros,
                     (PING_INTERVAL_IN_TIMEOUTS + 2) * getPeer(shards.voters().get(index)).timeoutMicros);
         }
-        return !shards.hasMajority(getAudibleMask(shards, maxTimeoutMicros))
+        return !shards.hasMajority(getResponsiveMask(shards, maxTimeoutMicros))
                 && clock.getMonotonicMicros() - sinceMicros >= Math.min(confirmationMicros, 3 * maxTimeoutMicros / 2);
     }
 
@@ -134,7 +134,7 @@ public final class Peers {
     }
 
     /** Whether the coordinator of {@code id} is suspected, or is known to have restarted since. */
-    public boolean isCoordinatorGone(TxnId id) {
+    public boolean isCoordinatorUnreachable(TxnId id) {
         int incarnation = id.getNodeId() == self.nodeId() ? ownIncarnation : getPeer(id.getNodeId()).incarnation;
         return incarnation > id.getIncarnation() || isSuspected(id.getNodeId());
     }
@@ -216,7 +216,7 @@ public final class Peers {
         if (limitMicros < minTimeoutMicros) {
             return false;
         }
-        int mask = getAudibleMask(shards, maxTimeoutMicros / 2);
+        int mask = getResponsiveMask(shards, maxTimeoutMicros / 2);
         for (int index = 0; index < shards.voters().size(); index++) {
             int nodeId = shards.voters().get(index);
             if (nodeId != self.nodeId() && getPeer(nodeId).timeoutMicros > limitMicros) {
@@ -226,7 +226,7 @@ public final class Peers {
         return shards.hasMajority(mask);
     }
 
-    private int getAudibleMask(Shards shards, long minSilenceMicros) {
+    private int getResponsiveMask(Shards shards, long minSilenceMicros) {
         int mask = 0;
         for (int index = 0; index < shards.voters().size(); index++) {
             mask |= isSilent(shards.voters().get(index), minSilenceMicros) ? 0 : 1 << index;
