@@ -4,6 +4,7 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.replica.StorageGuard;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
@@ -66,7 +67,8 @@ public final class Batcher {
         int usedCount = requestCount + (queue == null ? 0 : queue.waiting.size() / 3);
         if (usedCount >= context.getSettings().maxRequests()
                 || state.getTxnCount() >= MAX_TXNS_IN_MEMORY
-                || context.getHost().rowStore().isBacklogged()) {
+                || context.getHost().rowStore().isBacklogged()
+                || StorageGuard.isBacklogged(context.getHost().journal())) {
             context.fail(callback, Failure.OVERLOADED);
             return;
         }

@@ -19,14 +19,18 @@ public final class StorageGuard {
         this.context = context;
     }
 
+    /** Whether so much of {@code journal} is unsynced that no new transaction may add to it. */
+    public static boolean isBacklogged(Journal journal) {
+        return journal.getEndPosition() - journal.getSyncedPosition() > MAX_UNSYNCED_BYTES;
+    }
+
     /** A short backlog is not a stall: coordinators then refuse new writes, and those in flight should finish. */
     public void update(long nowMicros) {
-        Journal journal = context.getHost().journal();
         if (!context.getHost().rowStore().isBacklogged()) {
             lastHealthyMicros = nowMicros;
         }
         isStalled = nowMicros - lastHealthyMicros > context.getSettings().requestTimeoutMicros()
-                || journal.getEndPosition() - journal.getSyncedPosition() > MAX_UNSYNCED_BYTES;
+                || isBacklogged(context.getHost().journal());
     }
 
     public boolean shouldIgnore(Message message) {

@@ -16,6 +16,7 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.workload.Operation;
+import io.rondo.simulator.workload.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -53,6 +54,17 @@ class OverloadScenarioTest {
                 .isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
         scenario.awaitSuccess(scenario.append(1, TOKEN_A2));
         scenario.finish();
+    }
+
+    /** Its own votes would otherwise fill the journal's queue, which stops the node. */
+    @Test
+    void coordinatorWithAStalledDiskRefusesWrites() {
+        scenario.getMachine(1).setExtraSyncMicros(10 * SECOND);
+        for (int index = 0; index < 17; index++) {
+            scenario.awaitSuccess(scenario.submit(2, new Statement(Statement.Kind.PUT, TOKEN_A, 1, 4 << 20)));
+        }
+        assertThat(scenario.awaitAnswer(scenario.append(1, TOKEN_A2)))
+                .isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
     }
 
     /** Each write extends the chains of three tokens, and the offered rate is far above what those can execute. */
