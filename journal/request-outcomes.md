@@ -29,3 +29,19 @@ error. It is still not applied twice, and the status query still answers.
 clock, and the scrub would report the difference. The sweep submits commands, which judge expiry by the commit
 timestamp. It uses point deletions, and an interval deletion only when one token fills a whole page with garbage, on the
 expectation (not measured) that millions of small range tombstones would slow reads.
+
+**The scope of a UUID is a token, not the cluster.** The first interface said that the same UUID with a different statement is an
+error. That holds whenever the two requests share a token. For disjoint tokens, both would have to meet at one more token, derived
+from the UUID, so every request with an ID would span two ranges. Measured in the simulator, with 1,000 sequential writes through a
+replica, six nodes, and 0.3 ms for a round trip with its sync:
+
+| | One token | With a token on other replicas |
+|---|---|---|
+| Messages per write, background included | 7.5 | 30.8 |
+| Latency, all nodes up | 377 µs | 416 µs |
+| One zone down: messages, latency | 6.2, 479 µs | 36.1, 786 µs |
+| One zone down: writes on the slow path | 0 | 1,000 |
+
+A request would also fail when either of two ranges has no majority, and a batch on a hot row would carry a token per request. Reuse on
+disjoint tokens cannot apply one request twice or give a status two answers, because a transaction ID names its token and a retry has
+the same tokens. The check would only report a bug in a client's ID generator, so it was not built, and the docs state the scope.

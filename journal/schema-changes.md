@@ -53,3 +53,10 @@ join a range after the change, get the newer topology without the schema, restar
 replica that is still stale. Now a node fetches all registers together and stores the topology last, and the writer of an
 epoch reads all of them first. A move takes several epochs, and ends only when a majority of the new set has reported in
 them, so that majority has the schema on disk. A move that is already under way counts with both of its sets.
+
+## Schema agreement with a paused node
+
+A paused node keeps its connections, so the Java driver counts it as up, waits 10 s for its schema version, and times out after 2 s.
+Hiding the version of nodes that gossip finds down would leave the first 4 s of a pause uncovered, and a row without a version makes
+drivers drop the node. The fence and the fetch on unknown names make agreement unnecessary for correctness. So `system.peers` shows
+true versions for 500 ms after a change, in which gossip reaches every live node, and at least the local version afterwards.

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -109,6 +110,22 @@ class StaleSchemaIT {
                     .as("the read of key %d through the stale node", key)
                     .allMatch(row -> row.isNull("v"));
         }
+    }
+
+    @Test
+    void pausedNodeDoesNotPreventSchemaAgreement() {
+        cluster.run("pause --node " + STALE_NODE);
+        try {
+            execute(1, "CREATE TABLE ks.created (k int PRIMARY KEY)");
+            // After 30 s, a heartbeat makes the driver close its connections to the node and ignore it.
+            await().atMost(Duration.ofSeconds(20)).until(session::checkSchemaAgreement);
+        } finally {
+            cluster.run("resume --node " + STALE_NODE);
+        }
+        assertThat(executeUntilAnswered("SELECT k FROM ks.created WHERE k = 1")
+                        .join()
+                        .currentPage())
+                .isEmpty();
     }
 
     private static void loadOldRows() {

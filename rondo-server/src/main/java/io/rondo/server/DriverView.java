@@ -34,6 +34,9 @@ final class DriverView implements ClusterView {
     /** Gossip finds a node up before it serves clients, and a driver tries to connect once for each event. */
     private static final List<Long> UP_EVENT_DELAYS_SECONDS = List.of(1L, 4L, 10L);
 
+    /** Gossip needs far less to reach every live node, and the Java driver has 1 s left when it starts to wait. */
+    private static final long SCHEMA_AGREEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private record Snapshot(ClusterState state, Map<Integer, List<Long>> tokens) {}
 
     private final Membership membership;
@@ -44,6 +47,7 @@ final class DriverView implements ClusterView {
     private final Map<Integer, InetSocketAddress> announcedAddresses = new HashMap<>();
     private Map<Integer, List<Long>> announcedTokens = Map.of();
     private volatile Snapshot snapshot;
+    private volatile long schemaChangeNanos = System.nanoTime();
 
     DriverView(
             Membership membership,
@@ -57,6 +61,7 @@ final class DriverView implements ClusterView {
         localNode = state.getNode(localNodeId);
         snapshot = new Snapshot(state, Map.of());
         setState(state);
+        membership.getRegister(RegisterName.SCHEMA).addListener(_ -> schemaChangeNanos = System.nanoTime());
     }
 
     /** Call on the control loop. */
@@ -130,8 +135,7 @@ final class DriverView implements ClusterView {
         Snapshot current = snapshot;
         return current.state().nodes().stream()
                 .filter(node -> node.id() != localNode.id() && current.tokens().containsKey(node.id()))
-                .map(node ->
-                        describe(node, current, membership.getHealth(node.id()).schemaVersion()))
+                .map(node -> describe(node, current, getReportedSchemaVersion(node.id())))
                 .toList();
     }
 
@@ -164,6 +168,19 @@ final class DriverView implements ClusterView {
     @Override
     public void addListener(BiConsumer<Change, InetSocketAddress> listener) {
         listeners.add(listener);
+    }
+
+    /**
+     * Drivers delay the answer to DDL until each connected node reports the same version, which a paused node never does.
+     * A node with an older schema fetches the new one before it uses a changed table, so the wait may end early.
+     */
+    private long getReportedSchemaVersion(int nodeId) {
+        long peerVersion = membership.getHealth(nodeId).schemaVersion();
+        long localVersion =
+                membership.getRegister(RegisterName.SCHEMA).getCached().version();
+        return System.nanoTime() - schemaChangeNanos < SCHEMA_AGREEMENT_TIMEOUT_NANOS
+                ? peerVersion
+                : Math.max(peerVersion, localVersion);
     }
 
     private void announce(Change change, InetSocketAddress address) {

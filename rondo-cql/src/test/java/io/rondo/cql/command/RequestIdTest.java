@@ -18,8 +18,9 @@ final class RequestIdTest {
     private static final String DEBIT = "UPDATE wallets SET coins = coins - 10 WHERE player = 1 IF coins >= 10";
     private static final long DAY_SECONDS = 86_400;
 
-    private final TestSession session =
-            new TestSession("CREATE TABLE wallets (player int PRIMARY KEY, coins int, changed timeuuid)");
+    private final TestSession session = new TestSession(
+            "CREATE TABLE wallets (player int PRIMARY KEY, coins int, changed timeuuid)",
+            "CREATE TABLE scores (player int PRIMARY KEY, coins int)");
     private final UUID id = session.createRequestId();
 
     @BeforeEach
@@ -56,6 +57,33 @@ final class RequestIdTest {
         session.assertInvalid(update, "different", Values.ofUuid(id), Values.ofInt(2));
         session.assertInvalid(update + " IF EXISTS", "different", Values.ofUuid(id), Values.ofInt(1));
         assertThat(getCoins()).isEqualTo("1");
+    }
+
+    @Test
+    void reuseIsRefusedIfAnyPartitionKeyIsShared() {
+        String template =
+                "BEGIN BATCH UPDATE wallets SET coins = 1 WHERE player = %d; UPDATE wallets SET coins = 1 WHERE player = %d; APPLY BATCH";
+
+        session.runWithPayload(template.formatted(2, 3), id);
+
+        for (String reuse : List.of(
+                template.formatted(1, 2),
+                template.formatted(3, 1),
+                template.formatted(3, 2),
+                "UPDATE wallets SET coins = 1 WHERE player = 2",
+                "UPDATE wallets SET coins = 1 WHERE player IN (1, 2, 3)",
+                "UPDATE scores SET coins = 1 WHERE player = 3",
+                "BEGIN TRANSACTION UPDATE wallets SET coins = 1 WHERE player = 3; COMMIT TRANSACTION")) {
+            assertThatThrownBy(() -> session.runWithPayload(reuse, id))
+                    .as(reuse)
+                    .hasMessageContaining("different statement");
+        }
+        assertThat(getCoins()).isEqualTo("15");
+
+        session.runWithPayload("UPDATE wallets SET coins = 16 WHERE player = 1", id);
+        assertThat(getCoins())
+                .as("a request on other tokens has another transaction ID")
+                .isEqualTo("16");
     }
 
     @Test
