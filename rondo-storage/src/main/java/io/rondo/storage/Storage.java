@@ -44,7 +44,7 @@ public final class Storage implements Closeable {
     private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(10);
 
     private static final int LOOKUP_THREADS_PER_LOOP = 4;
-    private static final long READER_IDLE_SECONDS = 30;
+    private static final long THREAD_IDLE_SECONDS = 30;
 
     private final StorageHost host;
     private final int loopCount;
@@ -54,6 +54,8 @@ public final class Storage implements Closeable {
     private final ExecutorService lookupThreads;
     /** For scans and journal reads. Catch-up issues many of them, and they must not delay clients' lookups. */
     private final ExecutorService scanThreads;
+
+    private final ExecutorService importThreads;
 
     private final SharedRowStore rows;
     private final SharedJournal journal;
@@ -71,8 +73,9 @@ public final class Storage implements Closeable {
         committer = new Worker(createThreadBuilder().name("journal-commit"), this::commitFrames);
         maintainer = new Worker(createThreadBuilder().name("journal-segments"), this::maintainSegments);
         rowWriter = new Worker(createThreadBuilder().name("row-writer"), this::writeRows);
-        lookupThreads = createReaders("storage-lookup-", LOOKUP_THREADS_PER_LOOP * loopCount);
-        scanThreads = createReaders("storage-scan-", loopCount);
+        lookupThreads = createThreadPool("storage-lookup-", LOOKUP_THREADS_PER_LOOP * loopCount);
+        scanThreads = createThreadPool("storage-scan-", loopCount);
+        importThreads = createThreadPool("storage-import-", loopCount);
 
         Path journalDirectory = options.dataDirectory().resolve(JOURNAL_DIRECTORY);
         Path rowsDirectory = options.dataDirectory().resolve(ROWS_DIRECTORY);
@@ -133,11 +136,11 @@ public final class Storage implements Closeable {
     }
 
     /** The queue holds at most one task for each of the engines' requests, whose number they limit. */
-    private ExecutorService createReaders(String namePrefix, int threadCount) {
+    private ExecutorService createThreadPool(String namePrefix, int threadCount) {
         ThreadPoolExecutor executor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
-                READER_IDLE_SECONDS,
+                THREAD_IDLE_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 CpuAffinity.createUnpinnedFactory(createThreadBuilder().name(namePrefix, 0)));
@@ -268,6 +271,7 @@ public final class Storage implements Closeable {
     private void closeFiles() throws IOException {
         lookupThreads.close();
         scanThreads.close();
+        importThreads.close();
         rows.close();
         journal.close();
     }
@@ -296,6 +300,11 @@ public final class Storage implements Closeable {
         @Override
         public void executeScan(Runnable task) {
             scanThreads.execute(task);
+        }
+
+        @Override
+        public void executeImport(Runnable task) {
+            importThreads.execute(task);
         }
 
         @Override

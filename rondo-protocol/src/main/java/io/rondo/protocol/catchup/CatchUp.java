@@ -8,7 +8,6 @@ import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Shards;
-import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
@@ -113,6 +112,7 @@ public final class CatchUp {
         final long requiredMicros;
         final List<TokenDependencies> exceptions;
         final int lossEpoch;
+        final ChunkWriter writer;
         Scheduler.Timer timer = Scheduler.Timer.NONE;
         long deadlineMicros;
         long copyId;
@@ -125,6 +125,7 @@ public final class CatchUp {
             this.sourceNodeId = sourceNodeId;
             this.timeoutMicros = timeoutMicros;
             this.lossEpoch = context.getRing().getLossEpoch(range.getIndex());
+            this.writer = new ChunkWriter(context, state, range, this::shouldContinue);
             this.fromMicros = range.hasRows() ? range.getComplete().getLowestMicros() : CatchUpRequest.NO_ROWS;
             this.requiredMicros = Math.max(range.getComplete().micros(), range.getAppliedBoundMicros());
             this.exceptions = range.getWatermark().exceptions().keySet().stream()
@@ -138,78 +139,100 @@ public final class CatchUp {
                 return;
             }
             if (context.getHost().rowStore().isBacklogged()) {
-                timer = context.getScheduler().schedule(timeoutMicros, this::requestNextChunk);
+                context.getScheduler().schedule(timeoutMicros, this::requestNextChunk);
                 return;
             }
             isAwaitingChunk = true;
             deadlineMicros = context.createDeadlineMicros();
-            sendRequest();
+            timer.cancel();
+            repeatRequest();
         }
 
         void storeChunk(CatchUpChunk chunk) {
             timer.cancel();
             isAwaitingChunk = false;
-            if (lossEpoch != context.getRing().getLossEpoch(range.getIndex())) {
+            if (chunkIndex > 0 && chunk.copyId() != copyId) {
                 abort();
-                return;
             }
-            if (range.isDropped() || (chunkIndex > 0 && chunk.copyId() != copyId)) {
-                abort();
+            if (!shouldContinue()) {
                 return;
             }
             watermarks.adopt(range, chunk.watermark());
-            if (chunkIndex++ == 0) {
-                copyId = chunk.copyId();
-                state.startCopy(range, chunk.isSnapshot());
-            }
-            chunk.outcomes().forEach(context::deliverLocally);
-            chunk.applied().forEach(part -> state.copyApplied(range, part));
-            long delayMicros = storeRows(chunk.rows());
-            if (chunk.isLast()) {
-                finish(chunk);
-            } else {
-                timer = context.getScheduler()
-                        .schedule(delayMicros, () -> context.getOutbox().runAfterSync(this::requestNextChunk));
-            }
+            copyId = chunk.copyId();
+            chunkIndex++;
+            long dueMicros = throttle(chunk);
+            keepSourceAlive();
+            writer.store(chunk, () -> {
+                if (chunk.isLast()) {
+                    finish(chunk);
+                } else {
+                    context.getScheduler()
+                            .schedule(
+                                    Math.max(0, dueMicros - context.getNowMicros()),
+                                    () -> context.getOutbox().runAfterSync(this::requestNextChunk));
+                }
+            });
         }
 
         void abort() {
             timer.cancel();
+            writer.discardFile();
             sessions.remove(id);
             attempts.nextMicros =
                     context.getNowMicros() + context.getPeers().getBackoffMicros(timeoutMicros, attempts.count);
         }
 
-        private void sendRequest() {
+        /** Whether the session is running. It ends here if its range has been dropped or forced. */
+        private boolean shouldContinue() {
+            if (sessions.containsKey(id)
+                    && (range.isDropped() || lossEpoch != context.getRing().getLossEpoch(range.getIndex()))) {
+                abort();
+            }
+            return sessions.containsKey(id);
+        }
+
+        /** Repeats the last request while the disk or the throttle delays the next, or the source would end the session. */
+        private void keepSourceAlive() {
+            timer = context.getScheduler().schedule(context.getSettings().requestTimeoutMicros(), () -> {
+                sendRequest(chunkIndex - 1);
+                keepSourceAlive();
+            });
+        }
+
+        private void repeatRequest() {
             if (context.getNowMicros() >= deadlineMicros) {
                 abort();
                 return;
             }
+            sendRequest(chunkIndex);
+            context.getPeers().check(sourceNodeId);
+            timer = context.getScheduler()
+                    .schedule(context.getPeers().getBackoffMicros(timeoutMicros, 10), this::repeatRequest);
+        }
+
+        private void sendRequest(int index) {
             int epoch = context.getRing().getPlacementEpoch(range.getIndex());
             context.getOutbox()
                     .send(
                             sourceNodeId,
                             new CatchUpRequest(
-                                    range.getIndex(), epoch, id, chunkIndex, fromMicros, requiredMicros, exceptions));
-            context.getPeers().check(sourceNodeId);
-            timer = context.getScheduler()
-                    .schedule(context.getPeers().getBackoffMicros(timeoutMicros, 10), this::sendRequest);
+                                    range.getIndex(), epoch, id, index, fromMicros, requiredMicros, exceptions));
         }
 
-        /** Returns how long the throttle delays the next chunk. */
-        private long storeRows(List<Write> rows) {
-            if (rows.isEmpty()) {
+        /** Returns the time from which the next chunk may be requested. */
+        private long throttle(CatchUpChunk chunk) {
+            if (chunk.rows().isEmpty()) {
                 return 0;
             }
-            int byteCount = state.copyRows(rows);
-            context.getObserver().onEvent(Event.SNAPSHOT_BYTES, byteCount);
-            long nowMicros = context.getNowMicros();
-            throttledUntilMicros = Math.max(throttledUntilMicros, nowMicros)
+            long byteCount = ChunkWriter.countBytes(chunk.rows());
+            context.getObserver().onEvent(Event.SNAPSHOT_BYTES, Math.toIntExact(byteCount));
+            throttledUntilMicros = Math.max(throttledUntilMicros, context.getNowMicros())
                     + byteCount * 1_000_000L / context.getSettings().snapshotBytesPerSecond();
-            return throttledUntilMicros - nowMicros;
+            return throttledUntilMicros;
         }
 
         private void finish(CatchUpChunk chunk) {
+            timer.cancel();
             sessions.remove(id);
             attemptsByRange.remove(range.getIndex());
             context.count(chunk.isSnapshot() ? Event.CATCH_UP_FROM_SNAPSHOT : Event.CATCH_UP_FROM_JOURNAL);

@@ -197,7 +197,7 @@ public final class CatchUpSource {
                     });
         }
 
-        private void readRows(Consumer<List<Write>> consumer) {
+        private void readRows(Consumer<List<Write.Put>> consumer) {
             if (nextRowKey == null) {
                 consumer.accept(List.of());
                 return;
@@ -219,7 +219,7 @@ public final class CatchUpSource {
                         ? Keys.getSuccessor(page.rows().getLast().key())
                         : null;
                 consumer.accept(page.rows().stream()
-                        .<Write>map(row -> new Write.Put(row.key(), row.value()))
+                        .map(row -> new Write.Put(row.key(), row.value()))
                         .toList());
             });
         }

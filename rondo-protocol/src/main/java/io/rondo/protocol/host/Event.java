@@ -58,6 +58,8 @@ public enum Event {
     CATCH_UP_FROM_SNAPSHOT,
     /** Bytes of rows received in snapshots. */
     SNAPSHOT_BYTES,
+    /** Sorted files of snapshot rows that the row store took over. */
+    SNAPSHOT_FILE_INGESTED,
     /** Tokens whose rows a scrub compared with another replica's. */
     SCRUB_COMPARED,
     CHECKPOINT,

@@ -20,6 +20,14 @@ public interface RowStore {
      */
     void read(List<Span> spans, Consumer<List<Page>> callback);
 
+    /**
+     * Calls {@code onFlushed} later, once the writes up to {@code journalPosition} are durable and a replay would skip
+     * them. The caller requests the sync of every record appended so far.
+     */
+    void flush(long journalPosition, Runnable onFlushed);
+
+    RowFile createFile();
+
     /** Whether unwritten data is over its memory limit. The engine then refuses new writes and pauses catch-up. */
     boolean isBacklogged();
 }

@@ -25,7 +25,7 @@ public record CatchUpChunk(
         Bound watermark,
         List<Apply> outcomes,
         List<Apply> applied,
-        List<Write> rows,
+        List<Write.Put> rows,
         boolean isLast,
         Bound complete,
         int drainedEpoch)
@@ -55,7 +55,7 @@ public record CatchUpChunk(
                 TxnCodec.readBound(buffer),
                 Wire.readList(buffer, Apply::readFrom),
                 Wire.readList(buffer, Apply::readFrom),
-                Wire.readList(buffer, RowCodec::readWrite),
+                Wire.readList(buffer, input -> (Write.Put) RowCodec.readWrite(input)),
                 buffer.readBoolean(),
                 TxnCodec.readBound(buffer),
                 buffer.readInt());

@@ -101,8 +101,15 @@ final class JournalRecords {
         });
     }
 
-    void appendRows(List<Write> rows) {
-        writeRows(journal.append(buffer -> Wire.writeList(buffer.writeByte(ROWS), rows, RowCodec::writeWrite)), rows);
+    long appendRows(List<Write> rows) {
+        long position = journal.append(buffer -> Wire.writeList(buffer.writeByte(ROWS), rows, RowCodec::writeWrite));
+        writeRows(position, rows);
+        return position;
+    }
+
+    /** Its replay need not set the position: a replayed range is erased again before a file is ingested. */
+    void appendErasure(RangeState range) {
+        tables.erasurePositions[range.index] = appendRows(tables.createErasure(range));
     }
 
     void appendDrop(RangeState range) {
@@ -193,6 +200,7 @@ final class JournalRecords {
 
     private void dropRange(long position, RangeState range) {
         tables.dropRange(range);
+        tables.erasurePositions[range.index] = position;
         writeRows(position, tables.createErasure(range));
     }
 

@@ -41,6 +41,8 @@ public final class RangeState {
     long oldestPosition = ReplicaState.NO_POSITION;
     long statusPosition;
     boolean isDropped;
+    /** Created by this process, and not copied into since. */
+    boolean isNew;
 
     RangeState(int index) {
         this.index = index;

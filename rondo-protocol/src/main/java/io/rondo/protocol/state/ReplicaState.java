@@ -3,6 +3,7 @@ package io.rondo.protocol.state;
 import static io.rondo.protocol.Invariants.checkState;
 
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.ring.Placement;
@@ -236,6 +237,7 @@ public final class ReplicaState {
         range.fenceEpoch = placement.epoch();
         range.hasRows = placement.epoch() == 1 && placement.source().contains(context.getNodeId());
         range.drainedEpoch = range.hasRows ? 1 : 0;
+        range.isNew = true;
         range.statusPosition = records.appendRange(range);
     }
 
@@ -308,13 +310,33 @@ public final class ReplicaState {
 
     // Catch-up
 
-    public void startCopy(RangeState range, boolean isSnapshot) {
+    /** Files must wait for the flush of an erasure, so a range that is known to be empty is not erased for them. */
+    public void startCopy(RangeState range, boolean isSnapshot, boolean usesFiles) {
+        boolean isEmpty = range.isNew && !range.hasRows;
+        range.isNew = false;
         range.copyCount++;
-        if (isSnapshot) {
+        if (isSnapshot && !(usesFiles && isEmpty)) {
             range.hasRows = false;
             records.appendRange(range);
-            records.appendRows(tables.createErasure(range));
+            records.appendErasure(range);
         }
+    }
+
+    /** Waits until no replay can repeat an erasure of {@code range}, which would delete the rows of ingested files. */
+    public void flushErasure(RangeState range, Runnable onFlushed) {
+        long position = tables.erasurePositions[range.index];
+        if (position == 0) {
+            onFlushed.run();
+        } else {
+            context.getHost().rowStore().flush(position, onFlushed);
+            context.getHost().journal().requestSync();
+        }
+    }
+
+    /** Adds rows of a snapshot, after the record that says that the range is incomplete without them. */
+    public void ingestRows(RangeState range, RowFile file, Runnable onDurable) {
+        file.ingest(records.appendRange(range), onDurable);
+        context.getHost().journal().requestSync();
     }
 
     /** Writes an outcome that the source of a copy has applied, whatever this replica had. */
@@ -322,11 +344,9 @@ public final class ReplicaState {
         tables.markApplied(range, apply, records.appendApplied(apply));
     }
 
-    /** Writes rows of a snapshot, and returns their size in bytes. */
-    public int copyRows(List<Write> rows) {
-        long startPosition = context.getHost().journal().getEndPosition();
-        records.appendRows(rows);
-        return (int) (context.getHost().journal().getEndPosition() - startPosition);
+    /** Writes rows of a snapshot through the journal. */
+    public void copyRows(List<Write.Put> rows) {
+        records.appendRows(List.copyOf(rows));
     }
 
     // Checkpoints

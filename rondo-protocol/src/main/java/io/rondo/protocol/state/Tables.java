@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Tables {
     final Ranges ranges;
     final @Nullable RangeState[] rangesByIndex;
+    /** By range index, the journal position of the last erasure that a replay may repeat, or 0. */
+    final long[] erasurePositions;
+
     final List<RangeState> heldRanges = new ArrayList<>();
     final Long2ObjectMap<TokenState> tokens = new Long2ObjectOpenHashMap<>();
     final TxnIndex txns = new TxnIndex();
@@ -30,6 +33,7 @@ final class Tables {
     Tables(Ranges ranges) {
         this.ranges = ranges;
         this.rangesByIndex = new RangeState[ranges.getCount()];
+        this.erasurePositions = new long[ranges.getCount()];
     }
 
     RangeState getOrCreateRange(int index) {

@@ -41,7 +41,7 @@ public final class EngineLoop {
                 environment.random().split(),
                 this::send,
                 storage.getJournal(loopIndex),
-                new SimulatedRowStore(process, loopIndex),
+                new SimulatedRowStore(process, storage, loopIndex),
                 context.commandDecoder(),
                 context.topologyRequests(),
                 process.getMachine()::getSchemaFence,

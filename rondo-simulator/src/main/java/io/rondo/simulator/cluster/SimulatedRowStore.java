@@ -1,5 +1,6 @@
 package io.rondo.simulator.cluster;
 
+import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -13,10 +14,12 @@ import java.util.function.Consumer;
 final class SimulatedRowStore implements RowStore {
     private final NodeProcess process;
     private final Environment environment;
+    private final NodeStorage storage;
     private final int loopIndex;
     private final RowTable table;
 
-    SimulatedRowStore(NodeProcess process, int loopIndex) {
+    SimulatedRowStore(NodeProcess process, NodeStorage storage, int loopIndex) {
+        this.storage = storage;
         this.process = process;
         this.environment = process.getCluster().getEnvironment();
         this.loopIndex = loopIndex;
@@ -36,9 +39,48 @@ final class SimulatedRowStore implements RowStore {
         }
         process.schedule(drawDelayMicros(), () -> {
             List<Page> pages = readPages(spans);
-            process.schedule(
-                    drawDelayMicros(), () -> process.getLoops().get(loopIndex).execute(_ -> callback.accept(pages)));
+            runLater(() -> callback.accept(pages));
         });
+    }
+
+    @Override
+    public void flush(long journalPosition, Runnable onFlushed) {
+        table.closePosition(journalPosition);
+        runLater(() -> awaitFlush(journalPosition, onFlushed));
+    }
+
+    @Override
+    public RowFile createFile() {
+        return new SimulatedRowFile(this);
+    }
+
+    void ingest(long journalPosition, List<Write> rows, Runnable onDurable) {
+        table.write(journalPosition, rows);
+        runLater(() -> awaitIngestion(journalPosition, rows, onDurable));
+    }
+
+    /** Runs {@code task} on the event loop after a random delay. */
+    void runLater(Runnable task) {
+        process.schedule(
+                drawDelayMicros(), () -> process.getLoops().get(loopIndex).execute(_ -> task.run()));
+    }
+
+    private void awaitFlush(long journalPosition, Runnable onFlushed) {
+        if (table.getFlushedPosition() > journalPosition) {
+            onFlushed.run();
+        } else {
+            storage.requestFlush();
+            runLater(() -> awaitFlush(journalPosition, onFlushed));
+        }
+    }
+
+    private void awaitIngestion(long journalPosition, List<Write> rows, Runnable onDurable) {
+        if (storage.getJournal(loopIndex).getSyncedPosition() > journalPosition) {
+            table.persistOutOfOrder(journalPosition, rows);
+            runLater(onDurable);
+        } else {
+            runLater(() -> awaitIngestion(journalPosition, rows, onDurable));
+        }
     }
 
     @Override

@@ -36,6 +36,22 @@ public final class RowTable {
         }
     }
 
+    /** Lets the next flush pass {@code journalPosition}, so that a replay skips its writes. */
+    public void closePosition(long journalPosition) {
+        write(Math.max(journalPosition + 1, Math.max(writtenPosition, flushedPosition)), List.of());
+    }
+
+    public long getFlushedPosition() {
+        return flushedPosition;
+    }
+
+    /** Makes the rows written at {@code journalPosition} durable ahead of earlier writes, as an ingested file is. */
+    public void persistOutOfOrder(long journalPosition, List<Write> writes) {
+        if (flushedPosition < journalPosition) {
+            writes.forEach(write -> write.applyTo(flushedRows));
+        }
+    }
+
     /** Makes the writes below {@code syncedPosition} durable. */
     public void flush(long syncedPosition) {
         while (getUnflushedPosition() < syncedPosition) {

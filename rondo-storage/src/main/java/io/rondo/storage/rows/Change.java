@@ -1,15 +1,23 @@
 package io.rondo.storage.rows;
 
 import io.rondo.protocol.row.Write;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes of one {@code RowStore.write} call.
  *
  * @param sequence counts the changes of a loop, across restarts
+ * @param file a finished {@link SortedFile} that the database ingests
  * @param sizeBytes an estimate of the heap memory that the change retains
  */
-record Change(long sequence, long journalPosition, List<Write> writes, long sizeBytes) {
+record Change(
+        long sequence,
+        long journalPosition,
+        List<Write> writes,
+        @Nullable Path file,
+        long sizeBytes) {
     /** The size of the objects around each key and value. */
     private static final int WRITE_OVERHEAD_BYTES = 192;
 
@@ -21,6 +29,6 @@ record Change(long sequence, long journalPosition, List<Write> writes, long size
                 sizeBytes += put.value().length;
             }
         }
-        return new Change(sequence, journalPosition, List.copyOf(writes), sizeBytes);
+        return new Change(sequence, journalPosition, List.copyOf(writes), null, sizeBytes);
     }
 }

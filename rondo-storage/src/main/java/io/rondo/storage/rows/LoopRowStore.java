@@ -1,14 +1,17 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's view of the {@link SharedRowStore}. A change stays in the overlay until the database holds it and
@@ -23,6 +26,7 @@ public final class LoopRowStore implements RowStore {
     private final Overlay overlay = new Overlay();
     private final RowCache cache;
     private final RowReader reader;
+    private final RowImporter importer;
 
     /** The changes in the overlay, oldest first. */
     private final ArrayDeque<Change> changes = new ArrayDeque<>();
@@ -40,6 +44,7 @@ public final class LoopRowStore implements RowStore {
         queue = new ChangeQueue(lastSequence);
         cache = new RowCache(options.rowCacheBytes(), host::executeScan);
         reader = new RowReader(database, host, loopIndex, overlay, cache, queue, this::trimOverlay);
+        importer = new RowImporter(database, host, loopIndex, cache, this::addEmptyChange);
     }
 
     @Override
@@ -87,6 +92,25 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
+    public void flush(long journalPosition, Runnable onFlushed) {
+        importer.flush(journalPosition, onFlushed);
+    }
+
+    @Override
+    public RowFile createFile() {
+        return importer.createFile();
+    }
+
+    private long addEmptyChange(long journalPosition, @Nullable Path file) {
+        lastPosition = Math.max(journalPosition, Math.max(lastPosition, recoveredPosition));
+        Change change = new Change(++lastSequence, lastPosition, List.of(), file, 0);
+        changes.add(change);
+        queue.add(change);
+        host.requestBatch();
+        return change.sequence();
+    }
+
+    @Override
     public boolean isBacklogged() {
         return backlogBytes.getPlain() > maxBacklogBytes;
     }
@@ -103,6 +127,7 @@ public final class LoopRowStore implements RowStore {
             byteCount -= changes.removeFirst().sizeBytes();
         }
         backlogBytes.setRelease(byteCount);
+        importer.onTrimmed(sequence);
     }
 
     /** The journal position of the last write that the database held when it was opened. */

@@ -143,6 +143,10 @@ final class RowCache implements AutoCloseable {
         cached.markLarge();
     }
 
+    void removeTokens(long firstToken, long lastToken) {
+        arena.removeBlocks(firstToken, lastToken);
+    }
+
     /** Loads a token once for consecutive writes that leave its block's layout unchanged. */
     void apply(List<Write> writes) {
         boolean isLoaded = false;

@@ -8,20 +8,25 @@ import io.rondo.storage.CorruptStorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Holder;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -41,7 +46,12 @@ final class RowDatabase implements AutoCloseable {
     private final ReadOptions readOptions = new ReadOptions();
     private final ReadOptions flushedReadOptions = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
 
-    private RowDatabase(DatabaseOptions options, RocksDB database) {
+    private final EnvOptions fileOptions = new EnvOptions().setBytesPerSync(1 << 20);
+    private final Path importDirectory;
+    private final AtomicLong importCount = new AtomicLong();
+
+    private RowDatabase(DatabaseOptions options, RocksDB database, Path importDirectory) {
+        this.importDirectory = importDirectory;
         this.options = options;
         this.database = database;
     }
@@ -56,13 +66,15 @@ final class RowDatabase implements AutoCloseable {
         try {
             database = new RowDatabase(
                     options,
-                    RocksDB.open(options.getOptions(), storeOptions.directory().toString()));
+                    RocksDB.open(options.getOptions(), storeOptions.directory().toString()),
+                    storeOptions.directory().resolve("import"));
         } catch (RocksDBException e) {
             options.close();
             throw translateException(e);
         }
         try {
             database.checkFormatVersion();
+            database.deleteImports();
             return database;
         } catch (IOException e) {
             database.close();
@@ -92,6 +104,15 @@ final class RowDatabase implements AutoCloseable {
             }
         } catch (RocksDBException e) {
             throw translateException(e);
+        }
+    }
+
+    /** Deletes the files of the copies that the last process left unfinished. */
+    private void deleteImports() throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(Files.createDirectories(importDirectory))) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
         }
     }
 
@@ -165,6 +186,32 @@ final class RowDatabase implements AutoCloseable {
         }
     }
 
+    Path createImportPath() {
+        return importDirectory.resolve(importCount.incrementAndGet() + ".sst");
+    }
+
+    SstFileWriter createFileWriter() {
+        return new SstFileWriter(fileOptions, options.getOptions());
+    }
+
+    /** Moves finished files into the database, durably. It first flushes a memtable that has keys within their bounds. */
+    void ingestFiles(List<Path> files) throws IOException {
+        try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
+            database.ingestExternalFile(
+                    files.stream().map(Path::toString).toList(),
+                    ingestOptions.setMoveFiles(true).setSnapshotConsistency(false));
+        } catch (RocksDBException e) {
+            throw translateException(e);
+        }
+    }
+
+    /** Waits until the flushed watermark of a loop is above {@code journalPosition}. Concurrent callers share a flush. */
+    synchronized void flushBeyond(int loopIndex, long journalPosition) throws IOException {
+        if (readFlushedWatermark(loopIndex).journalPosition() <= journalPosition) {
+            flush(true);
+        }
+    }
+
     /** Starts to flush the memtable, unless a flush is in progress. */
     void requestFlush() throws IOException {
         if (getProperty("rocksdb.num-immutable-mem-table") == 0) {
@@ -192,7 +239,7 @@ final class RowDatabase implements AutoCloseable {
         return exception.getStatus() != null && exception.getStatus().getCode() == code;
     }
 
-    private static IOException translateException(RocksDBException exception) {
+    static IOException translateException(RocksDBException exception) {
         return hasCode(exception, Status.Code.Corruption)
                 ? new CorruptStorageException("the row store is damaged: " + exception.getMessage(), exception)
                 : new IOException("the row store failed: " + exception.getMessage(), exception);
@@ -205,6 +252,7 @@ final class RowDatabase implements AutoCloseable {
         flushedReadOptions.close();
         readOptions.close();
         writeOptions.close();
+        fileOptions.close();
         options.close();
     }
 

@@ -13,6 +13,9 @@ public interface RowStoreHost {
     /** Runs a slow task, such as a disk read of many tokens. */
     void executeScan(Runnable task);
 
+    /** Runs a task that writes a sorted file or waits for a flush. Reads must not wait behind it. */
+    void executeImport(Runnable task);
+
     /** Queues {@code task} for an event loop. */
     void executeOnLoop(int loopIndex, Runnable task);
 

@@ -3,6 +3,7 @@ package io.rondo.storage.rows;
 import io.rondo.protocol.row.Keys;
 import io.rondo.storage.journal.FlushTracker;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.WriteBatch;
@@ -75,6 +76,7 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
             return false;
         }
         try {
+            ingestFiles(changesByLoop);
             encodeRows(batch);
             encodeWatermarks(changesByLoop);
             try (WriteBatch writeBatch = encoder.build()) {
@@ -96,6 +98,21 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
             }
         }
         return hasMoreChanges;
+    }
+
+    /** Files go first, so that later writes of the same batch replace their rows. */
+    private void ingestFiles(List<List<Change>> changesByLoop) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (List<Change> changes : changesByLoop) {
+            for (Change change : changes) {
+                if (change.file() != null) {
+                    files.add(change.file());
+                }
+            }
+        }
+        if (!files.isEmpty()) {
+            database.ingestFiles(files);
+        }
     }
 
     private void encodeRows(Overlay batch) throws IOException {

@@ -87,6 +87,11 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
     }
 
     @Override
+    public void executeImport(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
     public void executeOnLoop(int loopIndex, Runnable task) {
         tasks.add(task);
     }

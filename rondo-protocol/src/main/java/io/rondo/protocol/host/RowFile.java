@@ -1,0 +1,25 @@
+package io.rondo.protocol.host;
+
+import io.rondo.protocol.row.Write;
+import java.util.List;
+
+/**
+ * Sorted rows that enter the {@link RowStore} as one file, without a journal record. No method blocks. Each callback runs
+ * later on the event loop, and until then only {@link #discard} may be called.
+ */
+public interface RowFile {
+    /** Adds at least one row. All keys of a file ascend. */
+    void append(List<Write.Put> rows, Runnable onWritten);
+
+    void finish(Runnable onFinished);
+
+    /**
+     * Adds the finished file to the store, once the journal has synced the record at {@code journalPosition}. Later
+     * writes take effect after it. An earlier write that is not {@linkplain RowStore#flush flushed} may take effect
+     * before or after it. No read of the file's tokens may start until {@code onDurable} runs.
+     */
+    void ingest(long journalPosition, Runnable onDurable);
+
+    /** Deletes the file, instead of {@link #ingest}. A pending callback may still run. */
+    void discard();
+}

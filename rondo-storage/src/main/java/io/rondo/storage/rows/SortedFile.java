@@ -1,0 +1,87 @@
+package io.rondo.storage.rows;
+
+import io.rondo.protocol.host.RowFile;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Write;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+
+/** A file in RocksDB's table format, with block checksums. The methods of the event loop hand the I/O to other threads. */
+final class SortedFile implements RowFile {
+    private final RowDatabase database;
+    private final RowImporter importer;
+    private final Path path;
+    private long firstToken = Long.MAX_VALUE;
+    private long lastToken;
+
+    /** Guarded by {@code this}, like {@code isDiscarded}, because a discard can overtake another task. */
+    private @Nullable SstFileWriter writer;
+
+    private boolean isDiscarded;
+
+    SortedFile(RowDatabase database, RowImporter importer) {
+        this.database = database;
+        this.importer = importer;
+        this.path = database.createImportPath();
+    }
+
+    @Override
+    public void append(List<Write.Put> rows, Runnable onWritten) {
+        firstToken = Math.min(firstToken, Keys.getToken(rows.getFirst().key()));
+        lastToken = Keys.getToken(rows.getLast().key());
+        importer.execute(() -> writeRows(rows), onWritten);
+    }
+
+    @Override
+    public void finish(Runnable onFinished) {
+        importer.execute(this::finishFile, onFinished);
+    }
+
+    @Override
+    public void ingest(long journalPosition, Runnable onDurable) {
+        importer.ingest(journalPosition, path, firstToken, lastToken, onDurable);
+    }
+
+    @Override
+    public void discard() {
+        importer.execute(this::deleteFile, () -> {});
+    }
+
+    private synchronized void writeRows(List<Write.Put> rows) throws RocksDBException {
+        if (isDiscarded) {
+            return;
+        }
+        if (writer == null) {
+            writer = database.createFileWriter();
+            writer.open(path.toString());
+        }
+        for (Write.Put row : rows) {
+            writer.put(row.key(), row.value());
+        }
+    }
+
+    private synchronized void finishFile() throws RocksDBException {
+        if (writer != null) {
+            writer.finish();
+            closeWriter();
+        }
+    }
+
+    private synchronized void deleteFile() throws IOException {
+        isDiscarded = true;
+        closeWriter();
+        Files.deleteIfExists(path);
+    }
+
+    private void closeWriter() {
+        if (writer != null) {
+            writer.close();
+            writer = null;
+        }
+    }
+}

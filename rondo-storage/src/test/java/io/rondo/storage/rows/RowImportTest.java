@@ -1,0 +1,111 @@
+package io.rondo.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.host.RowFile;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RowImportTest {
+    private static final Write ERASURE = new Write.DeleteInterval(Keys.getTokenStart(0), Keys.getTokenEnd(100));
+
+    @TempDir
+    private Path directory;
+
+    private final List<String> callbacks = new ArrayList<>();
+    private RowStoreFixture fixture;
+
+    @BeforeEach
+    void openStore() throws IOException {
+        fixture = new RowStoreFixture(directory);
+    }
+
+    @AfterEach
+    void closeStore() {
+        fixture.close();
+    }
+
+    @Test
+    void fileWaitsForTheJournalReplacesCachedRowsAndSurvivesACrash() throws IOException {
+        assertThat(readValues(1)).isEmpty();
+        createFinishedFile(1, 2).ingest(10, () -> callbacks.add("durable"));
+        fixture.syncedPosition = 10;
+        fixture.store.writeBatch();
+        fixture.runTasks();
+        assertThat(callbacks).isEmpty();
+
+        fixture.drainWrites();
+        assertThat(callbacks).containsExactly("durable");
+        assertThat(readValues(1)).containsExactly((byte) 1);
+        fixture.crash();
+        assertThat(readValues(2)).containsExactly((byte) 2);
+    }
+
+    @Test
+    void laterErasureInTheSameBatchDeletesTheFile() {
+        createFinishedFile(1, 2).ingest(10, () -> {});
+        fixture.getLoop().write(20, List.of(ERASURE));
+        fixture.drainWrites();
+        assertThat(readValues(1)).isEmpty();
+    }
+
+    @Test
+    void replaySkipsAFlushedErasure() throws IOException {
+        fixture.getLoop().write(10, List.of(ERASURE));
+        fixture.getLoop().flush(10, () -> callbacks.add("flushed"));
+        fixture.drainWrites();
+        assertThat(callbacks).containsExactly("flushed");
+        createFinishedFile(1).ingest(20, () -> {});
+        fixture.drainWrites();
+
+        fixture.crash();
+        fixture.isReplaying = true;
+        fixture.getLoop().write(10, List.of(ERASURE));
+        assertThat(readValues(1)).containsExactly((byte) 1);
+    }
+
+    @Test
+    void discardedAndAbandonedFilesAreDeleted() throws IOException {
+        RowFile overtaken = fixture.getLoop().createFile();
+        overtaken.append(createRows(1), () -> {});
+        overtaken.discard();
+        fixture.tasks.removeLast().run();
+        createFinishedFile(2).discard();
+        fixture.runTasks();
+        assertThat(directory.resolve("import")).isEmptyDirectory();
+
+        createFinishedFile(3);
+        assertThat(directory.resolve("import")).isNotEmptyDirectory();
+        fixture.crash();
+        assertThat(directory.resolve("import")).isEmptyDirectory();
+    }
+
+    private RowFile createFinishedFile(long... tokens) {
+        RowFile file = fixture.getLoop().createFile();
+        file.append(createRows(tokens), () -> file.finish(() -> {}));
+        fixture.runTasks();
+        return file;
+    }
+
+    private static List<Write.Put> createRows(long... tokens) {
+        return LongStream.of(tokens)
+                .mapToObj(token -> new Write.Put(Keys.allocate(token, 1), new byte[] {(byte) token}))
+                .toList();
+    }
+
+    private List<Byte> readValues(long token) {
+        return fixture.readPage(Span.ofInterval(Keys.getTokenStart(token), Keys.getTokenEnd(token))).rows().stream()
+                .map(row -> row.value()[0])
+                .toList();
+    }
+}
