@@ -40,9 +40,19 @@ final class Frames {
         return (int) checksum.getValue();
     }
 
-    /** The checksum of the frame that starts at index 0 of the heap buffer {@code frame}. */
+    /**
+     * The checksum of the frame that starts at index 0 of the heap buffer {@code frame}. It depends on the salt, or a
+     * write that is torn just after the salt would validate the old frame behind it.
+     */
     static int computeFrameChecksum(ByteBuffer frame, int frameLength) {
-        return computeChecksum(frame.array(), frame.arrayOffset() + LENGTH_OFFSET, frameLength - LENGTH_OFFSET);
+        return computeChecksum(frame.array(), frame.arrayOffset() + LENGTH_OFFSET, frameLength - LENGTH_OFFSET)
+                ^ frame.getInt(0);
+    }
+
+    /** Also accepts the checksum without the salt, which release 0.1.0 wrote. */
+    static boolean hasValidChecksum(ByteBuffer frame, int frameLength) {
+        int difference = frame.getInt(CHECKSUM_OFFSET) ^ computeFrameChecksum(frame, frameLength);
+        return difference == 0 || difference == frame.getInt(0);
     }
 
     /** The number of record bytes that all loops have ever appended below {@code endPositions}. */

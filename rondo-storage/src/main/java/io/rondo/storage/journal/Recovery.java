@@ -132,7 +132,7 @@ final class Recovery {
             return null;
         }
         ByteBuffer frame = reader.read(offset, length);
-        return frame.getInt(Frames.CHECKSUM_OFFSET) == Frames.computeFrameChecksum(frame, length) ? frame : null;
+        return Frames.hasValidChecksum(frame, length) ? frame : null;
     }
 
     private static long[] findEndPositions(Manifest manifest, List<Segment> segments) throws CorruptStorageException {

@@ -30,6 +30,25 @@ class JournalRecoveryTest {
         assertThat(replayAfterTornAppend(_ -> true)).containsExactly("synced", TORN_RECORD, "next");
     }
 
+    @Test
+    void newSaltBeforeAnOldFrameIsATornWrite() throws IOException {
+        JournalFixture fixture = new JournalFixture();
+        long endPosition = 0;
+        // Frames of equal length start at the offsets of the old ones in a recycled segment.
+        for (int i = 0; i < 20; i++) {
+            fixture.releaseAll(0);
+            fixture.appendAndSync(0, "o".repeat(100));
+            endPosition = fixture.getLoop(0).getEndPosition();
+        }
+        fixture.append(0, "t".repeat(100));
+        assertThat(fixture.journal.writeFrame()).isTrue();
+        fixture.directory.crash(index -> index < Long.BYTES);
+        fixture.reopen();
+
+        assertThat(fixture.appendAndSync(0, "next")).isEqualTo(endPosition);
+        assertThat(fixture.replay(0).values()).containsOnly("o".repeat(100), "next");
+    }
+
     /** Tears a frame in a recycled segment, restarts, appends, and replays after a second crash. */
     private static List<String> replayAfterTornAppend(IntPredicate isPersisted) throws IOException {
         JournalFixture fixture = new JournalFixture();
