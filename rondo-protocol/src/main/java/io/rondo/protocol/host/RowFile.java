@@ -2,6 +2,7 @@ package io.rondo.protocol.host;
 
 import io.rondo.protocol.row.Write;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Sorted rows that enter the {@link RowStore} as one file, without a journal record. No method blocks. Each callback runs
@@ -17,8 +18,10 @@ public interface RowFile {
      * Adds the finished file to the store, once the journal has synced the record at {@code journalPosition}. Later
      * writes take effect after it. An earlier write that is not {@linkplain RowStore#flush flushed} may take effect
      * before or after it. No read of the file's tokens may start until {@code onDurable} runs.
+     *
+     * @param onDurable gets the argument for {@link RowStore#requireVersion}
      */
-    void ingest(long journalPosition, Runnable onDurable);
+    void ingest(long journalPosition, LongConsumer onDurable);
 
     /** Deletes the file, instead of {@link #ingest}. A pending callback may still run. */
     void discard();

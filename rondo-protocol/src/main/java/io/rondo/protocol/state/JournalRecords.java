@@ -39,6 +39,8 @@ final class JournalRecords {
     private static final int DROP = 6;
     /** The {@link RecoveryBounds} at a checkpoint. Later {@code TRANSACTION} records raise them. */
     private static final int RECOVERY_BOUNDS = 7;
+    /** The row store has ingested a file, which no replay can restore. */
+    private static final int INGESTION = 8;
 
     private final Journal journal;
     private final RowStore rowStore;
@@ -112,6 +114,10 @@ final class JournalRecords {
         tables.erasurePositions[range.index] = appendRows(tables.createErasure(range));
     }
 
+    void appendIngestion(long storeVersion) {
+        journal.append(buffer -> buffer.writeByte(INGESTION).writeLong(storeVersion));
+    }
+
     void appendDrop(RangeState range) {
         dropRange(journal.append(buffer -> buffer.writeByte(DROP).writeInt(range.index)), range);
     }
@@ -129,6 +135,7 @@ final class JournalRecords {
                 case APPLIED, RELOCATED -> replayApplied(position, Apply.readFrom(buffer), type == APPLIED);
                 case RANGE -> replayRange(buffer);
                 case ROWS -> writeRows(position, Wire.readList(buffer, RowCodec::readWrite));
+                case INGESTION -> rowStore.requireVersion(buffer.readLong());
                 case DROP -> dropRange(position, tables.getOrCreateRange(buffer.readInt()));
                 case RECOVERY_BOUNDS -> Wire.readList(buffer, TxnCodec::readId).forEach(tables.recoveryBounds::add);
                 default ->

@@ -335,7 +335,10 @@ public final class ReplicaState {
 
     /** Adds rows of a snapshot, after the record that says that the range is incomplete without them. */
     public void ingestRows(RangeState range, RowFile file, Runnable onDurable) {
-        file.ingest(records.appendRange(range), onDurable);
+        file.ingest(records.appendRange(range), version -> {
+            records.appendIngestion(version);
+            onDurable.run();
+        });
         context.getHost().journal().requestSync();
     }
 

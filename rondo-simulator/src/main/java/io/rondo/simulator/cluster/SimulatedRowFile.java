@@ -6,6 +6,7 @@ import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Invariant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** A file that holds the engine to the order of calls and keys that {@link RowFile} requires. */
 final class SimulatedRowFile implements RowFile {
@@ -41,7 +42,7 @@ final class SimulatedRowFile implements RowFile {
     }
 
     @Override
-    public void ingest(long journalPosition, Runnable onDurable) {
+    public void ingest(long journalPosition, LongConsumer onDurable) {
         changePhase(Phase.FINISHED, Phase.CLOSED);
         store.ingest(journalPosition, rows, onDurable);
     }

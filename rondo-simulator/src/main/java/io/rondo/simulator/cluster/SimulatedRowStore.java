@@ -9,6 +9,7 @@ import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.disk.RowTable;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** A row store that answers a read at once, or at a random instant with a later callback. */
 final class SimulatedRowStore implements RowStore {
@@ -54,7 +55,11 @@ final class SimulatedRowStore implements RowStore {
         return new SimulatedRowFile(this);
     }
 
-    void ingest(long journalPosition, List<Write> rows, Runnable onDurable) {
+    /** The simulated disk loses no durable file. */
+    @Override
+    public void requireVersion(long version) {}
+
+    void ingest(long journalPosition, List<Write> rows, LongConsumer onDurable) {
         table.write(journalPosition, rows);
         runLater(() -> awaitIngestion(journalPosition, rows, onDurable));
     }
@@ -74,10 +79,10 @@ final class SimulatedRowStore implements RowStore {
         }
     }
 
-    private void awaitIngestion(long journalPosition, List<Write> rows, Runnable onDurable) {
+    private void awaitIngestion(long journalPosition, List<Write> rows, LongConsumer onDurable) {
         if (storage.getJournal(loopIndex).getSyncedPosition() > journalPosition) {
             table.persistOutOfOrder(journalPosition, rows);
-            runLater(onDurable);
+            runLater(() -> onDurable.accept(journalPosition));
         } else {
             runLater(() -> awaitIngestion(journalPosition, rows, onDurable));
         }

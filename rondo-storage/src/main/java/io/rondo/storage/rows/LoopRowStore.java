@@ -101,6 +101,11 @@ public final class LoopRowStore implements RowStore {
         return importer.createFile();
     }
 
+    @Override
+    public void requireVersion(long version) {
+        importer.requireVersion(version);
+    }
+
     private long addEmptyChange(long journalPosition, @Nullable Path file) {
         lastPosition = Math.max(journalPosition, Math.max(lastPosition, recoveredPosition));
         Change change = new Change(++lastSequence, lastPosition, List.of(), file, 0);

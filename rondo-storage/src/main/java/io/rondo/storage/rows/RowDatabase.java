@@ -49,8 +49,11 @@ final class RowDatabase implements AutoCloseable {
     private final EnvOptions fileOptions = new EnvOptions().setBytesPerSync(1 << 20);
     private final Path importDirectory;
     private final AtomicLong importCount = new AtomicLong();
+    private final long recoveredVersion;
+    private volatile long ingestedVersion;
 
-    private RowDatabase(DatabaseOptions options, RocksDB database, Path importDirectory) {
+    private RowDatabase(DatabaseOptions options, RocksDB database, Path importDirectory) throws RocksDBException {
+        this.recoveredVersion = findHighestFileNumber(database);
         this.importDirectory = importDirectory;
         this.options = options;
         this.database = database;
@@ -197,12 +200,36 @@ final class RowDatabase implements AutoCloseable {
     /** Moves finished files into the database, durably. It first flushes a memtable that has keys within their bounds. */
     void ingestFiles(List<Path> files) throws IOException {
         try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
+            long version = findHighestFileNumber(database) + 1;
             database.ingestExternalFile(
                     files.stream().map(Path::toString).toList(),
                     ingestOptions.setMoveFiles(true).setSnapshotConsistency(false));
+            ingestedVersion = version;
         } catch (RocksDBException e) {
             throw translateException(e);
         }
+    }
+
+    /**
+     * A file number that the database holds or exceeds from the last ingestion on: compaction raises the numbers, and a
+     * deletion is flushed to a later file with the watermarks, which are never deleted.
+     */
+    long getIngestedVersion() {
+        return ingestedVersion;
+    }
+
+    /** The highest file number at the time of opening. RocksDB itself accepts a manifest that has lost its end. */
+    long getRecoveredVersion() {
+        return recoveredVersion;
+    }
+
+    /** Names have the form {@code /000123.sst}. */
+    private static long findHighestFileNumber(RocksDB database) throws RocksDBException {
+        return database.getLiveFiles(false).files.stream()
+                .filter(name -> name.endsWith(".sst"))
+                .mapToLong(name -> Long.parseLong(name, 1, name.length() - ".sst".length(), 10))
+                .max()
+                .orElse(0);
     }
 
     /** Waits until the flushed watermark of a loop is above {@code journalPosition}. Concurrent callers share a flush. */

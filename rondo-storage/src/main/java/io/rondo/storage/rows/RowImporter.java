@@ -1,8 +1,11 @@
 package io.rondo.storage.rows;
 
+import io.rondo.storage.CorruptStorageException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -48,11 +51,19 @@ final class RowImporter {
                 () -> execute(() -> database.flushBeyond(loopIndex, journalPosition), onFlushed)));
     }
 
-    void ingest(long journalPosition, Path file, long firstToken, long lastToken, Runnable onDurable) {
+    void ingest(long journalPosition, Path file, long firstToken, long lastToken, LongConsumer onDurable) {
         waiters.add(new Waiter(sink.addChange(journalPosition, file), () -> {
             cache.removeTokens(firstToken, lastToken);
-            onDurable.run();
+            onDurable.accept(database.getIngestedVersion());
         }));
+    }
+
+    void requireVersion(long version) {
+        if (database.getRecoveredVersion() < version) {
+            throw new UncheckedIOException(
+                    new CorruptStorageException("the row store ends at file %d, but had ingested file %d or a later one"
+                            .formatted(database.getRecoveredVersion(), version)));
+        }
     }
 
     /** The database holds the changes up to {@code sequence}, and no read that began before can still fill the cache. */

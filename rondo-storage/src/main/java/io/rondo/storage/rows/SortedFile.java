@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
@@ -43,7 +44,7 @@ final class SortedFile implements RowFile {
     }
 
     @Override
-    public void ingest(long journalPosition, Runnable onDurable) {
+    public void ingest(long journalPosition, LongConsumer onDurable) {
         importer.ingest(journalPosition, path, firstToken, lastToken, onDurable);
     }
 

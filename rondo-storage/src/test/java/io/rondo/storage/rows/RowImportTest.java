@@ -1,13 +1,18 @@
 package io.rondo.storage.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import io.rondo.storage.CorruptStorageException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -38,7 +43,7 @@ class RowImportTest {
     @Test
     void fileWaitsForTheJournalReplacesCachedRowsAndSurvivesACrash() throws IOException {
         assertThat(readValues(1)).isEmpty();
-        createFinishedFile(1, 2).ingest(10, () -> callbacks.add("durable"));
+        createFinishedFile(1, 2).ingest(10, _ -> callbacks.add("durable"));
         fixture.syncedPosition = 10;
         fixture.store.writeBatch();
         fixture.runTasks();
@@ -53,7 +58,7 @@ class RowImportTest {
 
     @Test
     void laterErasureInTheSameBatchDeletesTheFile() {
-        createFinishedFile(1, 2).ingest(10, () -> {});
+        createFinishedFile(1, 2).ingest(10, _ -> {});
         fixture.getLoop().write(20, List.of(ERASURE));
         fixture.drainWrites();
         assertThat(readValues(1)).isEmpty();
@@ -65,13 +70,32 @@ class RowImportTest {
         fixture.getLoop().flush(10, () -> callbacks.add("flushed"));
         fixture.drainWrites();
         assertThat(callbacks).containsExactly("flushed");
-        createFinishedFile(1).ingest(20, () -> {});
+        createFinishedFile(1).ingest(20, _ -> {});
         fixture.drainWrites();
 
         fixture.crash();
         fixture.isReplaying = true;
         fixture.getLoop().write(10, List.of(ERASURE));
         assertThat(readValues(1)).containsExactly((byte) 1);
+    }
+
+    @Test
+    void replayDetectsAManifestThatHasLostAnIngestion() throws IOException {
+        List<Long> versions = new ArrayList<>();
+        for (int token = 1; token <= 2; token++) {
+            createFinishedFile(token).ingest(token, versions::add);
+            fixture.drainWrites();
+        }
+        Path manifest =
+                directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+        try (FileChannel channel = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
+            channel.truncate(channel.size() - 1);
+        }
+        fixture.crash();
+
+        fixture.getLoop().requireVersion(versions.getFirst());
+        assertThatThrownBy(() -> fixture.getLoop().requireVersion(versions.getLast()))
+                .hasCauseInstanceOf(CorruptStorageException.class);
     }
 
     @Test
