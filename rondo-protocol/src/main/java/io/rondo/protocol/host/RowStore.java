@@ -21,10 +21,11 @@ public interface RowStore {
     void read(List<Span> spans, Consumer<List<Page>> callback);
 
     /**
-     * Calls {@code onFlushed} later, once the writes up to {@code journalPosition} are durable and a replay would skip
-     * them. The caller requests the sync of every record appended so far.
+     * Calls {@code onFlushed} later, once the writes up to {@code writePosition} are durable and a replay would skip them.
+     *
+     * @param journalPosition as in {@link #write}: that of a later record, whose sync the caller requests
      */
-    void flush(long journalPosition, Runnable onFlushed);
+    void flush(long writePosition, long journalPosition, Runnable onFlushed);
 
     RowFile createFile();
 

@@ -328,7 +328,7 @@ public final class ReplicaState {
         if (position == 0) {
             onFlushed.run();
         } else {
-            context.getHost().rowStore().flush(position, onFlushed);
+            context.getHost().rowStore().flush(position, records.appendRange(range), onFlushed);
             context.getHost().journal().requestSync();
         }
     }

@@ -45,9 +45,9 @@ final class SimulatedRowStore implements RowStore {
     }
 
     @Override
-    public void flush(long journalPosition, Runnable onFlushed) {
-        table.closePosition(journalPosition);
-        runLater(() -> awaitFlush(journalPosition, onFlushed));
+    public void flush(long writePosition, long journalPosition, Runnable onFlushed) {
+        table.write(journalPosition, List.of());
+        runLater(() -> awaitFlush(writePosition, onFlushed));
     }
 
     @Override

@@ -36,11 +36,6 @@ public final class RowTable {
         }
     }
 
-    /** Lets the next flush pass {@code journalPosition}, so that a replay skips its writes. */
-    public void closePosition(long journalPosition) {
-        write(Math.max(journalPosition + 1, Math.max(writtenPosition, flushedPosition)), List.of());
-    }
-
     public long getFlushedPosition() {
         return flushedPosition;
     }

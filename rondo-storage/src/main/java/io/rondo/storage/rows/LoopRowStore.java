@@ -92,8 +92,8 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
-    public void flush(long journalPosition, Runnable onFlushed) {
-        importer.flush(journalPosition, onFlushed);
+    public void flush(long writePosition, long journalPosition, Runnable onFlushed) {
+        importer.flush(writePosition, journalPosition, onFlushed);
     }
 
     @Override
@@ -107,7 +107,7 @@ public final class LoopRowStore implements RowStore {
     }
 
     private long addEmptyChange(long journalPosition, @Nullable Path file) {
-        lastPosition = Math.max(journalPosition, Math.max(lastPosition, recoveredPosition));
+        lastPosition = journalPosition;
         Change change = new Change(++lastSequence, lastPosition, List.of(), file, 0);
         changes.add(change);
         queue.add(change);

@@ -44,11 +44,11 @@ final class RowImporter {
         return new SortedFile(database, this);
     }
 
-    /** A replay repeats the writes at the watermark's own position, so the watermark must pass {@code journalPosition}. */
-    void flush(long journalPosition, Runnable onFlushed) {
+    /** A replay repeats the writes at the watermark's own position, so the watermark must pass {@code writePosition}. */
+    void flush(long writePosition, long journalPosition, Runnable onFlushed) {
         waiters.add(new Waiter(
-                sink.addChange(journalPosition + 1, null),
-                () -> execute(() -> database.flushBeyond(loopIndex, journalPosition), onFlushed)));
+                sink.addChange(journalPosition, null),
+                () -> execute(() -> database.flushBeyond(loopIndex, writePosition), onFlushed)));
     }
 
     void ingest(long journalPosition, Path file, long firstToken, long lastToken, LongConsumer onDurable) {

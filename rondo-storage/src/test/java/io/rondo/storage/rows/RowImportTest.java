@@ -9,10 +9,8 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.storage.CorruptStorageException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -67,7 +65,7 @@ class RowImportTest {
     @Test
     void replaySkipsAFlushedErasure() throws IOException {
         fixture.getLoop().write(10, List.of(ERASURE));
-        fixture.getLoop().flush(10, () -> callbacks.add("flushed"));
+        fixture.getLoop().flush(10, 15, () -> callbacks.add("flushed"));
         fixture.drainWrites();
         assertThat(callbacks).containsExactly("flushed");
         createFinishedFile(1).ingest(20, _ -> {});
@@ -82,16 +80,16 @@ class RowImportTest {
     @Test
     void replayDetectsAManifestThatHasLostAnIngestion() throws IOException {
         List<Long> versions = new ArrayList<>();
-        for (int token = 1; token <= 2; token++) {
-            createFinishedFile(token).ingest(token, versions::add);
-            fixture.drainWrites();
-        }
         Path manifest =
                 directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
-        try (FileChannel channel = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
-            channel.truncate(channel.size() - 1);
-        }
-        fixture.crash();
+        createFinishedFile(1).ingest(10, versions::add);
+        fixture.drainWrites();
+        byte[] olderManifest = Files.readAllBytes(manifest);
+        createFinishedFile(2).ingest(20, versions::add);
+        fixture.drainWrites();
+        fixture.close();
+        Files.write(manifest, olderManifest);
+        fixture.reopen();
 
         fixture.getLoop().requireVersion(versions.getFirst());
         assertThatThrownBy(() -> fixture.getLoop().requireVersion(versions.getLast()))

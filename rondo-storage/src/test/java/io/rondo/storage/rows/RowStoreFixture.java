@@ -29,6 +29,10 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
     /** Discards everything that is not flushed, and opens the store again. */
     void crash() throws IOException {
         store.close();
+        reopen();
+    }
+
+    void reopen() throws IOException {
         tasks.clear();
         store = SharedRowStore.open(options, this, false);
     }
