@@ -87,9 +87,15 @@ public final class ByteReader {
         return lengthPlusOne == 0 ? null : readRaw(lengthPlusOne - 1);
     }
 
+    /** Reads a number of elements. Each takes at least a byte, so the input bounds what the caller allocates. */
+    public int readCount() {
+        int count = readVarint();
+        Objects.checkFromIndexSize(offset, count, buffer.length);
+        return count;
+    }
+
     public <T> List<T> readList(Function<ByteReader, T> elementReader) {
-        int size = readVarint();
-        Objects.checkFromIndexSize(offset, size, buffer.length);
+        int size = readCount();
         List<T> elements = new ArrayList<>(size);
         for (int index = 0; index < size; index++) {
             elements.add(elementReader.apply(this));

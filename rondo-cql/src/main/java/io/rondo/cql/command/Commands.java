@@ -35,7 +35,7 @@ public final class Commands {
     }
 
     static int[] readIds(ByteReader reader) {
-        int[] ids = new int[reader.readVarint()];
+        int[] ids = new int[reader.readCount()];
         for (int index = 0; index < ids.length; index++) {
             ids[index] = reader.readVarint() + Cell.EXACT_CLUSTERING;
         }

@@ -80,7 +80,7 @@ public final class WriteCommand implements Command {
     }
 
     static WriteCommand read(ByteReader reader, byte[] encoded) {
-        long[] tokens = new long[reader.readVarint()];
+        long[] tokens = new long[reader.readCount()];
         Arrays.setAll(tokens, index -> reader.readLong());
         RequestId requestId = reader.readBoolean() ? new RequestId(reader.readRaw(RequestId.LENGTH)) : null;
         long fingerprint = requestId == null ? 0 : reader.readLong();
