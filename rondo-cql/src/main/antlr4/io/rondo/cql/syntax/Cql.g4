@@ -264,7 +264,7 @@ STATIC : 'static' ;
 STORAGE : 'storage' ;
 SUPERUSER : 'superuser' ;
 TABLE : 'table' ;
-TABLES : 'tables' ;
+TABLES : 'tables' | 'columnfamilies' ;
 THEN : 'then' ;
 TIMESTAMP : 'timestamp' ;
 TO : 'to' ;

@@ -15,7 +15,6 @@ import io.rondo.cql.syntax.DataStatement.Using;
 import io.rondo.cql.syntax.Statement.Describe;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.antlr.v4.runtime.misc.Interval;
 import org.jspecify.annotations.Nullable;
@@ -197,9 +196,14 @@ final class StatementBuilder {
 
     private static Describe buildDescribe(CqlParser.DescribeContext context) {
         if (context.list != null) {
-            String word = context.list.getText().toUpperCase(Locale.ROOT);
-            return new Describe(
-                    context.AGGREGATES() != null ? Describe.Target.FUNCTIONS : Describe.Target.valueOf(word), null);
+            Describe.Target target = switch (context.list.getType()) {
+                case CqlParser.CLUSTER -> Describe.Target.CLUSTER;
+                case CqlParser.KEYSPACES -> Describe.Target.KEYSPACES;
+                case CqlParser.TABLES -> Describe.Target.TABLES;
+                case CqlParser.TYPES -> Describe.Target.TYPES;
+                default -> Describe.Target.FUNCTIONS;
+            };
+            return new Describe(target, null);
         }
         if (context.SCHEMA() != null) {
             return new Describe(context.FULL() == null ? Describe.Target.SCHEMA : Describe.Target.FULL_SCHEMA, null);

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Recognizes the differences from Cassandra that docs/cql.md lists. */
 final class KnownDifferences {
@@ -54,6 +55,12 @@ final class KnownDifferences {
                 && cql.matches(".*WHERE (token.* AND token.*|token\\S* <= -9223372036854775808.*) AND p0 (=|IN) .*")) {
             return Optional.of("Cassandra gives token bounds another meaning when the key is also given");
         }
+        if (cassandra.error().isEmpty()
+                && cassandra.rows().isEmpty()
+                && cql.matches(".*WHERE token.* AND token.* AND p0 (=|IN) .*")
+                && rondo.message().equals("Key may not be empty")) {
+            return Optional.of("Rondo validates the key of an empty token range");
+        }
         if (!statement.isSelect()
                 && cassandra.error().isEmpty()
                 && cql.contains("IN ()")
@@ -79,11 +86,12 @@ final class KnownDifferences {
             return false;
         }
         String selector = filter.group(2) + (filter.group(3) == null ? "" : "[" + filter.group(4) + "]");
+        // Cassandra refuses a restriction on a clustering column if only static columns are selected.
         GeneratedStatement probe =
-                new GeneratedStatement("SELECT " + selector + " AS found" + filter.group(1) + " ALLOW FILTERING");
+                new GeneratedStatement("SELECT " + selector + " AS found, c0" + filter.group(1) + " ALLOW FILTERING");
         return cassandra.observe(probe, false, 0).rows().stream()
                 .anyMatch(row ->
-                        Set.of("[found:{}]", "[found:[]]", "[found:NULL]").contains(row));
+                        Stream.of("[found:{},", "[found:[],", "[found:NULL,").anyMatch(row::startsWith));
     }
 
     /** The rows without the quoted column names, plain or in JSON, that contain a literal of a user-defined type. */
