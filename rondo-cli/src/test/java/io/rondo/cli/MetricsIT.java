@@ -25,14 +25,14 @@ class MetricsIT {
     private static final Pattern METRIC_NAME = Pattern.compile("\\b(rondo|process|jvm)_[a-z_]+");
 
     @Test
-    void nodeExportsEveryMetricThatProjectNames(@TempDir Path directory) throws IOException {
+    void nodeExportsEveryMetricThatProjectNamesAndLogsSlowRequests(@TempDir Path directory) throws IOException {
         Set<String> names = new TreeSet<>();
         for (String file : List.of("docs/metrics.md", "packaging/alerts.yaml", "packaging/dashboard.json")) {
             String text = Files.readString(Path.of(System.getProperty("rondo.home"), file));
             METRIC_NAME.matcher(text).results().map(MatchResult::group).forEach(names::add);
         }
         try (TestCluster cluster = new TestCluster(directory)) {
-            cluster.start("--nodes 1");
+            cluster.start("--nodes 1 --set slow_request_ms=1");
             try (CqlSession session = cluster.connect(1)) {
                 Runnable check = () -> await().atMost(TestCluster.TIMEOUT)
                         .untilAsserted(() -> assertThat(scrape(cluster))
@@ -40,7 +40,13 @@ class MetricsIT {
                                 .containsPattern("rondo_transactions_total\\{path=\"fast\"} [1-9]"));
 
                 new Counters(session).runUnderLoad(session, check);
+                session.execute("CREATE KEYSPACE large WITH replication = {'class': 'NetworkTopologyStrategy'}");
+                session.execute("CREATE TABLE large.notes (k int PRIMARY KEY, note text)");
+                session.execute("INSERT INTO large.notes (k, note) VALUES (1, ?)", "secret".repeat(500_000));
             }
+            assertThat(cluster.readLog(1))
+                    .containsPattern("SlowRequests: kind=WRITE token=-?\\d+ latency_ms=\\d+ outcome=OK")
+                    .doesNotContain("secret");
         }
     }
 

@@ -111,6 +111,7 @@ class ShellIT {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             id,name,born/1,a,/x,b,          | line 3: column id: Cannot parse 'x'
+            id;name;born/1;a;               | add WITH DELIMITER = ';'
             id,name,born/1,a,/2,b,45293     | line 3: column born: the number 45293 is ambiguous
             id,name,born/1,a,/,b,           | line 3: the primary key column id is empty
             id,name,born/1,a,/2,b,,c        | line 3: expected 3 fields, but found 4

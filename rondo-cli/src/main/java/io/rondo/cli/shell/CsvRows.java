@@ -169,7 +169,16 @@ final class CsvRows implements AutoCloseable {
                         target.columns().stream().filter(column -> isHeading(heading, column)))
                 .findFirst()
                 .orElseThrow(() -> createError("the heading '%.100s' is none of the columns (%s); %s"
-                        .formatted(heading, CopyTarget.formatNames(target.columns()), LAYOUT_HINT)));
+                        .formatted(heading, CopyTarget.formatNames(target.columns()), suggestOption(heading))));
+    }
+
+    private static String suggestOption(String heading) {
+        if (heading.contains("\t")) {
+            return "the file seems to be separated by tabs; add WITH DELIMITER = '\\t'";
+        }
+        return heading.contains(";")
+                ? "the file seems to be separated by semicolons; add WITH DELIMITER = ';'"
+                : LAYOUT_HINT;
     }
 
     private void addColumn(ColumnMetadata column, int fieldIndex) {

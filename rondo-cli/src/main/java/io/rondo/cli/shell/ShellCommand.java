@@ -115,6 +115,8 @@ public final class ShellCommand implements Callable<Integer> {
                 .withKeyspace(keyspace == null ? null : CqlIdentifier.fromCql(keyspace))
                 .withConfigLoader(DriverConfigLoader.programmaticBuilder()
                         .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
+                        // Rondo ignores the level, but an export from Cassandra must not read a stale replica.
+                        .withString(DefaultDriverOption.REQUEST_CONSISTENCY, "LOCAL_QUORUM")
                         .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
                         .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, Duration.ofSeconds(timeoutSeconds))
                         .withDuration(DefaultDriverOption.METADATA_SCHEMA_WINDOW, Duration.ofMillis(1))
