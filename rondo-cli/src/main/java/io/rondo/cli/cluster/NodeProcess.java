@@ -1,5 +1,6 @@
 package io.rondo.cli.cluster;
 
+import io.rondo.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -38,7 +39,8 @@ final class NodeProcess {
     void start(ProcessBuilder builder) throws IOException {
         long pid = builder.start().pid();
         Files.writeString(startTicksFile, readStat(pid).map(Stat::startTicks).orElse(""));
-        Files.writeString(pidFile, pid + "\n");
+        // Another command may read the file at any time.
+        DurableFiles.write(pidFile, (pid + "\n").getBytes(StandardCharsets.US_ASCII));
     }
 
     /** The PID, if the process is running or paused. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Wrong and jumping clocks, which justify no failed request. */
 public final class ClockFaults {
@@ -13,14 +14,18 @@ public final class ClockFaults {
             List.of(Duration.ofMillis(300), Duration.ofSeconds(10), Duration.ofHours(1), Duration.ofDays(365));
     private static final int MAX_INDEPENDENT_OFFSET_MILLIS = 5000;
 
+    private static final List<Duration> RESTART_OFFSETS = List.of(Duration.ofHours(1), Duration.ofDays(365));
+
+    /** Longer than the time for which a restart excuses failed requests. */
+    private static final int HOLD_AFTER_RESTART_MILLIS = 5000;
+
     private ClockFaults() {}
 
     /** Sets the clock of one node or one zone ahead or behind, by up to a year, and lets it jump back. */
     public static void offsetClocks(FaultInjector injector, RandomGenerator random)
             throws IOException, InterruptedException {
         LocalCluster cluster = injector.getCluster();
-        long offsetMillis =
-                ZONE_OFFSETS.get(random.nextInt(ZONE_OFFSETS.size())).toMillis() * (random.nextBoolean() ? 1 : -1);
+        long offsetMillis = chooseOffsetMillis(ZONE_OFFSETS, random);
         Set<Integer> nodes = injector.chooseNodes(1, random);
         boolean wholeZone = random.nextBoolean();
         String selector = wholeZone ? "--zone" : "--node";
@@ -52,6 +57,56 @@ public final class ClockFaults {
                     }
                 },
                 () -> cluster.runCommand("skew", "--all", "--ms=0"));
+    }
+
+    /** Restarts a node or a zone while its clock is off by an hour or a year. */
+    public static void restartWithWrongClock(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
+        int zone = ProcessFaults.chooseZone(random);
+        Set<Integer> nodes = injector.reserveNodes(
+                random.nextBoolean() ? 1 : Integer.MAX_VALUE, node -> LocalCluster.getZone(node) == zone, random);
+        restartDuringSkew(injector, nodes, chooseOffsetMillis(RESTART_OFFSETS, random), nodes);
+    }
+
+    /** Restarts every node while the clocks of one zone are off by an hour or a year. */
+    public static void restartAllWithWrongZone(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
+        int zone = ProcessFaults.chooseZone(random);
+        Set<Integer> nodes = injector.reserveNodes(Integer.MAX_VALUE, _ -> true, random);
+        Set<Integer> skewed = nodes.stream()
+                .filter(node -> LocalCluster.getZone(node) == zone)
+                .collect(Collectors.toSet());
+        restartDuringSkew(injector, skewed, chooseOffsetMillis(RESTART_OFFSETS, random), nodes);
+    }
+
+    /** Restarts a node while the cluster's time slews toward clocks that have all jumped. */
+    public static void restartDuringSlew(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
+        restartDuringSkew(
+                injector,
+                injector.chooseNodes(Integer.MAX_VALUE, random),
+                chooseOffsetMillis(List.of(Duration.ofMillis(MAX_INDEPENDENT_OFFSET_MILLIS)), random),
+                injector.reserveNodes(1, _ -> true, random));
+    }
+
+    private static void restartDuringSkew(
+            FaultInjector injector, Set<Integer> skewed, long offsetMillis, Set<Integer> restarted)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = injector.getCluster();
+        injector.recordFault(
+                "skew by " + offsetMillis + " ms",
+                Fault.Effect.NONE,
+                skewed,
+                () -> cluster.runCommand("skew", "--node", skewed, "--ms=" + offsetMillis),
+                () -> {
+                    ProcessFaults.killNodes(injector, restarted, 0);
+                    Thread.sleep(HOLD_AFTER_RESTART_MILLIS);
+                },
+                () -> cluster.runCommand("skew", "--node", skewed, "--ms=0"));
+    }
+
+    private static long chooseOffsetMillis(List<Duration> offsets, RandomGenerator random) {
+        return offsets.get(random.nextInt(offsets.size())).toMillis() * (random.nextBoolean() ? 1 : -1);
     }
 
     private static void jumpZoneClock(LocalCluster cluster, RandomGenerator random) throws IOException {

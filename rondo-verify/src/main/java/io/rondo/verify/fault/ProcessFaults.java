@@ -106,7 +106,7 @@ public final class ProcessFaults {
         }
     }
 
-    private static void killNodes(FaultInjector injector, Set<Integer> nodes, int holdMillis)
+    static void killNodes(FaultInjector injector, Set<Integer> nodes, int holdMillis)
             throws IOException, InterruptedException {
         signalNodes(injector, "kill", "restart", nodes, holdMillis);
         injector.releaseNodes(nodes);

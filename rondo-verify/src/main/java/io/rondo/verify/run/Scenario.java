@@ -54,6 +54,11 @@ public record Scenario(
             concat(PARTITIONS, List.of(NetworkFaults::dropMessages, NetworkFaults::delayMessages));
     private static final List<FaultAction> CLOCKS =
             List.of(ClockFaults::offsetClocks, ClockFaults::offsetClocks, ClockFaults::jumpAllClocks);
+    private static final List<FaultAction> CLOCKS_WITH_RESTARTS = List.of(
+            ClockFaults::restartWithWrongClock,
+            ClockFaults::restartWithWrongClock,
+            ClockFaults::restartAllWithWrongZone,
+            ClockFaults::restartDuringSlew);
     private static final List<FaultAction> DISKS =
             List.of(DiskFaults::wipeDisk, DiskFaults::rollBackDisk, DiskFaults::corruptDisk);
     private static final List<FaultAction> LONG_ABSENCE = List.of(ProcessFaults::stopNodeForLong);
@@ -69,6 +74,7 @@ public record Scenario(
             createFixed("pause", 3, GENERAL, List.of(PAUSES)),
             createFixed("network", 3, GENERAL, List.of(NETWORK)),
             createFixed("skew", 4, WITH_EXPIRY, List.of(CLOCKS)),
+            createFixed("skew-restart", 6, WITH_EXPIRY, List.of(CLOCKS_WITH_RESTARTS)),
             new Scenario("disk", 3, GENERAL, List.of(DISKS), true, List.of()),
             new Scenario("corrupt", 3, GENERAL, List.of(List.of(DiskFaults::corruptDisk)), true, List.of()),
             new Scenario(
