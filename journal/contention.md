@@ -33,3 +33,18 @@ Peers were pinged every two timeouts, and the timeout moved an eighth of the way
 its limit of 500 ms, it needed tens of seconds to return, and every retry and recovery was that much slower. A peer that
 answers is now pinged every 20 ms while it is in use. With this and the longer count in flight, before the admission rule,
 the five failing `verify` seeds passed.
+
+## Commands that starve in different queues
+
+`verify --scenario trade --seed 2 --rate 1500` failed `AVAILABILITY` on a loaded machine and passed on an idle one. In a failing run, 123 of
+7,590 requests got `Overloaded` after waiting 1 s at the coordinator, while no range lacked a majority. Conflicting commands
+with different first tokens never shared a batch, so a coordinator served one queue per transaction. Once slow replicas made a
+transaction take about 100 ms, that was less than the offered load. The exemption added only one command.
+
+It is replaced by an overflow queue. A command that conflicts have held for 150 ms moves there, and all such commands form one
+transaction at a time. That adds as few links to the chain as the exemption did. In the simulated case above, of the last 2,000 writes:
+
+| | 500 µs per message: ok, messages of the run | 50 ms per sync: ok, messages of the run |
+|---|---|---|
+| One exempt command | 1,400; 194,656 | 1,863; 206,326 |
+| Overflow queue (chosen) | 2,000; 171,550 | 2,000; 108,966 |

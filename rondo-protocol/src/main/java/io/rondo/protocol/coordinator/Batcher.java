@@ -38,6 +38,9 @@ public final class Batcher {
     /** Bounds the replica's memory while barriers cannot pass. */
     private static final int MAX_TXNS_IN_MEMORY = 1 << 20;
 
+    /** A command moves to the overflow queue after the request timeout divided by this. */
+    private static final int OVERFLOW_DELAY_DIVISOR = 10;
+
     /** Commands wait while a token has this many overdue transactions, whose backlog they could only lengthen. */
     private static final int MAX_OVERDUE_TXNS = 4;
 
@@ -51,7 +54,12 @@ public final class Batcher {
      */
     private final Long2IntOpenHashMap sharedTokenCounts = new Long2IntOpenHashMap();
 
-    private @Nullable Request exemptRequest;
+    /**
+     * Takes the commands that conflicts have held back for long, whatever their tokens, into one transaction at a time. Two
+     * tokens that are always busy would otherwise starve a command on both, and slow replicas would serve one queue at a time.
+     */
+    private final TokenQueue overflow = new TokenQueue(0);
+
     private int requestCount;
 
     public Batcher(Context context, ReplicaState state, Coordinator coordinator) {
@@ -114,12 +122,12 @@ public final class Batcher {
         return null;
     }
 
-    /** Adds {@code change} to the counts of all but the first token of each command, which has its own queue. */
+    /** Adds {@code change} to the counts of the tokens of each command, except for the token of {@code queue}. */
     private void countSharedTokens(TokenQueue queue, List<Request> batch, int change) {
         for (int requestIndex = 0; requestIndex < batch.size(); requestIndex++) {
             long[] tokens = batch.get(requestIndex).command.getTokens();
             queue.sharingInFlightCount += tokens.length > 1 ? change : 0;
-            for (int index = 1; index < tokens.length; index++) {
+            for (int index = queue.isOverflow() ? 0 : 1; index < tokens.length; index++) {
                 if (sharedTokenCounts.addTo(tokens[index], change) + change == 0) {
                     sharedTokenCounts.remove(tokens[index]);
                 }
@@ -199,21 +207,27 @@ public final class Batcher {
             }
         }
 
-        /** Lets one command at a time ignore its conflicts, since two tokens that are always busy would starve it. */
-        private boolean grantExemption(Request request) {
-            long waitedMicros = context.getNowMicros() - request.arrivalMicros;
-            if (exemptRequest != null || waitedMicros < context.getSettings().requestTimeoutMicros() / 3) {
-                return false;
+        private boolean isOverflow() {
+            return equals(overflow);
+        }
+
+        private boolean isStarved(Request request) {
+            return context.getNowMicros() - request.arrivalMicros
+                    >= context.getSettings().requestTimeoutMicros() / OVERFLOW_DELAY_DIVISOR;
+        }
+
+        /** The processor time of a batch. Overflowing commands share few tokens, so only the fixed limits apply to them. */
+        private long getBudgetMicros() {
+            if (isOverflow()) {
+                return Long.MAX_VALUE;
             }
-            exemptRequest = request;
-            return true;
+            return waiting.size() == 1
+                    ? MIN_BATCH_MICROS
+                    : Math.max(MIN_BATCH_MICROS, context.getPeers().getBaseRoundTripMicros(getShards(token)));
         }
 
         private void finishTransaction(List<Request> batch) {
             countSharedTokens(this, batch, -1);
-            if (exemptRequest != null && batch.contains(exemptRequest)) {
-                exemptRequest = null;
-            }
             inFlightCount--;
             scheduleFlush();
         }
@@ -221,7 +235,7 @@ public final class Batcher {
         private void flush() {
             // Callbacks may submit to this queue. They must not schedule a flush for a queue that this one removes.
             refuseExpiredRequests();
-            while (inFlightCount < MAX_TXNS_IN_FLIGHT && !waiting.isEmpty()) {
+            while (inFlightCount < (isOverflow() ? 1 : MAX_TXNS_IN_FLIGHT) && !waiting.isEmpty()) {
                 List<Request> batch = takeBatch();
                 if (batch.isEmpty()) {
                     break;
@@ -234,7 +248,7 @@ public final class Batcher {
             if (waiting.isEmpty()) {
                 timer.cancel();
                 if (inFlightCount == 0) {
-                    queues.remove(token);
+                    queues.remove(token, this);
                 }
             } else if (!timer.isScheduled()) {
                 timer = context.getScheduler()
@@ -263,9 +277,7 @@ public final class Batcher {
             int byteCount = 0;
             int extraTokenCount = 0;
             int readOnlyCount = 0;
-            long budgetMicros = waiting.size() == 1
-                    ? MIN_BATCH_MICROS
-                    : Math.max(MIN_BATCH_MICROS, context.getPeers().getBaseRoundTripMicros(getShards(token)));
+            long budgetMicros = getBudgetMicros();
             while (!waiting.isEmpty()
                     && batch.size() < context.getSettings().maxBatchCommands()
                     && byteCount < MAX_BATCH_BYTES
@@ -281,12 +293,14 @@ public final class Batcher {
                     continue;
                 }
                 Shards suspected = findSuspectedShards(request);
-                if (suspected == null
-                        && !hasStalledToken(request.command)
-                        && (!conflictsWithOtherQueue(request) || (batch.isEmpty() && grantExemption(request)))) {
+                boolean isAvailable = suspected == null && !hasStalledToken(request.command);
+                if (isAvailable && (isOverflow() || !conflictsWithOtherQueue(request))) {
                     batch.add(request.command.isReadOnly() ? readOnlyCount++ : batch.size(), request);
                     byteCount += request.encoded.length;
                     extraTokenCount += request.command.getTokens().length - 1;
+                } else if (isAvailable && isStarved(request)) {
+                    overflow.waiting.add(request);
+                    overflow.scheduleFlush();
                 } else if (suspected != null && context.getPeers().isMajorityLost(suspected, request.arrivalMicros)) {
                     fail(request, Failure.UNAVAILABLE);
                 } else {

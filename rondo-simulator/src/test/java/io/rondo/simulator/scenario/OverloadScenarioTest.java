@@ -72,6 +72,20 @@ class OverloadScenarioTest {
     void contendedTransactionsKeepSucceedingUnderSustainedLoad() {
         IntStream.rangeClosed(1, NODE_COUNT)
                 .forEach(nodeId -> scenario.getMachine(nodeId).setTaskMicros(500));
+        List<Operation> lastWrites = runContendedWrites();
+        assertThat(lastWrites).filteredOn(Operation::isSuccessful).hasSizeGreaterThan(lastWrites.size() / 10);
+    }
+
+    /** A chain advances far more slowly than writes arrive, so only batches across queues can serve them. */
+    @Test
+    void contendedTransactionsAllSucceedWithSlowDisks() {
+        IntStream.rangeClosed(1, NODE_COUNT)
+                .forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(50 * MILLISECOND));
+        assertThat(runContendedWrites()).allMatch(Operation::isSuccessful);
+    }
+
+    /** Returns the last third of the writes, with their answers. */
+    private List<Operation> runContendedWrites() {
         SeededRandom random = new SeededRandom(1);
         List<Operation> writes = new ArrayList<>();
         for (int index = 0; index < 6_000; index++) {
@@ -83,7 +97,7 @@ class OverloadScenarioTest {
         }
         List<Operation> lastWrites = writes.subList(4_000, 6_000);
         lastWrites.forEach(scenario::awaitAnswer);
-        assertThat(lastWrites).filteredOn(Operation::isSuccessful).hasSizeGreaterThan(lastWrites.size() / 10);
+        return lastWrites;
     }
 
     private void checkDrain(Predicate<Packet> outage, IntToLongFunction sharedToken) {
