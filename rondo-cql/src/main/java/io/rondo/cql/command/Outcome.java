@@ -9,7 +9,7 @@ import io.rondo.cql.bytes.ByteWriter;
  * What is stored under a {@link RequestId}, in each token of the request.
  *
  * @param fingerprint a hash of the statement and its values
- * @param result the encoded {@link CommandResult} that a repeated request gets
+ * @param result the encoded {@link CommandResult} that a repeated request gets; empty if only the first token has it
  */
 record Outcome(Status status, long fingerprint, byte[] result) {
     static final Outcome ABORTED = new Outcome(Status.ABORTED, 0, new byte[0]);

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link WriteProgram}; with a request ID, at most once. Its result is a {@link CommandResult}. */
 public final class WriteCommand implements Command {
+    /** Above this size of all its copies together, a result is stored only in the first token. */
+    private static final int MAX_COPIED_RESULT_BYTES = 256 << 10;
+
     private final long[] tokens;
     private final @Nullable RequestId requestId;
     private final long fingerprint;
@@ -127,11 +130,13 @@ public final class WriteCommand implements Command {
             return CommandResult.encodeError(e);
         }
         byte[] result = program.run(workspace, timestampMicros);
-        byte[] outcome = new Outcome(
-                        CommandResult.isApplied(result) ? Status.APPLIED : Status.NOT_APPLIED, fingerprint, result)
-                .encode();
+        Status status = CommandResult.isApplied(result) ? Status.APPLIED : Status.NOT_APPLIED;
+        byte[] outcome = new Outcome(status, fingerprint, result).encode();
+        byte[] copy = (long) result.length * tokens.length <= MAX_COPIED_RESULT_BYTES
+                ? outcome
+                : new Outcome(status, fingerprint, new byte[0]).encode();
         for (int index = 0; index < tokens.length; index++) {
-            workspace.write(new Write.Put(getOutcomeKey(index), outcome));
+            workspace.write(new Write.Put(getOutcomeKey(index), index == 0 ? outcome : copy));
         }
         return result;
     }
@@ -154,6 +159,10 @@ public final class WriteCommand implements Command {
         if (outcome.fingerprint() != fingerprint) {
             throw invalid(
                     "Request ID " + requestId + " was already used for a different statement or different values");
+        }
+        if (outcome.result().length == 0) {
+            throw invalid("Request " + requestId + " has the status " + outcome.status()
+                    + ", but its rows were lost in a recovery with data loss");
         }
         return outcome.result();
     }

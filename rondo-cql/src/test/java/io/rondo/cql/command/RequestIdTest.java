@@ -42,6 +42,28 @@ final class RequestIdTest {
     }
 
     @Test
+    void largeResultIsStoredOnceAndStillRepeated() {
+        session.define("CREATE TABLE notes (player int PRIMARY KEY, body blob)");
+        int partitionCount = 50;
+        byte[] body = new byte[1000];
+        StringBuilder batch = new StringBuilder("BEGIN BATCH ");
+        for (int player = 0; player < partitionCount; player++) {
+            session.run("INSERT INTO notes (player, body) VALUES (?, ?)", Values.ofInt(player), body);
+            batch.append("INSERT INTO notes (player) VALUES (%d) IF NOT EXISTS; ".formatted(player));
+        }
+        batch.append("APPLY BATCH");
+
+        List<String> result = session.runWithPayload(batch.toString(), id);
+
+        assertThat(session.getDatabase().countValueBytes()).isLessThan(3L * partitionCount * body.length);
+        session.run("DELETE FROM notes WHERE player = 7");
+        assertThat(session.runWithPayload(batch.toString(), id))
+                .hasSize(partitionCount)
+                .isEqualTo(result);
+        assertThat(getStatus(id, partitionCount - 1)).isEqualTo("'NOT_APPLIED'");
+    }
+
+    @Test
     void retryMatchesAlthoughFunctionsAndSchemaChange() {
         String update = "UPDATE wallets USING REQUEST_ID ? SET coins += 1, changed = now() WHERE player = 1";
         session.run(update, Values.ofUuid(id));

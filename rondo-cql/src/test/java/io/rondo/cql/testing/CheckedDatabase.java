@@ -59,6 +59,10 @@ public final class CheckedDatabase implements Database, Clock {
         return rows.size();
     }
 
+    public long countValueBytes() {
+        return rows.values().stream().mapToLong(value -> value.length).sum();
+    }
+
     public int getReadCount() {
         return readCount;
     }
