@@ -10,6 +10,9 @@ public final class Limits {
     /** For one request: its encoded size, and separately the size of the rows that it leaves or returns. */
     public static final int MAX_REQUEST_BYTES = 16 << 20;
 
+    /** The stored size of the rows that one request names. Those of one token must fit a message between nodes. */
+    public static final int MAX_INPUT_BYTES = 192 << 20;
+
     /** The rows and slices that one request names, after the expansion of IN. */
     public static final int MAX_REQUEST_ROWS = 8192;
 

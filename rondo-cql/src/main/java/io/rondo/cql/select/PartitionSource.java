@@ -82,14 +82,20 @@ final class PartitionSource implements RowSource {
 
     @Override
     public void fetch(Database database, int rowDemand, Callback<List<ReadResult>> callback) {
+        List<Span> limited = getNextSpans(rowDemand);
+        minRowLimit = (int) Math.min(Span.UNLIMITED, 2L * minRowLimit);
+        ConsistentReads.readSnapshot(database, limited, Callbacks.map(callback, List::of));
+    }
+
+    /** What the next fetch reads. */
+    List<Span> getNextSpans(int rowDemand) {
         int spanCount = spans.size() - nextIndex;
         int byteLimit = Math.max(MIN_SPAN_BYTES, FETCH_BYTES / spanCount);
         List<Span> limited = new ArrayList<>(spanCount);
         for (int index = nextIndex; index < spans.size(); index++) {
             limited.add(limit(spans.get(index), isReversed, Math.max(rowDemand, minRowLimit), byteLimit));
         }
-        minRowLimit = (int) Math.min(Span.UNLIMITED, 2L * minRowLimit);
-        ConsistentReads.readSnapshot(database, limited, Callbacks.map(callback, List::of));
+        return limited;
     }
 
     @Override

@@ -1,9 +1,11 @@
 package io.rondo.cql.select;
 
+import io.rondo.cql.command.InputSizeCheck;
 import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.term.Bindings;
+import io.rondo.protocol.row.Span;
 import java.util.List;
 
 /** A planned SELECT. */
@@ -39,9 +41,19 @@ public final class SelectPlan implements Plan {
                 ? null
                 : PagingState.decode(encodedState, query.layout().table().id());
         ResultBuilder builder = new ResultBuilder(query, bindings, execution.getPageSize(), state);
-        RowSource source = query.where().namesPartitions()
-                ? new PartitionSource(PartitionSource.bindSpans(query, bindings, state), query.isReversed())
-                : new ScanSource(query, query.where().bindTokenRange(bindings), execution.getRanges(), state);
-        new PageReader(execution, source, builder).start();
+        if (!query.where().namesPartitions()) {
+            RowSource source =
+                    new ScanSource(query, query.where().bindTokenRange(bindings), execution.getRanges(), state);
+            new PageReader(execution, source, builder).start();
+            return;
+        }
+        List<Span> spans = PartitionSource.bindSpans(query, bindings, state);
+        PartitionSource source = new PartitionSource(spans, query.isReversed());
+        PageReader reader = new PageReader(execution, source, builder);
+        if (InputSizeCheck.isNeeded(spans.size())) {
+            InputSizeCheck.run(execution, source.getNextSpans(builder.getRowDemand()), reader::start);
+        } else {
+            reader.start();
+        }
     }
 }

@@ -5,6 +5,7 @@ import static io.rondo.cql.CqlException.invalid;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.command.CommandResult;
+import io.rondo.cql.command.InputSizeCheck;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.command.ResultCallback;
 import io.rondo.cql.command.WriteCommand;
@@ -58,7 +59,9 @@ final class Submitter {
         long fingerprint = requestId == null ? 0 : getFingerprint(execution.getValues());
         Command command = WriteCommand.create(
                 tokens, requestId, fingerprint, program, execution.getSchemaVersion(), expectedLength);
-        execution.getDatabase().submit(command, new ResultCallback(execution, CqlException::ofWriteFailure, formatter));
+        ResultCallback callback = new ResultCallback(execution, CqlException::ofWriteFailure, formatter);
+        InputSizeCheck.run(
+                execution, command.getReads(), () -> execution.getDatabase().submit(command, callback));
     }
 
     private @Nullable RequestId bindRequestId(Execution execution) {

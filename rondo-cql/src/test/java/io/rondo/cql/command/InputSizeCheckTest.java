@@ -1,0 +1,52 @@
+package io.rondo.cql.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rondo.cql.testing.TestSession;
+import io.rondo.cql.type.Values;
+import io.rondo.protocol.api.Failure;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class InputSizeCheckTest {
+    private static final String KEYS =
+            IntStream.range(0, 1000).mapToObj(String::valueOf).collect(Collectors.joining(", ", "(", ")"));
+    private static final String UPDATE = "UPDATE documents SET flag = 1 WHERE id IN " + KEYS;
+    private static final String SELECT = "SELECT flag FROM documents WHERE id IN " + KEYS;
+
+    private final TestSession session =
+            new TestSession("CREATE TABLE documents (id int PRIMARY KEY, body blob, flag int)");
+
+    @Test
+    void requestsOverTooManyBytesAreRefusedBeforeTheyAreSubmitted() {
+        for (int id = 0; id < 1000; id += 20) {
+            session.run("INSERT INTO documents (id, body) VALUES (?, ?)", Values.ofInt(id), new byte[4 << 20]);
+        }
+        session.getDatabase().getCommands().clear();
+
+        session.assertInvalid(UPDATE, "that the request names");
+        session.assertInvalid(SELECT, "that the request names");
+        session.assertInvalid("BEGIN TRANSACTION " + SELECT + "; COMMIT TRANSACTION", "that the request names");
+        assertThat(session.getDatabase().getCommands()).isEmpty();
+    }
+
+    @Test
+    void manySmallRowsPass() {
+        session.run(UPDATE);
+        assertThat(session.run(SELECT)).hasSize(1000).containsOnly("1");
+    }
+
+    @Test
+    void fewRowsAreNotMeasured() {
+        session.run("UPDATE documents SET flag = 1 WHERE id IN (1, 2, 3)");
+        assertThat(session.getDatabase().getReadCount()).isZero();
+    }
+
+    @Test
+    void timeoutOfTheMeasurementIsADefiniteError() {
+        session.getDatabase().setFailure(Failure.TIMEOUT);
+        assertThatThrownBy(() -> session.run(UPDATE)).hasMessageContaining("nothing was applied");
+    }
+}
