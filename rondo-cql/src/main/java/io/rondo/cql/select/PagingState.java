@@ -33,8 +33,10 @@ record PagingState(byte[] lastKey, int returnedCount, int partitionReturnedCount
         }
     }
 
+    /** Not a protocol error: the Python driver would close the connection, and resend the other writes on it. */
     static CqlException createError() {
-        return CqlException.protocol("Invalid value for the paging state");
+        return CqlException.invalid(
+                "The paging state is not from this statement, or the table has since been truncated or dropped");
     }
 
     Partition getPartition() {

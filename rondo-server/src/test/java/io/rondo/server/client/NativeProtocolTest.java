@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.datastax.oss.protocol.internal.Frame;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
-import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.request.Batch;
 import com.datastax.oss.protocol.internal.request.Execute;
 import com.datastax.oss.protocol.internal.request.Options;
@@ -14,10 +13,8 @@ import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Register;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
-import com.datastax.oss.protocol.internal.response.Supported;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
-import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rondo.cql.CqlException;
@@ -106,100 +103,6 @@ class NativeProtocolTest {
             assertThat(((Prepared) other.call(new Prepare(SELECT))).preparedQueryId)
                     .isEqualTo(id);
         }
-    }
-
-    @Test
-    void staleNodeFetchesTheSchema() throws IOException {
-        cluster.spreadsSchema = false;
-        try (RawClient other = RawClient.start(cluster.nodes.getLast().address)) {
-            client.query("CREATE TABLE ks.fresh (k int PRIMARY KEY)");
-            assertThat(other.query("SELECT * FROM ks.fresh")).isInstanceOf(Rows.class);
-            client.query("ALTER TABLE ks.fresh ADD v int");
-            assertThat(other.query("SELECT v FROM ks.fresh")).isInstanceOf(Rows.class);
-        }
-    }
-
-    @Test
-    void staleNodeWritesToTheRecreatedTable() throws IOException {
-        cluster.spreadsSchema = false;
-        TestCluster.TestNode stale = cluster.nodes.getLast();
-        stale.schemaRegister.catchUp();
-        client.query("DROP TABLE ks.t");
-        client.query("CREATE TABLE ks.t (k int PRIMARY KEY)");
-        try (RawClient other = RawClient.start(stale.address)) {
-            other.query("INSERT INTO ks.t (k) VALUES (1)");
-        }
-        assertThat(((Rows) client.query(SELECT)).getData()).hasSize(1);
-    }
-
-    @Test
-    void staleNodeReadsTheTruncatedTable() throws IOException {
-        cluster.spreadsSchema = false;
-        TestCluster.TestNode stale = cluster.nodes.getLast();
-        stale.schemaRegister.catchUp();
-        client.query("INSERT INTO ks.t (k) VALUES (1)");
-        client.query("TRUNCATE ks.t");
-        try (RawClient other = RawClient.start(stale.address)) {
-            assertThat(((Rows) other.query(SELECT)).getData()).isEmpty();
-        }
-    }
-
-    @Test
-    void onlyAChangeOfAnExistingTableRaisesTheFence() throws IOException {
-        client.query("CREATE TABLE ks.unrelated (k int PRIMARY KEY)");
-        assertThat(node.getSchemaFence()).isZero();
-        client.query("ALTER TABLE ks.unrelated ADD v int");
-        assertThat(node.getSchemaFence())
-                .isEqualTo(node.schemaRegister.getCached().version());
-    }
-
-    @Test
-    void truncateWaitsUntilEveryMajorityHasTheSchema() throws Exception {
-        cluster.schemaCoverage = () -> false;
-        CompletableFuture<Object> written = new CompletableFuture<>();
-        node.schemaRegister.addListener(written::complete);
-        client.send(RawClient.encode(2, new Query("TRUNCATE ks.t")));
-        written.get(30, TimeUnit.SECONDS);
-        Thread.sleep(100);
-        assertThat(client.call(Options.INSTANCE)).isInstanceOf(Supported.class);
-        cluster.schemaCoverage = () -> true;
-        assertThat(client.receive().message.opcode).isEqualTo(Opcode.RESULT);
-    }
-
-    @Test
-    void unconfirmedTruncateGetsAnErrorAfterWhichDriversDoNotResend() throws IOException {
-        cluster.schemaCoverage = () -> {
-            cluster.monotonicOffsetMicros.addAndGet(TimeUnit.MINUTES.toMicros(1));
-            return false;
-        };
-        assertError(client.query("TRUNCATE ks.t"), ErrorCode.WRITE_TIMEOUT, "was applied");
-    }
-
-    @Test
-    void exceptionAfterASchemaChangeIsNotADefiniteError() throws IOException {
-        cluster.schemaCoverage = () -> {
-            throw new IllegalStateException("injected");
-        };
-        assertError(client.query("TRUNCATE ks.t"), ErrorCode.WRITE_TIMEOUT, "may still be applied");
-        assertError(client.query("DROP TABLE ks.t"), ErrorCode.WRITE_TIMEOUT, "may still be applied");
-    }
-
-    @Test
-    void concurrentSchemaChangesAllApply() throws IOException {
-        int tableCount = 40;
-        try (RawClient other = RawClient.start(cluster.nodes.getLast().address)) {
-            List<RawClient> clients = List.of(client, other);
-            for (int index = 0; index < tableCount; index++) {
-                clients.get(index % 2)
-                        .send(RawClient.encode(index, new Query("CREATE TABLE ks.t" + index + " (k int PRIMARY KEY)")));
-            }
-            for (int index = 0; index < tableCount; index++) {
-                assertThat(clients.get(index % 2).receive().message).isInstanceOf(SchemaChange.class);
-            }
-        }
-        node.schemaRegister.catchUp();
-        assertThat(((Rows) client.query("SELECT id FROM system_schema.tables WHERE keyspace_name = 'ks'")).getData())
-                .hasSize(tableCount + 1);
     }
 
     @Test

@@ -1,0 +1,156 @@
+package io.rondo.server.client;
+
+import static io.rondo.server.client.NativeProtocolTest.assertError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
+import com.datastax.oss.protocol.internal.request.Options;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.query.QueryOptions;
+import com.datastax.oss.protocol.internal.response.Supported;
+import com.datastax.oss.protocol.internal.response.result.Rows;
+import com.datastax.oss.protocol.internal.response.result.SchemaChange;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Schema changes, as clients of current and stale nodes see them. */
+class SchemaChangeTest {
+    private static final String SELECT = "SELECT * FROM ks.t WHERE k = 1";
+
+    private TestCluster cluster;
+    private TestCluster.TestNode node;
+    private RawClient client;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new TestCluster(2, TestCluster.DEFAULT_LIMITS);
+        node = cluster.nodes.getFirst();
+        client = RawClient.start(node.address);
+        client.query("CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy'}");
+        client.query("CREATE TABLE ks.t (k int PRIMARY KEY, v text)");
+    }
+
+    @AfterEach
+    void stopCluster() throws Exception {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void staleNodeFetchesTheSchema() throws IOException {
+        cluster.spreadsSchema = false;
+        try (RawClient other = RawClient.start(cluster.nodes.getLast().address)) {
+            client.query("CREATE TABLE ks.fresh (k int PRIMARY KEY)");
+            assertThat(other.query("SELECT * FROM ks.fresh")).isInstanceOf(Rows.class);
+            client.query("ALTER TABLE ks.fresh ADD v int");
+            assertThat(other.query("SELECT v FROM ks.fresh")).isInstanceOf(Rows.class);
+        }
+    }
+
+    @Test
+    void staleNodeWritesToTheRecreatedTable() throws IOException {
+        cluster.spreadsSchema = false;
+        TestCluster.TestNode stale = cluster.nodes.getLast();
+        stale.schemaRegister.catchUp();
+        client.query("DROP TABLE ks.t");
+        client.query("CREATE TABLE ks.t (k int PRIMARY KEY)");
+        try (RawClient other = RawClient.start(stale.address)) {
+            other.query("INSERT INTO ks.t (k) VALUES (1)");
+        }
+        assertThat(((Rows) client.query(SELECT)).getData()).hasSize(1);
+    }
+
+    @Test
+    void staleNodeReadsTheTruncatedTable() throws IOException {
+        cluster.spreadsSchema = false;
+        TestCluster.TestNode stale = cluster.nodes.getLast();
+        stale.schemaRegister.catchUp();
+        client.query("INSERT INTO ks.t (k) VALUES (1)");
+        client.query("TRUNCATE ks.t");
+        try (RawClient other = RawClient.start(stale.address)) {
+            assertThat(((Rows) other.query(SELECT)).getData()).isEmpty();
+        }
+    }
+
+    @Test
+    void pagingAcrossATruncateIsNotAProtocolError() throws IOException {
+        client.query("INSERT INTO ks.t (k) VALUES (1)");
+        client.query("INSERT INTO ks.t (k) VALUES (2)");
+        ByteBuffer pagingState = ((Rows) scanOneRow(null)).getMetadata().pagingState;
+        client.query("TRUNCATE ks.t");
+        assertError(scanOneRow(pagingState), ErrorCode.INVALID, "truncated");
+    }
+
+    private Message scanOneRow(ByteBuffer pagingState) throws IOException {
+        return client.call(new Query(
+                "SELECT * FROM ks.t",
+                new QueryOptions(1, List.of(), Map.of(), false, 1, pagingState, 8, 1, null, Integer.MIN_VALUE)));
+    }
+
+    @Test
+    void onlyAChangeOfAnExistingTableRaisesTheFence() throws IOException {
+        client.query("CREATE TABLE ks.unrelated (k int PRIMARY KEY)");
+        assertThat(node.getSchemaFence()).isZero();
+        client.query("ALTER TABLE ks.unrelated ADD v int");
+        assertThat(node.getSchemaFence())
+                .isEqualTo(node.schemaRegister.getCached().version());
+    }
+
+    @Test
+    void truncateWaitsUntilEveryMajorityHasTheSchema() throws Exception {
+        cluster.schemaCoverage = () -> false;
+        CompletableFuture<Object> written = new CompletableFuture<>();
+        node.schemaRegister.addListener(written::complete);
+        client.send(RawClient.encode(2, new Query("TRUNCATE ks.t")));
+        written.get(30, TimeUnit.SECONDS);
+        Thread.sleep(100);
+        assertThat(client.call(Options.INSTANCE)).isInstanceOf(Supported.class);
+        cluster.schemaCoverage = () -> true;
+        assertThat(client.receive().message.opcode).isEqualTo(Opcode.RESULT);
+    }
+
+    @Test
+    void unconfirmedTruncateGetsAnErrorAfterWhichDriversDoNotResend() throws IOException {
+        cluster.schemaCoverage = () -> {
+            cluster.monotonicOffsetMicros.addAndGet(TimeUnit.MINUTES.toMicros(1));
+            return false;
+        };
+        assertError(client.query("TRUNCATE ks.t"), ErrorCode.WRITE_TIMEOUT, "was applied");
+    }
+
+    @Test
+    void exceptionAfterASchemaChangeIsNotADefiniteError() throws IOException {
+        cluster.schemaCoverage = () -> {
+            throw new IllegalStateException("injected");
+        };
+        assertError(client.query("TRUNCATE ks.t"), ErrorCode.WRITE_TIMEOUT, "may still be applied");
+        assertError(client.query("DROP TABLE ks.t"), ErrorCode.WRITE_TIMEOUT, "may still be applied");
+    }
+
+    @Test
+    void concurrentSchemaChangesAllApply() throws IOException {
+        int tableCount = 40;
+        try (RawClient other = RawClient.start(cluster.nodes.getLast().address)) {
+            List<RawClient> clients = List.of(client, other);
+            for (int index = 0; index < tableCount; index++) {
+                clients.get(index % 2)
+                        .send(RawClient.encode(index, new Query("CREATE TABLE ks.t" + index + " (k int PRIMARY KEY)")));
+            }
+            for (int index = 0; index < tableCount; index++) {
+                assertThat(clients.get(index % 2).receive().message).isInstanceOf(SchemaChange.class);
+            }
+        }
+        node.schemaRegister.catchUp();
+        assertThat(((Rows) client.query("SELECT id FROM system_schema.tables WHERE keyspace_name = 'ks'")).getData())
+                .hasSize(tableCount + 1);
+    }
+}
