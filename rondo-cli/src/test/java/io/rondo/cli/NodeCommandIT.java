@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +25,26 @@ class NodeCommandIT {
 
             assertThat(result.exitCode()).isOne();
             assertThat(result.output()).contains("is in use by another process");
+        }
+    }
+
+    /** A node that unpacks them itself cannot load them from a noexec mount. */
+    @Test
+    void nativeLibrariesLoadFromTheInstallation(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            List<String> command = new ArrayList<>(List.of(System.getProperty("rondo.home") + "/bin/rondo"));
+            command.addAll(List.of(
+                    cluster.toArguments("start --nodes 1 --profile small --base-address " + cluster.getHost(1))));
+            Process launcher =
+                    new ProcessBuilder(command).redirectErrorStream(true).start();
+            String output = launcher.inputReader().readAllAsString();
+            assertThat(launcher.waitFor()).as(output).isZero();
+            String pid =
+                    Files.readString(cluster.getNodeDirectory(1).resolve("pid")).strip();
+
+            assertThat(Files.readString(Path.of("/proc", pid, "maps")))
+                    .containsPattern("/lib-\\d+/librocksdbjni")
+                    .containsPattern("/lib-\\d+/libnetty_transport_native_epoll");
         }
     }
 
