@@ -5,6 +5,7 @@ import cassandra from 'cassandra-driver';
 const { errors, policies, types } = cassandra;
 const HEDGE_DELAY_MILLIS = 20;
 const ATTEMPT_TIMEOUT_MILLIS = 2000;
+const REQUEST_ID_REUSE = 'was already used for a different statement';
 const REJECTION_CODES = ['syntaxError', 'unauthorized', 'invalid', 'configError', 'protocolError'].map(
   (name) => types.responseErrorCodes[name],
 );
@@ -63,6 +64,9 @@ export class RondoClient {
     try {
       result = await this.#executeWithRetries(statement, { 'request-id': requestId.getBuffer() });
     } catch (writeError) {
+      if (String(writeError).includes(REQUEST_ID_REUSE)) {
+        throw writeError; // The status would be that of the other statement.
+      }
       // An error describes one attempt. Another attempt may have been applied.
       const status = await this.#queryStatus(requestId, statusQuery);
       if (status === 'ABORTED' || (status === 'NOT_APPLIED' && !isRetryable(writeError))) {

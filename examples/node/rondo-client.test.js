@@ -61,6 +61,15 @@ test('a transaction reports whether its condition was true', async () => {
   }
 });
 
+test('a reused request ID is an error', async () => {
+  const id = await createDrop(5);
+  const requestId = client.generateRequestId();
+  const restock = { query: 'UPDATE nodejs.drops SET stock = 9 WHERE id = ?', params: [id] };
+
+  assert.equal(await buyUnit(id, requestId), true);
+  await assert.rejects(client.write(restock, requestId, createStatusQuery(id, requestId)), /already used/);
+});
+
 test('a status query aborts a write that was not sent', async () => {
   const id = await createDrop(5);
   const requestId = client.generateRequestId();

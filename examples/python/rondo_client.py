@@ -16,6 +16,7 @@ from cassandra.util import unix_time_from_uuid1, uuid_from_time
 HEDGE_DELAY_SECONDS = 0.02
 ATTEMPT_TIMEOUT_SECONDS = 2.0
 TRANSACTION_KEYWORD = re.compile(r"\bTRANSACTION\b", re.IGNORECASE)
+REQUEST_ID_REUSE = "was already used for a different statement"
 REQUEST_ERRORS = (
     DriverException,
     NoHostAvailable,
@@ -57,6 +58,8 @@ class RondoClient:
         try:
             result = self._execute_with_retries(statement, {"request-id": request_id.bytes})
         except REQUEST_ERRORS as write_error:
+            if REQUEST_ID_REUSE in str(write_error):
+                raise  # The status would be that of the other statement.
             # An error describes one attempt. Another attempt may have been applied.
             status = self._query_status(request_id, status_query)
             if status == "ABORTED" or (status == "NOT_APPLIED" and isinstance(write_error, RequestValidationException)):

@@ -140,6 +140,13 @@ class RondoClientTest(unittest.TestCase):
         self.assertTrue(self.write(transaction.bind({"id": self.item}), self.client.generate_request_id()))
         self.assertFalse(self.write(transaction.bind({"id": self.item}), self.client.generate_request_id()))
 
+    def test_reused_request_id_is_an_error(self) -> None:
+        request_id = self.client.generate_request_id()
+
+        self.assertTrue(self.write(self.add_sales.bind([1, self.item]), request_id))
+        with self.assertRaises(InvalidRequest):
+            self.write(self.add_sales.bind([2, self.item]), request_id)
+
     def test_status_query_aborts_a_write_that_was_not_sent(self) -> None:
         request_id = self.client.generate_request_id()
 

@@ -4,6 +4,7 @@ import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.RequestThrottlingException;
 import com.datastax.oss.driver.api.core.connection.FrameTooLongException;
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.servererrors.OverloadedException;
 import com.datastax.oss.driver.api.core.servererrors.ProtocolError;
 import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
@@ -33,6 +34,12 @@ public final class Errors {
                 && !(error instanceof QueryValidationException
                         || error instanceof ProtocolError
                         || error instanceof FrameTooLongException);
+    }
+
+    /** Returns whether the request ID belongs to another statement. The protocol has no error code for that. */
+    static boolean isRequestIdReuse(Throwable error) {
+        return error instanceof InvalidQueryException
+                && String.valueOf(error.getMessage()).contains("was already used for a different statement");
     }
 
     /** Removes the wrapper that dependent completion stages put around an error. */

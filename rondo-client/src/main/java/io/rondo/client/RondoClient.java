@@ -162,7 +162,8 @@ public final class RondoClient implements AutoCloseable {
     }
 
     private CompletionStage<WriteResult> resolveError(Write write, boolean mayHaveApplied, Throwable writeError) {
-        if (!mayHaveApplied) {
+        // The status of a reused ID is that of the other statement. No attempt of this one can apply.
+        if (!mayHaveApplied || Errors.isRequestIdReuse(writeError)) {
             return failedFuture(writeError);
         }
         return getOutcome(write).thenCompose(status -> switch (status) {

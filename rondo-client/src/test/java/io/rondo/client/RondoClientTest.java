@@ -128,6 +128,17 @@ class RondoClientTest {
     }
 
     @Test
+    void doesNotReportTheStatusOfAnotherStatementWithTheSameId() {
+        Message reuse = new Error(ErrorCode.INVALID, "Request ID 1 was already used for a different statement");
+        Write write = createWrite(
+                WITHOUT_HEDGING,
+                replyWithStatus(
+                        "APPLIED", request -> request.reply(cluster.requests.size() == 1 ? WRITE_TIMEOUT : reuse)));
+
+        assertThatThrownBy(() -> client.write(write)).isInstanceOf(InvalidQueryException.class);
+    }
+
+    @Test
     void reportsADefiniteErrorIfEveryAttemptWasRefused() {
         Write write = createWrite(SHORT_TIMEOUT, request -> request.reply(UNAVAILABLE));
 

@@ -157,6 +157,7 @@ public final class WriteCommand implements Command {
             throw invalid("Request " + requestId + " was ABORTED by a status query and is never applied");
         }
         if (outcome.fingerprint() != fingerprint) {
+            // Clients match this text.
             throw invalid(
                     "Request ID " + requestId + " was already used for a different statement or different values");
         }
