@@ -74,6 +74,11 @@ class ShellIT {
     }
 
     @Test
+    void commandOfCqlshIsNamed() {
+        assertThat(runShell("-e", "CONSISTENCY QUORUM;").output()).contains("CONSISTENCY is a command of cqlsh");
+    }
+
+    @Test
     void exportAndImportPreserveEveryValue() throws IOException {
         String definition = """
                 (k text, c int, s text STATIC, "Note" text, b blob, d decimal, f double, t timestamp, day date, h time, span duration,

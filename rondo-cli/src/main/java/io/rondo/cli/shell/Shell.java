@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
 /** Runs statements and the shell's own commands. */
@@ -68,6 +69,9 @@ final class Shell {
     private void runStatement(Script.Part part) throws IOException {
         switch (part.firstWord()) {
             case "help" -> output.println(HELP);
+            case "capture", "consistency", "expand", "login", "paging", "serial", "show", "source", "tracing" ->
+                throw new CommandException(part.firstWord().toUpperCase(Locale.ROOT)
+                        + " is a command of cqlsh, not CQL; remove it, or see HELP for this shell's commands");
             case "copy" -> {
                 CopyStatement statement = CopyStatement.parse(part.text());
                 if (statement.isImport()) {
