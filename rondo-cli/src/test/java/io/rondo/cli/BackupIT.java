@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -90,6 +91,12 @@ class BackupIT {
                 }
                 traders.forEach(CompletableFuture::join);
             }
+            for (String name : List.of("manifest.json", "range-0.rows")) {
+                assertThat(Files.getPosixFilePermissions(backup.resolve(name)))
+                        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+            }
+            assertThat(Files.getPosixFilePermissions(source.getNodeDirectory(1).resolve("data")))
+                    .isEqualTo(PosixFilePermissions.fromString("rwx------"));
             assertRefused(createArguments("backup", source, backup), "is not empty");
             assertRefused(createArguments("restore", source, backup), "has or had a schema");
         }

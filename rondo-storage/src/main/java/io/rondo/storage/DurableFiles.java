@@ -8,15 +8,31 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** File operations that survive a power loss once they return. */
 public final class DurableFiles {
     private DurableFiles() {}
 
-    /** Replaces {@code file} atomically. */
+    /** Creates an empty {@code file} that only its owner can read, in place of any existing one. */
+    public static Path createPrivateFile(Path file) throws IOException {
+        Files.deleteIfExists(file);
+        return Files.createFile(file, toAttribute("rw-------"));
+    }
+
+    /** Creates {@code directory} for its owner alone, unless it exists. Missing ancestors get the default permissions. */
+    public static void createPrivateDirectory(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            createDirectories(getParent(directory));
+            Files.createDirectories(directory, toAttribute("rwx------"));
+            syncParent(directory);
+        }
+    }
+
+    /** Replaces {@code file} atomically, with one that only its owner can read. */
     public static void write(Path file, byte[] contents) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        Files.write(temporaryFile, contents);
+        Files.write(createPrivateFile(temporaryFile), contents);
         move(temporaryFile, file);
     }
 
@@ -30,11 +46,11 @@ public final class DurableFiles {
         }
     }
 
-    /** Creates {@code directory} and its missing ancestors, each with {@code attributes}. */
-    public static void createDirectories(Path directory, FileAttribute<?>... attributes) throws IOException {
+    /** Creates {@code directory} and its missing ancestors. */
+    public static void createDirectories(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
-            createDirectories(getParent(directory), attributes);
-            Files.createDirectories(directory, attributes);
+            createDirectories(getParent(directory));
+            Files.createDirectories(directory);
             syncParent(directory);
         }
     }
@@ -49,6 +65,10 @@ public final class DurableFiles {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }
+    }
+
+    private static FileAttribute<?> toAttribute(String permissions) {
+        return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
     }
 
     private static Path getParent(Path path) {

@@ -165,9 +165,7 @@ final class CertificateAuthority {
     }
 
     private static void writePem(Path file, Object object) throws IOException {
-        DurableFiles.createDirectories(
-                requireNonNull(file.getParent()),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        DurableFiles.createPrivateDirectory(requireNonNull(file.getParent()));
         Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
             writer.writeObject(object);

@@ -15,7 +15,6 @@ import io.rondo.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,8 +94,7 @@ public final class Backup {
 
     /** Only the owner may read a new directory, because it holds every row and the password hashes. */
     private void createDirectory() throws IOException {
-        DurableFiles.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        DurableFiles.createPrivateDirectory(directory);
         try (Stream<Path> files = Files.list(directory)) {
             if (files.findAny().isPresent()) {
                 throw new IOException(directory + " is not empty");

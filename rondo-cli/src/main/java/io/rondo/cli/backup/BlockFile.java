@@ -2,11 +2,11 @@ package io.rondo.cli.backup;
 
 import io.rondo.protocol.backup.WriteBlocks;
 import io.rondo.protocol.row.Write;
+import io.rondo.storage.DurableFiles;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -28,7 +28,7 @@ final class BlockFile {
 
     /** Creates or truncates {@code file}. It is open only during a call, because a backup writes thousands at a time. */
     BlockFile(Path file) throws IOException {
-        this.file = Files.write(file, new byte[0]);
+        this.file = DurableFiles.createPrivateFile(file);
     }
 
     static void readWrites(Path file, WriteVisitor visitor) throws IOException, InterruptedException {
@@ -73,9 +73,7 @@ final class BlockFile {
 
     /** Makes the contents durable, and returns their digest. */
     Manifest.FileDigest syncContents() throws IOException {
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            channel.force(true);
-        }
+        DurableFiles.sync(file);
         return toFileDigest(Files.size(file), copyDigest());
     }
 

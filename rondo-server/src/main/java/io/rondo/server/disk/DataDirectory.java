@@ -36,7 +36,7 @@ public final class DataDirectory implements FileStore, Closeable {
 
     /** Creates {@code path} if it is missing, and excludes other processes from it. */
     public static DataDirectory lock(Path path) throws IOException {
-        DurableFiles.createDirectories(path);
+        DurableFiles.createPrivateDirectory(path);
         FileChannel channel =
                 FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {
