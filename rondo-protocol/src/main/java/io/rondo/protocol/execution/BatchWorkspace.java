@@ -24,6 +24,7 @@ final class BatchWorkspace implements Workspace {
     private final List<Write> intervalDeletes = new ArrayList<>(0);
 
     private final Ring ring;
+    private long writtenBytes;
 
     BatchWorkspace(List<TokenRows> inputs, Ring ring) {
         this.ring = ring;
@@ -53,7 +54,7 @@ final class BatchWorkspace implements Workspace {
             keyWrites.subMap(interval.key(), interval.end()).clear();
             intervalDeletes.add(interval);
         } else {
-            keyWrites.put(write.key(), write);
+            writtenBytes += getValueBytes(write) - getValueBytes(keyWrites.put(write.key(), write));
         }
     }
 
@@ -61,6 +62,15 @@ final class BatchWorkspace implements Workspace {
     @Override
     public long getLossMicros(long token) {
         return ring.getLossMicros(token);
+    }
+
+    /** An upper bound of the bytes of the values that {@link #forEachWrite} visits. */
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    private static int getValueBytes(@Nullable Write write) {
+        return write instanceof Write.Put put ? put.value().length : 0;
     }
 
     /** Visits writes that, in this order, have the effect of all that were made. */

@@ -22,6 +22,9 @@ public final class Program {
     /** Bounds an outcome, which travels as one message. The coordinator proposes the commands after this point again. */
     private static final int MAX_RESULT_BYTES = 4 << 20;
 
+    /** The same for the written rows: a short command that changes one column rewrites the whole row. */
+    private static final int MAX_WRITTEN_BYTES = 32 << 20;
+
     private final List<Command> commands;
     private final long[] tokens;
     private final List<List<Span>> spansByToken;
@@ -73,7 +76,10 @@ public final class Program {
     Apply execute(Commit commit, List<TokenRows> inputs, Ring ring) {
         BatchWorkspace workspace = new BatchWorkspace(inputs, ring);
         List<byte[]> results = new ArrayList<>(commands.size());
-        for (long resultBytes = 0; results.size() < commands.size() && resultBytes < MAX_RESULT_BYTES; ) {
+        for (long resultBytes = 0;
+                results.size() < commands.size()
+                        && resultBytes < MAX_RESULT_BYTES
+                        && workspace.getWrittenBytes() < MAX_WRITTEN_BYTES; ) {
             results.add(commands.get(results.size()).execute(workspace, commit.micros()));
             resultBytes += results.getLast().length;
         }

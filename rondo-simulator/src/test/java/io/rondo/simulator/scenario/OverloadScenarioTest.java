@@ -9,6 +9,7 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Vote;
@@ -65,6 +66,20 @@ class OverloadScenarioTest {
         }
         assertThat(scenario.awaitAnswer(scenario.append(1, TOKEN_A2)))
                 .isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
+    }
+
+    @Test
+    void batchOfShortCommandsWithLargeRowsIsSplit() {
+        Interception outcomes = scenario.observe(ofType(Apply.class));
+        List<Operation> writes = IntStream.rangeClosed(1, 12)
+                .mapToObj(rowIndex -> scenario.submit(1, new Statement(Statement.Kind.PUT, TOKEN_A, rowIndex, 4 << 20)))
+                .toList();
+        writes.forEach(scenario::awaitSuccess);
+        scenario.runFor(SECOND);
+        assertThat(outcomes.getPayloads().stream()
+                        .mapToInt(outcome -> ((Apply) outcome).results().size())
+                        .max())
+                .hasValue(8);
     }
 
     /** Each write extends the chains of three tokens, and the offered rate is far above what those can execute. */
