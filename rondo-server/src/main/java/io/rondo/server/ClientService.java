@@ -87,7 +87,8 @@ final class ClientService {
         });
         var _ = loops.getControlLoop()
                 .getIo()
-                .scheduleWithFixedDelay(sweeper::step, sweepIntervalMicros, sweepIntervalMicros, TimeUnit.MICROSECONDS);
+                .scheduleWithFixedDelay(
+                        sweeper::sweepNextPage, sweepIntervalMicros, sweepIntervalMicros, TimeUnit.MICROSECONDS);
     }
 
     /** Empty if clients need not log in. Thread-safe. */

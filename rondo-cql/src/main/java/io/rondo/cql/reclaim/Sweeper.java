@@ -77,7 +77,7 @@ public final class Sweeper {
     }
 
     /** Starts the next read, unless the last step is unfinished or no pass is due. Never blocks. Call from one thread. */
-    public void step() {
+    public void sweepNextPage() {
         if (pendingCount.get() > 0) {
             return;
         }

@@ -68,6 +68,6 @@ final class SweeperTest {
     }
 
     private void sweep() {
-        IntStream.range(0, 200).forEach(_ -> sweeper.step());
+        IntStream.range(0, 200).forEach(_ -> sweeper.sweepNextPage());
     }
 }
