@@ -5,6 +5,7 @@ One file for each design decision: the problem, the options with their numbers, 
 The tag `baseline`, commit `9218a23588bbdb0a3114f7103a92bae9d25f5ff7`, is the first that ran the whole main job. Later
 versions are measured against it.
 
+- [The audit](audit.md)
 - [Backup and restore](backup.md)
 - [Comparing with Cassandra](cassandra-comparison.md)
 - [Hedging in the client](client-hedging.md)

@@ -1,0 +1,77 @@
+# The audit
+
+A model that had written none of the code read it against the sources of RocksDB, Netty and the Java, Python and Node.js
+drivers, tried requests at the stated limits on a real cluster, reviewed the design, and followed the README and the operations
+guide from a fresh clone.
+
+## Limits that held one at a time, but not multiplied
+
+Reading found nothing wrong with any single limit. The defects were in their products.
+
+| Request, within every stated limit | Result | Change |
+|---|---|---|
+| A failed conditional batch with a request ID, over 300 partitions with rows of 8 KB | Its 2.4 MB result was stored in each token: 720 MB. **All three nodes ran out of memory, and again after a restart**, since a committed transaction must execute. | If the copies would exceed 256 KiB, only the first token has the result, and the others the status. The same batch over 1,000 partitions is answered in under a second. |
+| `UPDATE` or `SELECT` with an `IN` that names gigabytes of rows | The same by reading: an execution holds all its input. | A request that names more than 64 rows measures them first, and is refused above 192 MiB. |
+| 1,024 concurrent updates of one column, in large rows of one partition | By reading: one batch, whose outcome could exceed the journal's queue. | A batch ends after 32 MiB of written rows. |
+| 3,000 concurrent reads of 4 MB values, through a stock driver | A node exhausted 4 GiB of direct memory and stopped. To stop reading a connection does not stop the responses to what has started. | Byte budgets for unanswered requests and unsent responses. The same load now gets `Overloaded`. |
+| Writes through a node whose disk stalls | It ignored its peers at 64 MiB of unsynced records, but appended its own votes until storage stopped at 256 MiB. | It answers `Overloaded` from 64 MiB. |
+
+Options for the size of an execution's input:
+
+1. **A quota for each token, enforced where the rows are read.** Deterministic, but one large row among 1,000 small ones would
+   be refused, and so would the other commands of its batch.
+2. **A running total in the executor.** Exact, but the rows still cross the network before they are counted, and the store
+   reads all spans of a token in one call. It needs sizes in `Rows`, a result for a command that did not run, and a way
+   to split a batch before it executes. Not built.
+3. **Measure with unlogged reads before proposing.** Chosen. It changes nothing in the protocol, and costs requests of up to 64
+   rows nothing. Rounds grow fourfold, so 8,192 rows take five.
+
+What remains: the check is per request. Concurrent requests on one partition can form a batch whose rows together exceed the
+heap, if that partition holds gigabytes. Option 2 would close that.
+
+## Errors and retries
+
+| Assumption | What the driver does | Change |
+|---|---|---|
+| `TruncateError` can report a `TRUNCATE` that was applied but not confirmed. | Python resends after it, and the second `TRUNCATE` erases the writes since the first. | `WriteTimeout` |
+| A defect during a schema or role change can be a `ServerError`. | Python resends. The test for this also found an exception that left a `DROP` without any answer. | `WriteTimeout` |
+| A stale paging state is a protocol error. Paging across a `TRUNCATE` makes one. | Python closes the connection, and resends every other write that was on it. | `Invalid` |
+| The payload key `request-id` is ours. | The Java driver's optional `UuidRequestIdGenerator` overwrites it. Ignoring such a value would silently drop `rondo-client`'s ID. | The error names the option. |
+| A result without `[applied]` means applied (Python and Node.js recipes). | `BEGIN TRANSACTION` has no such column, so a false `IF` was reported as applied. | They query the status. |
+| After an error, the status of the ID is the write's outcome (all three clients). | If the ID belongs to another statement, it is that one's outcome. `rondo-client` showed it only on a loaded machine, with a hedge in flight. | That error is final. |
+
+## Durability and native code
+
+The journal and the row store had no mismatch. Checked: the order of file, rename and directory syncs; the rewrite after a
+failed sync; that `PERSISTED_TIER` skips memtables when RocksDB's log is off; prefix seeks in both directions; `keyMayExist`
+without a block cache; which background errors reach the next write; and the lifetimes of iterator bounds and Netty buffers.
+
+- `COPY TO` renamed an unsynced file over the old one. A new backup directory, the certificate authority's key and the source
+  directory of a quarantine were not synced. One class now does all of this, and an architecture test forbids other renames.
+- Rows that enter RocksDB as an ingested file exist only through its manifest, whose reader takes a truncated last record for the
+  end. The draft of [ingestion](streaming-rate.md) would not have noticed that loss; it now does.
+- Netty unpacks its epoll library into the temporary directory. On a `noexec` mount, and on ARM, it would silently use NIO, which
+  has no `TCP_USER_TIMEOUT`. The build now unpacks it for both architectures. Neither case was run.
+
+Left alone: a client that dies within a large frame keeps its share of the 128 MiB for partial frames until TCP keepalive ends
+the connection.
+
+## Design
+
+Module boundaries hold, no file has more than 600 lines, and a search by name found no unused method or class. Of 224 pairs of
+similar passages, 211 were alike only in shape, mostly constructors and message codecs. Merged: two sets of durable file
+operations, three workspaces over a map, two varint encoders, five read calls of the history recorder, two test clocks, and a
+recursive delete that Commons IO has. About 25 metaphors in names became technical terms.
+
+## As a new user
+
+The demo, the local cluster, the tarball, and the guide's certificates, `init`, `superuser`, backup, join and decommission worked
+as written, the nodes under an unprivileged user. `useradd` and systemd were not run. A missing or unreadable TLS file was
+reported as an invalid certificate, and now by its cause. The guide lacked the `chown` and a way to check a new cluster. Left
+alone: a first start that fails still fixes `loop_count`, until the directory is erased.
+
+## Build time
+
+`.ci/run` took 850 s on 32 cores. About 60% was integration tests that ran one at a time and mostly waited for timeouts. `bin/test`
+now builds one module and runs one test class for every four cores, each cluster on its own loopback subnet. No test changed.
+Two cores run everything in sequence, as before. On 14 cores that other work kept busy, `bin/test` took 411 s.
