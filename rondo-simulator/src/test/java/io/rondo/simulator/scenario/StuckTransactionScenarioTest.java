@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.CatchUpRequest;
+import io.rondo.protocol.message.Message;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
 import java.util.stream.IntStream;
@@ -52,10 +54,7 @@ class StuckTransactionScenarioTest {
 
     @Test
     void replicaCatchesUpAndRestartsWhileOutcomeIsUnreplicated() {
-        scenario.block(ofType(Apply.class).and(sentTo(4, 5, 6)));
-        scenario.append(7, TOKEN_A, TOKEN_B);
-        scenario.runFor(2 * MILLISECOND);
-        IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
+        leaveUnreplicatedOutcome();
         scenario.awaitSuccess(scenario.append(3, TOKEN_A));
         scenario.runFor(50 * MILLISECOND);
         scenario.crash(3);
@@ -71,6 +70,34 @@ class StuckTransactionScenarioTest {
         assertThat(scenario.getEngine(3).getTransactionCount()).isLessThan(10);
         assertThat(scenario.readVersion(3, TOKEN_A)).isEqualTo(last.getId());
         scenario.finish();
+    }
+
+    @Test
+    void copyDoesNotUndoWriteThatItsSourceLacksOnAnException() {
+        leaveUnreplicatedOutcome();
+        scenario.block(sentTo(2)
+                .and(packet ->
+                        packet.payload() instanceof Message.ForTransaction message && message.tokens()[0] == TOKEN_A));
+        Operation write = scenario.awaitSuccess(scenario.append(3, TOKEN_A));
+        scenario.runFor(50 * MILLISECOND);
+        scenario.crash(3);
+        writeToOtherToken(300);
+        scenario.block(ofType(CatchUpRequest.class).and(sentTo(1)));
+        Interception requests = scenario.observe(ofType(CatchUpRequest.class).and(sentTo(2)));
+
+        scenario.restart(3);
+        scenario.runFor(10 * SECOND);
+
+        assertThat(requests.hasPackets()).isTrue();
+        assertThat(scenario.readVersion(3, TOKEN_A)).isEqualTo(write.getId());
+        scenario.finish();
+    }
+
+    private void leaveUnreplicatedOutcome() {
+        scenario.block(ofType(Apply.class).and(sentTo(4, 5, 6)));
+        scenario.append(7, TOKEN_A, TOKEN_B);
+        scenario.runFor(2 * MILLISECOND);
+        IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
     }
 
     private void leaveUndecidedTransaction() {
