@@ -27,11 +27,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Walks through a node's share of the ring, one page for each call of {@link #step}, and deletes the garbage that it
+ * Walks through a node's share of the ring, one page for each call of {@link #sweepNextPage}, and deletes the garbage that it
  * finds. No answer depends on it. It keeps no durable state, and two sweepers on one range only waste reads.
  */
 public final class Sweeper {
-    /** The intended time between calls of {@link #step}, which then reads at most about 2.5 MiB a second. */
+    /** The intended time between calls of {@link #sweepNextPage}, which then reads at most about 2.5 MiB a second. */
     public static final long STEP_INTERVAL_MILLIS = 100;
 
     private static final long FIRST_PASS_DELAY_MICROS = TimeUnit.MINUTES.toMicros(10);
