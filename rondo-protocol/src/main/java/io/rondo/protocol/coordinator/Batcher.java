@@ -223,7 +223,7 @@ public final class Batcher {
             }
             return waiting.size() == 1
                     ? MIN_BATCH_MICROS
-                    : Math.max(MIN_BATCH_MICROS, context.getPeers().getBaseRoundTripMicros(getShards(token)));
+                    : Math.max(MIN_BATCH_MICROS, context.getPeers().getMinRoundTripMicros(getShards(token)));
         }
 
         private void finishTransaction(List<Request> batch) {

@@ -147,7 +147,7 @@ public final class Executor {
 
     private boolean isFasterThanAwaitingOutcome(Commit commit) {
         Shards shards = context.getRing().getShards(context.getRing().getRange(commit.tokens()[0]));
-        long hopMicros = Math.max(MIN_HOP_MICROS, context.getPeers().getBaseRoundTripMicros(shards) / 2);
+        long hopMicros = Math.max(MIN_HOP_MICROS, context.getPeers().getMinRoundTripMicros(shards) / 2);
         return commit.definition().commands().size() * REPLICA_MICROS_PER_COMMAND <= hopMicros;
     }
 

@@ -20,6 +20,8 @@ public final class Peers {
     private static final int PING_INTERVAL_IN_TIMEOUTS = 2;
     private static final int OUTLIER_FACTOR = 2;
 
+    private static final long MINIMUM_WINDOW_MICROS = 5_000_000;
+
     private static final class Peer {
         long unansweredSinceMicros = NEVER;
         long nextPingMicros;
@@ -28,9 +30,24 @@ public final class Peers {
         /** The round trip without queueing: it falls to a lower sample at once, and rises slowly. */
         long baseRoundTripMicros;
 
+        /** The lowest sample of this window and the previous one. Unlike the base, it hardly rises under a steady load. */
+        long minRoundTripMicros;
+
+        long windowMinRoundTripMicros;
+        long windowEndMicros;
         long deviationMicros;
         long timeoutMicros;
         int incarnation;
+
+        void updateMinimum(long sampleMicros, long nowMicros) {
+            if (nowMicros >= windowEndMicros) {
+                minRoundTripMicros = windowEndMicros == 0 ? sampleMicros : windowMinRoundTripMicros;
+                windowMinRoundTripMicros = sampleMicros;
+                windowEndMicros = nowMicros + MINIMUM_WINDOW_MICROS;
+            }
+            windowMinRoundTripMicros = Math.min(windowMinRoundTripMicros, sampleMicros);
+            minRoundTripMicros = Math.min(minRoundTripMicros, sampleMicros);
+        }
 
         long getExpectedMicros() {
             return roundTripMicros == 0 ? timeoutMicros : roundTripMicros;
@@ -88,6 +105,7 @@ public final class Peers {
         long increaseMicros = Math.min(baseMicros / 8 + 1, (nowMicros - peer.lastPongMicros) / 64);
         peer.baseRoundTripMicros = Math.min(sampleMicros, baseMicros + increaseMicros);
         peer.lastPongMicros = nowMicros;
+        peer.updateMinimum(sampleMicros, nowMicros);
         peer.deviationMicros += (Math.abs(sampleMicros - peer.roundTripMicros) - peer.deviationMicros) / 4;
         peer.roundTripMicros += (sampleMicros - peer.roundTripMicros) / 8;
         // A peer that answers is sampled often, so that a timeout inflated by a fault recovers within a second.
@@ -167,14 +185,16 @@ public final class Peers {
                 && hasMajorityWithin(shards, peer.timeoutMicros / OUTLIER_FACTOR);
     }
 
-    /** The highest round trip to a voter of {@code shards} without queueing, or 0 if none is measured. */
-    public long getBaseRoundTripMicros(Shards shards) {
-        long roundTripMicros = 0;
+    /** The lowest recent round trip to any other voter of {@code shards}, or 0 if none is measured. */
+    public long getMinRoundTripMicros(Shards shards) {
+        long roundTripMicros = Long.MAX_VALUE;
         for (int index = 0; index < shards.voters().size(); index++) {
             Peer peer = peers.get(shards.voters().get(index));
-            roundTripMicros = Math.max(roundTripMicros, peer == null ? 0 : peer.baseRoundTripMicros);
+            if (peer != null && peer.minRoundTripMicros > 0) {
+                roundTripMicros = Math.min(roundTripMicros, peer.minRoundTripMicros);
+            }
         }
-        return roundTripMicros;
+        return roundTripMicros == Long.MAX_VALUE ? 0 : roundTripMicros;
     }
 
     public long getTimeoutMicros(Shards[] shards) {
