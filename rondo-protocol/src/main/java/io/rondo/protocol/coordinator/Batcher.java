@@ -211,8 +211,13 @@ public final class Batcher {
             return equals(overflow);
         }
 
-        private boolean isStarved(Request request) {
-            return context.getNowMicros() - request.arrivalMicros
+        /**
+         * Records a conflict of {@code request}, and returns whether its first one is long ago. The wait in a long queue
+         * does not count, or one conflict would move the whole queue of a hot token to the overflow queue.
+         */
+        private boolean recordConflict(Request request) {
+            request.firstConflictMicros = Math.min(request.firstConflictMicros, context.getNowMicros());
+            return context.getNowMicros() - request.firstConflictMicros
                     >= context.getSettings().requestTimeoutMicros() / OVERFLOW_DELAY_DIVISOR;
         }
 
@@ -298,7 +303,7 @@ public final class Batcher {
                     batch.add(request.command.isReadOnly() ? readOnlyCount++ : batch.size(), request);
                     byteCount += request.encoded.length;
                     extraTokenCount += request.command.getTokens().length - 1;
-                } else if (isAvailable && isStarved(request)) {
+                } else if (isAvailable && recordConflict(request)) {
                     overflow.waiting.add(request);
                     overflow.scheduleFlush();
                 } else if (suspected != null && context.getPeers().isMajorityLost(suspected, request.arrivalMicros)) {

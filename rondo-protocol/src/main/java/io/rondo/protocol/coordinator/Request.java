@@ -10,6 +10,7 @@ final class Request {
     final byte[] encoded;
     final Callback<byte[]> callback;
     final long arrivalMicros;
+    long firstConflictMicros = Long.MAX_VALUE;
     boolean isRetry;
 
     Request(Command command, Callback<byte[]> callback, long arrivalMicros) {

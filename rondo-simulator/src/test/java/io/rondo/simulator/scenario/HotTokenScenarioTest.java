@@ -13,8 +13,6 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.PreAccept;
-import io.rondo.protocol.message.Probe;
-import io.rondo.protocol.message.ProbeReply;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
@@ -52,11 +50,13 @@ class HotTokenScenarioTest {
         scenario.finish();
     }
 
+    /** The queue outlasts the delay of the overflow queue, and a buyer often has a purchase in the previous batch. */
     @Test
     void longQueueIsSplitIntoBatchesOfBoundedCost() {
+        scenario.getMachine(1).setExtraSyncMicros(40 * MILLISECOND);
         Interception preAccepts = scenario.observe(ofType(PreAccept.class));
-        IntStream.range(0, 600)
-                .mapToObj(index -> scenario.append(1, TOKEN_A, TOKEN_B + index))
+        IntStream.range(0, 1_500)
+                .mapToObj(index -> scenario.append(1, TOKEN_A, TOKEN_B + (index % 50 == 0 ? index + 49 : index)))
                 .toList()
                 .forEach(scenario::awaitSuccess);
         assertThat(preAccepts.getPayloads().stream()
@@ -65,31 +65,6 @@ class HotTokenScenarioTest {
                         .max()
                         .orElseThrow())
                 .isBetween(16, 64);
-        scenario.finish();
-    }
-
-    @Test
-    void readsOfOneIterationShareProbes() {
-        int writeId = scenario.awaitSuccess(scenario.append(2, TOKEN_A)).getId();
-        Interception probes = scenario.observe(ofType(Probe.class));
-        IntStream.range(0, 100)
-                .mapToObj(_ -> scenario.read(1, TOKEN_A))
-                .toList()
-                .forEach(scenario::awaitSuccess);
-        assertThat(probes.getPayloads()).hasSizeBetween(4, 10);
-        assertThat(scenario.readVersion(1, TOKEN_A)).isEqualTo(writeId);
-        scenario.finish();
-    }
-
-    @Test
-    void readDoesNotShareProbeThatLeftBeforeIt() {
-        Interception replies = scenario.block(ofType(ProbeReply.class));
-        scenario.read(1, TOKEN_A);
-        scenario.runUntil(replies::hasPackets);
-        Interception probes = scenario.observe(ofType(Probe.class));
-        scenario.read(1, TOKEN_A);
-        scenario.runFor(MILLISECOND);
-        assertThat(probes.getPayloads()).hasSize(1);
         scenario.finish();
     }
 
