@@ -33,7 +33,7 @@ public final class Batcher {
     // gets about one round trip of processor time, at these approximate costs. See journal/hot-tokens.md.
     private static final long MIN_BATCH_MICROS = 1000;
     private static final long MICROS_PER_COMMAND = 3;
-    private static final long MICROS_PER_EXTRA_TOKEN = 20;
+    private static final long MICROS_PER_EXTRA_TOKEN = 12;
 
     /** Bounds the replica's memory while barriers cannot pass. */
     private static final int MAX_TXNS_IN_MEMORY = 1 << 20;

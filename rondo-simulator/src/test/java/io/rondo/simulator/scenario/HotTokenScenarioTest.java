@@ -64,7 +64,7 @@ class HotTokenScenarioTest {
                                 ((PreAccept) message).definition().commands().size())
                         .max()
                         .orElseThrow())
-                .isBetween(16, 64);
+                .isBetween(16, 100);
         scenario.finish();
     }
 
