@@ -45,7 +45,9 @@ public final class MessageCodec {
             new Type(Pong.class, Pong::readFrom),
             new Type(Scrub.class, Scrub::readFrom),
             new Type(OutcomeQuery.class, OutcomeQuery::readFrom),
-            new Type(NoOutcome.class, NoOutcome::readFrom));
+            new Type(NoOutcome.class, NoOutcome::readFrom),
+            new Type(ForwardedCommands.class, ForwardedCommands::readFrom),
+            new Type(ForwardedAnswers.class, ForwardedAnswers::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override
