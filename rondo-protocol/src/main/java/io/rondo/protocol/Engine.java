@@ -13,7 +13,6 @@ import io.rondo.protocol.catchup.CatchUp;
 import io.rondo.protocol.catchup.CatchUpSource;
 import io.rondo.protocol.coordinator.Batcher;
 import io.rondo.protocol.coordinator.Coordinator;
-import io.rondo.protocol.coordinator.Forwarder;
 import io.rondo.protocol.execution.Executor;
 import io.rondo.protocol.execution.OutcomeReplicator;
 import io.rondo.protocol.execution.RowSource;
@@ -30,8 +29,6 @@ import io.rondo.protocol.message.CatchUpRefusal;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Fetch;
-import io.rondo.protocol.message.ForwardedAnswers;
-import io.rondo.protocol.message.ForwardedCommands;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.ForwardedResult;
 import io.rondo.protocol.message.Invalidate;
@@ -103,7 +100,7 @@ public final class Engine implements Database {
     private final Resolver resolver;
     private final OutcomeSearch outcomeSearch;
     private final Coordinator coordinator;
-    private final Forwarder forwarder;
+    private final Batcher batcher;
     private final Reader reader;
     private final ReadBatcher readBatcher;
     private final BarrierRounds barriers;
@@ -131,7 +128,7 @@ public final class Engine implements Database {
         executor = new Executor(context, state, rowSource, replicator);
         outcomeSearch = new OutcomeSearch(context, state, decisions, executor::dropCommands);
         coordinator = new Coordinator(context, state, handshake, executor, resolver);
-        forwarder = new Forwarder(context, new Batcher(context, state, coordinator));
+        batcher = new Batcher(context, state, coordinator);
         reader = new Reader(context, state, handshake, waits, watermarks);
         completion = new Completion(context, state, learner, watermarks, resolver);
         readBatcher = new ReadBatcher(context, state, reader);
@@ -208,7 +205,7 @@ public final class Engine implements Database {
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
         maintenance.wake();
-        forwarder.submit(command, callback);
+        batcher.submit(command, callback);
     }
 
     @Override
@@ -279,7 +276,6 @@ public final class Engine implements Database {
             case Recover recover -> acceptor.onRecover(sender, recover);
             case ReadRows readRows -> rowSource.onReadRows(sender, readRows);
             case ForwardedRead forwarded -> reader.onForwardedRead(sender, forwarded);
-            case ForwardedCommands commands -> forwarder.onCommands(sender, commands);
             case OutcomeQuery query -> outcomeSearch.onQuery(sender, query);
             case Fetch fetch -> onFetch(sender, fetch);
             case Ping ping ->
@@ -328,7 +324,6 @@ public final class Engine implements Database {
             case Promise promise -> resolver.onPromise(sender, promise);
             case Refusal refusal -> onRefusal(sender, refusal);
             case ForwardedResult result -> reader.onForwardedResult(result);
-            case ForwardedAnswers answers -> forwarder.onAnswers(answers);
             case ReadRefusal refusal -> reader.onRefusal(sender, refusal);
             case BarrierReply reply -> barriers.onReply(sender, reply);
             case NoticeStored stored -> handshake.onNoticeStored(sender, stored);

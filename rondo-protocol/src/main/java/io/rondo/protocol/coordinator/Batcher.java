@@ -89,11 +89,6 @@ public final class Batcher {
         queue.scheduleFlush();
     }
 
-    int countWaiting(long token) {
-        TokenQueue queue = queues.get(token);
-        return queue == null ? 0 : queue.waiting.size();
-    }
-
     private boolean hasStalledToken(Command command) {
         for (long token : command.getTokens()) {
             TokenState tokenState = state.findToken(token);

@@ -45,9 +45,7 @@ public final class MessageCodec {
             new Type(Pong.class, Pong::readFrom),
             new Type(Scrub.class, Scrub::readFrom),
             new Type(OutcomeQuery.class, OutcomeQuery::readFrom),
-            new Type(NoOutcome.class, NoOutcome::readFrom),
-            new Type(ForwardedCommands.class, ForwardedCommands::readFrom),
-            new Type(ForwardedAnswers.class, ForwardedAnswers::readFrom));
+            new Type(NoOutcome.class, NoOutcome::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override
