@@ -18,6 +18,23 @@ every step would need no storage, but donors and receivers would pair up differe
 | Relay first to receivers outside the tolerance | A longer run of the property test found a node at 369 ranges against 492: each relay gave up after a receiver that needed nothing. The worst removal seen since copied 2.01x (10 nodes, 5 replicas), so the test's guessed bound of 2x became the structural one of 3x. |
 | Replace the single relay by a breadth-first search for a path | A third ring, with 5 replicas, had stayed at 787 against 1,024. The search needs no special cases. Kept, with the tolerance. |
 
+### The real minimum
+
+All ratios above are against the nodes' net gains, which the zone rules can put out of reach. The test now computes the true minimum as a
+minimum-cost flow: any assignment that obeys the zone rules and leaves each node within 10% of its quota. That minimum is up to 1.58 times
+the net gains. Each row adds to the one before, over random changes of rings with 1 to 6 zones and 1 to 5 replicas.
+
+| Step | Changes over 1.2x of the minimum | Worst |
+|---|---|---|
+| The planner above | 33 of 778 | 1.78x |
+| Widen the tolerance while the zones' means allow it, and first pass on ranges that are not yet copied | 2 of 778 | 1.29x |
+| Widen it for joins too, and search for the path with the fewest extra copies | 8 of 1,953 | 1.50x |
+| Let a path end at any node that stays within its tolerance, not only at one on the other side of its quota | 0 of 1,638 | 1.15x |
+
+The test's bound is now 1.2x of that minimum, in place of 3x of the net gains. The flow itself was not made the planner: it has an edge
+for each node and replica set, a million at 1,000 nodes, and knows nothing of runs, tokens or peers. A layout without one replica per
+zone is now planned two to six times; with 1,000 nodes in four zones that took 1.5 s on a busy machine.
+
 The remaining excess is the price of few peers. When a node always shares its ranges with the same two others, those two cannot inherit
 them, and must take other ranges from third nodes. Three zones with three replicas never pay it.
 

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.DoubleFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,18 @@ public final class RingPlanner {
 
     /**
      * How far from its quota a node may stay. Unless every zone has one replica, the peers of a leaving node cannot take
-     * its ranges, and exact balance would copy much more than that node held.
+     * its ranges, and exact balance would copy much more than that node held. The mean of its zone can
+     * be as far off in the other direction, so only this value guarantees {@link #MAX_IMBALANCE}.
      */
-    private static final double QUOTA_TOLERANCE = 0.045;
+    private static final double SAFE_TOLERANCE = 0.045;
+
+    /** How far a node may be from the mean of its zone. */
+    private static final double MAX_IMBALANCE = 0.1;
+
+    private static final List<Double> WIDER_TOLERANCES = List.of(0.06, 0.075, 0.09, MAX_IMBALANCE);
+
+    /** The share of extra copies that better balance is worth. */
+    private static final double MAX_EXCESS_COPIES = 0.1;
 
     /** The end of a path on which {@code nodeId} takes {@code range} from the previous node. */
     private record Hop(@Nullable Hop previous, int nodeId, int range) {
@@ -48,14 +58,13 @@ public final class RingPlanner {
     /** The nodes that have received a range in this plan and still need more. */
     private final Set<Integer> activeReceivers = new LinkedHashSet<>();
 
-    private RingPlanner(List<Node> owners, int replicationFactor, List<NodeSet> current) {
+    private RingPlanner(List<Node> owners, int replicationFactor, List<NodeSet> current, double tolerance) {
         this.current = current;
         this.rules = new ZoneRules(owners, replicationFactor);
-        Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
-        current.forEach(replicas -> replicas.stream().forEach(nodeId -> counts.addTo(nodeId, 1)));
+        Int2IntOpenHashMap counts = Assignment.countRanges(current);
         this.deficits = rules.computeQuotas(current.size(), counts);
         if (!rules.areZonesIndependent()) {
-            deficits.forEach((nodeId, quota) -> tolerances.put(nodeId.intValue(), (int) (QUOTA_TOLERANCE * quota)));
+            deficits.forEach((nodeId, quota) -> tolerances.put(nodeId.intValue(), (int) (tolerance * quota)));
         }
         deficits.replaceAll((nodeId, quota) -> quota - counts.get(nodeId.intValue()));
     }
@@ -66,16 +75,43 @@ public final class RingPlanner {
      * @param current indexed by range, with the metadata range last. Its sets are empty in a new cluster.
      */
     public static List<NodeSet> computeGoals(List<Node> owners, int replicationFactor, List<NodeSet> current) {
-        RingPlanner planner = new RingPlanner(owners, replicationFactor, current.subList(0, current.size() - 1));
-        planner.keepValidReplicas();
-        planner.fillVacancies();
-        planner.transferSurplus(false);
-        planner.transferSurplus(true);
-        planner.relaySurplus();
-        List<NodeSet> goals = new ArrayList<>();
-        planner.assignment.forEach(replicas -> goals.add(toNodeSet(replicas)));
+        List<NodeSet> data = current.subList(0, current.size() - 1);
+        List<NodeSet> goals = new ArrayList<>(
+                selectAssignment(owners, replicationFactor, data).goals());
         goals.add(selectMetadataReplicas(owners, replicationFactor, current.getLast()));
         return List.copyOf(goals);
+    }
+
+    /** Widens the tolerance only while the plan copies much more than the widest one would. */
+    private static Assignment selectAssignment(List<Node> owners, int replicationFactor, List<NodeSet> current) {
+        DoubleFunction<Assignment> planner =
+                tolerance -> new RingPlanner(owners, replicationFactor, current, tolerance).assignRanges();
+        Assignment best = planner.apply(SAFE_TOLERANCE);
+        if (new ZoneRules(owners, replicationFactor).areZonesIndependent()) {
+            return best;
+        }
+        double maxCopyCount =
+                (1 + MAX_EXCESS_COPIES) * planner.apply(MAX_IMBALANCE).countCopies();
+        for (double tolerance : WIDER_TOLERANCES) {
+            if (best.countCopies() > maxCopyCount) {
+                Assignment other = planner.apply(tolerance);
+                if (other.computeImbalance(owners) <= MAX_IMBALANCE && other.countCopies() < best.countCopies()) {
+                    best = other;
+                }
+            }
+        }
+        return best;
+    }
+
+    private Assignment assignRanges() {
+        keepValidReplicas();
+        fillVacancies();
+        relaySurplus(true);
+        transferSurplus(false);
+        transferSurplus(true);
+        relaySurplus(false);
+        return new Assignment(
+                current, assignment.stream().map(RingPlanner::toNodeSet).toList());
     }
 
     /** Drops replicas that are leaving or break the zone rules; of those that share a zone, one with a surplus. */
@@ -132,39 +168,54 @@ public final class RingPlanner {
     /**
      * Where the zone rules allow no direct transfer, as from a donor whose ranges all have a replica in the receiver's
      * zone, each node on a path takes one range and gives another.
+     *
+     * @param isFree whether nodes give only ranges that they have yet to copy, which adds no copy to the plan
      */
-    private void relaySurplus() {
-        for (Hop last = findRelayPath(); last != null; last = findRelayPath()) {
+    private void relaySurplus(boolean isFree) {
+        for (Hop last = findRelayPath(isFree); last != null; last = findRelayPath(isFree)) {
             for (Hop hop = last; hop.previous != null; hop = hop.previous) {
                 replaceReplica(assignment.get(hop.range), hop.previous.nodeId, hop.nodeId);
             }
         }
     }
 
-    private @Nullable Hop findRelayPath() {
-        Hop path = findPath(this::isOutsideTolerance, receiver -> true);
-        return path != null || deficits.keySet().stream().noneMatch(this::isOutsideTolerance)
+    /** One end of the path is outside its tolerance, and the other stays within it. */
+    private @Nullable Hop findRelayPath(boolean isFree) {
+        IntPredicate isTooFull = nodeId -> getDeficit(nodeId) < -tolerances.get(nodeId);
+        IntPredicate isTooEmpty = nodeId -> getDeficit(nodeId) > tolerances.get(nodeId);
+        Hop path = findPath(isTooFull, nodeId -> getDeficit(nodeId) > -tolerances.get(nodeId), isFree);
+        return path != null || deficits.keySet().stream().noneMatch(isTooEmpty::test)
                 ? path
-                : findPath(donor -> true, this::isOutsideTolerance);
+                : findPath(nodeId -> getDeficit(nodeId) < tolerances.get(nodeId), isTooEmpty, isFree);
     }
 
-    /** A shortest path, over distinct ranges, from a node with a surplus to a node with a deficit. */
-    private @Nullable Hop findPath(IntPredicate donorFilter, IntPredicate receiverFilter) {
+    /** A path with the fewest extra copies, over distinct ranges, from a donor to a receiver. */
+    private @Nullable Hop findPath(IntPredicate donorFilter, IntPredicate receiverFilter, boolean isFree) {
+        // Each node tries first the ranges that it has yet to copy, and those that it holds only when no such hop is
+        // left.
         ArrayDeque<Hop> queue = new ArrayDeque<>();
+        ArrayDeque<Hop> copyQueue = new ArrayDeque<>();
         Set<Integer> unvisited = new LinkedHashSet<>();
         for (int nodeId : deficits.keySet()) {
-            if (getDeficit(nodeId) < 0 && donorFilter.test(nodeId)) {
+            if (donorFilter.test(nodeId)) {
                 queue.add(new Hop(null, nodeId, -1));
             } else {
                 unvisited.add(nodeId);
             }
         }
-        while (!queue.isEmpty() && !unvisited.isEmpty()) {
-            Hop hop = queue.remove();
+        while (!(queue.isEmpty() && copyQueue.isEmpty()) && !unvisited.isEmpty()) {
+            boolean isHeld = queue.isEmpty();
+            Hop hop = (isHeld ? copyQueue : queue).remove();
+            if (!isHeld && !isFree) {
+                copyQueue.add(hop);
+            }
             Set<List<Integer>> triedSets = new HashSet<>();
             for (int range = 0; range < assignment.size(); range++) {
                 List<Integer> replicas = assignment.get(range);
-                if (!replicas.contains(hop.nodeId) || hop.usesRange(range) || !triedSets.add(replicas)) {
+                if (!replicas.contains(hop.nodeId)
+                        || current.get(range).contains(hop.nodeId) != isHeld
+                        || hop.usesRange(range)
+                        || !triedSets.add(replicas)) {
                     continue;
                 }
                 List<Integer> others = copyWithout(replicas, hop.nodeId);
@@ -173,7 +224,7 @@ public final class RingPlanner {
                         .toList()) {
                     unvisited.remove(nodeId);
                     queue.add(new Hop(hop, nodeId, range));
-                    if (getDeficit(nodeId) > 0 && receiverFilter.test(nodeId)) {
+                    if (receiverFilter.test(nodeId)) {
                         return queue.getLast();
                     }
                 }

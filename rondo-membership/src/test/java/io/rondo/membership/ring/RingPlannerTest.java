@@ -37,10 +37,12 @@ class RingPlannerTest {
                             .id())
                     : ring.addNodes(random.nextInt(1, 8), zoneCount);
             assertValid(next);
-            // At worst a vacancy is filled and the resulting surplus is relayed through one node: three copies.
-            assertThat(countCopies(ring, next))
+            assertThat((double) countCopies(ring, next))
                     .as("copies from %s to %s", ring.countRanges(), next.countRanges())
-                    .isLessThanOrEqualTo((hasIndependentZones(next) ? 1 : 3) * countMinCopies(ring, next));
+                    .isLessThanOrEqualTo(
+                            hasIndependentZones(next)
+                                    ? countGains(ring, next)
+                                    : 1.2 * MinimumCopies.compute(ring, next.nodes(), 0.1));
             ring = next;
         }
     }
@@ -125,8 +127,8 @@ class RingPlannerTest {
                 .sum();
     }
 
-    /** A lower bound, which the zone rules can put out of reach unless the zones are independent. */
-    private static long countMinCopies(PlannedRing before, PlannedRing after) {
+    /** A lower bound of the copies, which the zone rules can put out of reach unless the zones are independent. */
+    private static long countGains(PlannedRing before, PlannedRing after) {
         Map<Integer, Long> counts = before.countRanges();
         return after.countRanges().entrySet().stream()
                 .mapToLong(entry -> Math.max(0, entry.getValue() - counts.getOrDefault(entry.getKey(), 0L)))
