@@ -126,7 +126,7 @@ public final class Membership {
         } catch (IllegalArgumentException e) {
             return;
         }
-        if (!isRemoved && isAcceptable(envelope)) {
+        if ((!isRemoved || envelope.message() instanceof RevisionReply) && isAcceptable(envelope)) {
             dispatch(envelope);
         }
     }
@@ -239,6 +239,10 @@ public final class Membership {
 
     private void applyState(ClusterState state, boolean isFirst) {
         if (isRemoved) {
+            // While the node drains its clients, its engines still coordinate, which a stale epoch would prevent.
+            if (context.isReady()) {
+                context.host.listener().onStateChange(state);
+            }
             return;
         }
         estimator.onStateChange(state);
@@ -271,8 +275,12 @@ public final class Membership {
     private void handleHint(Hint hint, Runnable task) {
         if (recentHints.add(hint)) {
             context.host.executor().execute(() -> {
-                context.scheduler.schedule(HINT_INTERVAL_MICROS, () -> recentHints.remove(hint));
-                if (context.isReady() && !isRemoved) {
+                if (isRemoved) {
+                    recentHints.remove(hint); // No timer runs any more.
+                } else {
+                    context.scheduler.schedule(HINT_INTERVAL_MICROS, () -> recentHints.remove(hint));
+                }
+                if (context.isReady() && (!isRemoved || hint.epoch() > 0)) {
                     task.run();
                 }
             });

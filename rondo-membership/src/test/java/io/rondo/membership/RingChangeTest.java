@@ -163,6 +163,25 @@ class RingChangeTest {
     }
 
     @Test
+    void departedNodeFetchesNewEpochsWhileItDrainsItsClients() {
+        FakeCluster cluster = FakeCluster.start(6);
+        FakeNode peer = cluster.getNode(1);
+        FakeNode departed = cluster.getNode(6);
+        departed.isDraining = true;
+        decommission(cluster, peer, departed);
+        cluster.waitUntil(300 * SECOND, () -> departed.isRemoved);
+
+        for (int number : List.of(4, 5)) {
+            FakeNode next = cluster.getNode(number);
+            decommission(cluster, peer, next);
+            cluster.waitUntil(300 * SECOND, () -> next.isRemoved);
+            int epoch = peer.installedEpoch;
+            departed.membership.requestTopology(peer.nodeId, epoch);
+            cluster.waitUntil(SECOND, () -> departed.installedEpoch >= epoch);
+        }
+    }
+
+    @Test
     void refusesWithReasons() {
         FakeCluster small = FakeCluster.start(3);
         assertThat(decommission(small, small.getNode(1), small.getNode(3)).message())

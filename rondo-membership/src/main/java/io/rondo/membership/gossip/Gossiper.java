@@ -194,7 +194,8 @@ public final class Gossiper {
     private List<Node> getNeighbors() {
         if (neighbors == null) {
             ClusterState state = context.getState();
-            neighbors = Overlay.selectNeighbors(state.nodes(), state.getNode(context.getNodeId()), table);
+            Node self = state.findNode(context.getNodeId());
+            neighbors = self == null ? List.of() : Overlay.selectNeighbors(state.nodes(), self, table);
         }
         return neighbors;
     }

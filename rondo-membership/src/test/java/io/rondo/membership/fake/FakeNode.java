@@ -30,6 +30,10 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     public boolean isStalled;
 
     public boolean isRemoved;
+    /** Keeps the node running after its removal. */
+    public boolean isDraining;
+    /** The last epoch that the engines were given. */
+    public int installedEpoch;
     /** Replaces the seeds of the cluster, unless it is empty. */
     public List<Address> seeds = List.of();
 
@@ -146,6 +150,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
 
     @Override
     public void onStateChange(ClusterState state) {
+        installedEpoch = state.getEpoch();
         engines.setTopology(state.topology());
         cluster.checker.recordState(state);
     }
@@ -160,7 +165,9 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     @Override
     public void onRemoved() {
         isRemoved = true;
-        kill();
+        if (!isDraining) {
+            kill();
+        }
     }
 
     @Override
