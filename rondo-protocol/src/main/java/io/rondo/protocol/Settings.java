@@ -12,7 +12,7 @@ package io.rondo.protocol;
  * @param chunkBytes the size of a catch-up message
  * @param maxRequests the number of unanswered writes, and of unanswered reads, above which new ones are refused
  * @param maxBatchCommands the number of commands in one transaction
- * @param snapshotBytesPerSecond the rate at which the engine copies rows from its peers
+ * @param snapshotBytesPerSecond the rate at which the engine copies rows from its peers, and that at which it sends them
  */
 public record Settings(
         long requestTimeoutMicros,

@@ -35,13 +35,14 @@ public final class CatchUp {
     private final Watermarks watermarks;
     private final Long2ObjectMap<Session> sessions = new Long2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Attempts> attemptsByRange = new Int2ObjectOpenHashMap<>();
-    private long throttledUntilMicros;
+    private final Throttle throttle;
 
     public CatchUp(Context context, ReplicaState state, Learner learner, Watermarks watermarks) {
         this.context = context;
         this.state = state;
         this.learner = learner;
         this.watermarks = watermarks;
+        this.throttle = new Throttle(context, Long.MAX_VALUE);
     }
 
     /** Starts the copies for which there is capacity, and returns whether any range needs one. */
@@ -160,7 +161,9 @@ public final class CatchUp {
             watermarks.adopt(range, chunk.watermark());
             copyId = chunk.copyId();
             chunkIndex++;
-            long dueMicros = throttle(chunk);
+            long byteCount = ChunkWriter.countBytes(chunk.rows());
+            context.getObserver().onEvent(Event.SNAPSHOT_BYTES, Math.toIntExact(byteCount));
+            long dueMicros = context.getNowMicros() + throttle.reserve(byteCount);
             keepSourceAlive();
             writer.store(chunk, () -> {
                 if (chunk.isLast()) {
@@ -217,18 +220,6 @@ public final class CatchUp {
                             sourceNodeId,
                             new CatchUpRequest(
                                     range.getIndex(), epoch, id, index, fromMicros, requiredMicros, exceptions));
-        }
-
-        /** Returns the time from which the next chunk may be requested. */
-        private long throttle(CatchUpChunk chunk) {
-            if (chunk.rows().isEmpty()) {
-                return 0;
-            }
-            long byteCount = ChunkWriter.countBytes(chunk.rows());
-            context.getObserver().onEvent(Event.SNAPSHOT_BYTES, Math.toIntExact(byteCount));
-            throttledUntilMicros = Math.max(throttledUntilMicros, context.getNowMicros())
-                    + byteCount * 1_000_000L / context.getSettings().snapshotBytesPerSecond();
-            return throttledUntilMicros;
         }
 
         private void finish(CatchUpChunk chunk) {

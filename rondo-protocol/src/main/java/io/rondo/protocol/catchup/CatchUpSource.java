@@ -40,12 +40,15 @@ public final class CatchUpSource {
     private final Context context;
     private final ReplicaState state;
     private final DecisionSource decisions;
+    private final Throttle throttle;
     private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
 
     public CatchUpSource(Context context, ReplicaState state, DecisionSource decisions) {
         this.context = context;
         this.state = state;
         this.decisions = decisions;
+        // A receiver gives up after a request timeout.
+        this.throttle = new Throttle(context, context.getSettings().requestTimeoutMicros() / 2);
     }
 
     public void onRequest(Address sender, CatchUpRequest request) {
@@ -180,7 +183,7 @@ public final class CatchUpSource {
                             unsent.clear();
                         }
                         readRows(rows -> {
-                            lastChunk = new CatchUpChunk(
+                            sendChunk(new CatchUpChunk(
                                     key.sessionId(),
                                     copyId,
                                     chunkIndex,
@@ -191,10 +194,17 @@ public final class CatchUpSource {
                                     rows,
                                     isLast,
                                     complete,
-                                    drainedEpoch);
-                            context.getOutbox().send(key.receiver(), lastChunk);
+                                    drainedEpoch));
                         });
                     });
+        }
+
+        /** Many receivers at once would otherwise multiply the load on this node. */
+        private void sendChunk(CatchUpChunk chunk) {
+            context.getScheduler().schedule(throttle.reserve(ChunkWriter.countBytes(chunk.rows())), () -> {
+                lastChunk = chunk;
+                context.getOutbox().send(key.receiver(), chunk);
+            });
         }
 
         private void readRows(Consumer<List<Write.Put>> consumer) {
