@@ -19,7 +19,9 @@ record Manifest(long[] startPositions, long[] syncedPositions, long flushedWrite
     static final String FILE_NAME = "manifest";
 
     private static final int MAGIC = 0x524A4E4C;
-    private static final int VERSION = 1;
+    /** Version 1 has the same layout, but its readers know neither the salted frame checksum nor the newer records. */
+    private static final int VERSION = 2;
+
     private static final int HEADER_BYTES = 24;
 
     record Entry(long fileNumber, long salt) {
@@ -58,8 +60,9 @@ record Manifest(long[] startPositions, long[] syncedPositions, long flushedWrite
             throw new CorruptStorageException("the journal's " + FILE_NAME + " file is damaged");
         }
         int version = buffer.getInt();
-        if (version != VERSION) {
-            throw new IOException("the journal has format version " + version + "; supported version: " + VERSION);
+        if (version < 1 || version > VERSION) {
+            throw new IOException(
+                    "the journal has format version " + version + "; supported versions: 1 to " + VERSION);
         }
         int loopCount = buffer.getInt();
         int entryCount = buffer.getInt();
