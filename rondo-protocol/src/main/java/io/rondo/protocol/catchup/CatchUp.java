@@ -42,7 +42,7 @@ public final class CatchUp {
         this.state = state;
         this.learner = learner;
         this.watermarks = watermarks;
-        this.throttle = new Throttle(context, Long.MAX_VALUE);
+        this.throttle = new Throttle(context.getSettings().snapshotBytesPerSecond(), Long.MAX_VALUE);
     }
 
     /** Starts the copies for which there is capacity, and returns whether any range needs one. */
@@ -163,7 +163,7 @@ public final class CatchUp {
             chunkIndex++;
             long byteCount = ChunkWriter.countBytes(chunk.rows());
             context.getObserver().onEvent(Event.SNAPSHOT_BYTES, Math.toIntExact(byteCount));
-            long dueMicros = context.getNowMicros() + throttle.reserve(byteCount);
+            long dueMicros = context.getNowMicros() + throttle.reserve(byteCount, context.getNowMicros());
             keepSourceAlive();
             writer.store(chunk, () -> {
                 if (chunk.isLast()) {

@@ -48,7 +48,9 @@ public final class CatchUpSource {
         this.state = state;
         this.decisions = decisions;
         // A receiver gives up after a request timeout.
-        this.throttle = new Throttle(context, context.getSettings().requestTimeoutMicros() / 2);
+        this.throttle = new Throttle(
+                context.getSettings().snapshotBytesPerSecond(),
+                context.getSettings().requestTimeoutMicros() / 2);
     }
 
     public void onRequest(Address sender, CatchUpRequest request) {
@@ -201,7 +203,8 @@ public final class CatchUpSource {
 
         /** Many receivers at once would otherwise multiply the load on this node. */
         private void sendChunk(CatchUpChunk chunk) {
-            context.getScheduler().schedule(throttle.reserve(ChunkWriter.countBytes(chunk.rows())), () -> {
+            long delayMicros = throttle.reserve(ChunkWriter.countBytes(chunk.rows()), context.getNowMicros());
+            context.getScheduler().schedule(delayMicros, () -> {
                 lastChunk = chunk;
                 context.getOutbox().send(key.receiver(), chunk);
             });
