@@ -39,7 +39,7 @@ public final class RingPlanner {
     private static final List<Double> WIDER_TOLERANCES = List.of(0.06, 0.075, 0.09, MAX_IMBALANCE);
 
     /** The share of extra copies that better balance is worth. */
-    private static final double MAX_EXCESS_COPIES = 0.1;
+    private static final double MAX_EXCESS_COPIES = 0.05;
 
     /** The end of a path on which {@code nodeId} takes {@code range} from the previous node. */
     private record Hop(@Nullable Hop previous, int nodeId, int range) {
