@@ -30,7 +30,7 @@ the net gains. Each row adds to the one before, over random changes of rings wit
 | Widen the tolerance while the zones' means allow it, and first pass on ranges that are not yet copied | 2 of 778 | 1.29x |
 | Widen it for joins too, and search for the path with the fewest extra copies | 8 of 1,953 | 1.50x |
 | Let a path end at any node that stays within its tolerance, not only at one on the other side of its quota | 0 of 1,638 | 1.15x |
-| A later seed had 1.203x, so accept 5% in place of 10% more copies for better balance | SURVEY |
+| A later seed had 1.203x, so accept 5% in place of 10% more copies for better balance | that seed | 1.17x |
 
 The test's bound was 3x of the net gains. It is now 1.2x of that minimum for the rings that once missed it, and 1.3x for random ones. The flow itself was not made the planner: it has an edge
 for each node and replica set, a million at 1,000 nodes, and knows nothing of runs, tokens or peers. A layout without one replica per
