@@ -50,7 +50,10 @@ public final class DataDirectory implements FileStore, Closeable {
         return path;
     }
 
-    /** Reads the identity, or creates one with {@code newLoopCount} in an empty directory. */
+    /**
+     * Reads the identity, or creates one with {@code newLoopCount} in an empty directory. Gives it this release's format
+     * version, so it must precede every other write to the directory.
+     */
     public Identity loadIdentity(int newLoopCount) throws IOException {
         Path file = path.resolve(IDENTITY);
         if (!Files.exists(file)) {
@@ -63,6 +66,7 @@ public final class DataDirectory implements FileStore, Closeable {
         if (!identity.runs().isEmpty() && !(Storage.exists(path) && Files.exists(path.resolve(MEMBERSHIP)))) {
             throw new InvalidDiskException(path + " belongs to a member, but lacks its storage or membership files");
         }
+        RecordFile.write(file, identity);
         return identity;
     }
 

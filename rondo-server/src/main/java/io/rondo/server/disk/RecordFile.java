@@ -12,7 +12,11 @@ import java.util.zip.CRC32C;
 
 /** A small file with a record as one line of JSON, then a line with the CRC32C of the first in hexadecimal. */
 public final class RecordFile {
-    private static final int FORMAT_VERSION = 1;
+    /**
+     * The version of the whole data directory. Raise it whenever an earlier release would misread any file in it: that
+     * release then refuses the identity, which it reads first, and does not mistake the other files for damaged ones.
+     */
+    private static final int FORMAT_VERSION = 2;
 
     private record Envelope(int formatVersion, JsonNode value) {}
 
@@ -33,6 +37,7 @@ public final class RecordFile {
         return read(file, FORMAT_VERSION, type);
     }
 
+    /** Reads a file of any version from 1 to {@code formatVersion}. */
     public static <T> T read(Path file, int formatVersion, Class<T> type) throws IOException {
         String text = new String(Files.readAllBytes(file), UTF_8);
         String json = text.lines().findFirst().orElse("");
@@ -40,8 +45,8 @@ public final class RecordFile {
             throw new InvalidDiskException(file + " fails its checksum");
         }
         Envelope envelope = Json.MAPPER.readValue(json, Envelope.class);
-        if (envelope.formatVersion() != formatVersion) {
-            throw new IOException("%s has format version %d, but this release reads only version %d"
+        if (envelope.formatVersion() < 1 || envelope.formatVersion() > formatVersion) {
+            throw new IOException("%s has format version %d, but this release reads only versions 1 to %d"
                     .formatted(file, envelope.formatVersion(), formatVersion));
         }
         return Json.MAPPER.treeToValue(envelope.value(), type);

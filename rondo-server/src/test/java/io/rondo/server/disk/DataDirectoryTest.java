@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,13 +53,22 @@ class DataDirectoryTest {
 
     @Test
     void refusesUnknownFormatVersionWithoutDeclaringDamage() throws IOException {
-        String contents = RecordFile.appendChecksum("{\"format_version\":2,\"value\":{}}");
+        String contents = RecordFile.appendChecksum("{\"format_version\":3,\"value\":{}}");
         Files.writeString(path.resolve("identity"), contents);
 
         assertThatThrownBy(() -> directory.loadIdentity(4))
                 .isNotInstanceOf(InvalidDiskException.class)
-                .hasMessageContaining("format version 2");
+                .hasMessageContaining("format version 3");
         assertThat(path.resolve("identity")).hasContent(contents);
+    }
+
+    @Test
+    void raisesAnEarlierFormatVersionSoThatItsReleaseRefusesTheDirectory() throws IOException {
+        RecordFile.write(path.resolve("identity"), 1, new Identity(4, null, List.of()));
+
+        assertThat(directory.loadIdentity(8).loopCount()).isEqualTo(4);
+        assertThatThrownBy(() -> RecordFile.read(path.resolve("identity"), 1, Identity.class))
+                .hasMessageContaining("format version 2");
     }
 
     @Test
