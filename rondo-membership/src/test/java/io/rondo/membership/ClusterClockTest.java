@@ -164,6 +164,19 @@ class ClusterClockTest {
         assertTimeStaysTrue(10 * SECOND);
     }
 
+    @Test
+    void congestionDoesNotDisturbFirstEstimate() {
+        startNineNodes();
+        cluster.events.runFor(2 * SECOND);
+        cluster.maxDelayMicros = 400_000;
+        cluster.getNode(1).kill();
+        cluster.getNode(1).start();
+
+        assertTimeStaysTrue(10 * SECOND);
+
+        assertThat(cluster.getNode(1).isReady()).isTrue();
+    }
+
     private void startNineNodes() {
         cluster.addNodes(9, 3);
         cluster.initializeAndWait(FakeCluster.PARAMETERS);

@@ -99,6 +99,9 @@ public final class ClockEstimator {
             // A slower exchange that is consistent with the earlier reading says nothing new.
             originMicros = previous.originMicros;
             errorMicros = previous.errorMicros;
+        } else if (Math.abs(clock.getWallOriginMicros() - originMicros) <= errorMicros) {
+            // The exchange cannot tell the two wall clocks apart. A starting node's are slow, and far from symmetric.
+            originMicros = clock.getWallOriginMicros();
         }
         Long correctionMicros = pong.clusterMicros() == 0 ? null : pong.clusterMicros() - pong.wallMicros();
         samples.put(peer.id(), new Sample(peer.getZone(), originMicros, errorMicros, correctionMicros, nowMicros));
