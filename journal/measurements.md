@@ -24,7 +24,7 @@ and what went wrong in taking them. All are single runs on a 32-vCPU AMD EPYC vi
 - **The preload of a million players took about 165 s**, and Cassandra's is slower, so later runs use 100,000.
 - **Two generators on 4 cores measure themselves.** In `skew` the main job had a p99 of 119 ms with no skew at all, and a send lag
   of 79 ms. We suspected the same of `drop-impact` (p99 204 and 326 ms), but with 19 generator cores it was still 85 and 279 ms.
-  That miss is real.
+  Half of that came from a key that the drop shared with a player ([hot tokens](hot-tokens.md)).
 - **The tail at 70% of peak is not explained.** It appears with no fault, so deoptimization on failure branches is not the cause.
   The nodes were off the disk's interrupt CPU, and the collector options of `0282944` did not remove it. The send lag was 15 to
   101 ms in those runs, which is either the in-flight limit behind a stalled node or the generator itself. A profile of both is
