@@ -30,6 +30,8 @@ public final class Waits {
         void resume(boolean isSatisfied);
     }
 
+    private static final int MAX_AGE_IN_TIMEOUTS = 3;
+
     private final Context context;
     private final ReplicaState state;
     private final Unblocker unblocker;
@@ -72,11 +74,13 @@ public final class Waits {
         List<Wait> waits = waitsByToken.computeIfAbsent(token, _ -> new ArrayList<>(2));
         waits.add(wait);
         wait.advancingUntilMicros = waits.getFirst().advancingUntilMicros;
-        // What has been missing for longer than a timeout is not on its way.
+        // What has been missing for several timeouts is not on its way. A busy token's blockers are often older than
+        // one.
         long timeoutMicros = wait.getTimeoutMicros();
         long ageMicros = context.getClusterMicros() - wait.getOldestBlockerMicros();
         wait.timer = context.getScheduler()
-                .schedule(timeoutMicros - Math.clamp(ageMicros, 0, timeoutMicros), wait::onTimeout);
+                .schedule(
+                        Math.clamp(MAX_AGE_IN_TIMEOUTS * timeoutMicros - ageMicros, 0, timeoutMicros), wait::onTimeout);
     }
 
     /** Whether something waits on {@code token}, and has seen its frontier rise within the last timeout. */
