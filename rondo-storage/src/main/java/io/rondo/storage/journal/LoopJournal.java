@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  */
 public final class LoopJournal implements Journal {
     private static final int INITIAL_BUFFER_BYTES = 16 << 10;
-    private static final int MAX_IDLE_BUFFER_BYTES = 1 << 20;
+    private static final int MAX_IDLE_BUFFER_BYTES = 4 << 20;
     private static final int RANDOM_READ_BYTES = 1 << 10;
 
     private final SharedJournal journal;

@@ -37,7 +37,7 @@ final class DatabaseOptions implements AutoCloseable {
                 .setStatsPersistPeriodSec(0)
                 .setAllowConcurrentMemtableWrite(false)
                 .setWriteBufferSize(storeOptions.memtableBytes())
-                // Blocks of 2 MiB or more get huge pages from the allocator, as the launcher configures it.
+                // Blocks of 8 MiB or more get huge pages from the allocator, as the launcher configures it.
                 .setArenaBlockSize(storeOptions.memtableBytes() / 8)
                 .setMaxWriteBufferNumber(MAX_MEMTABLES)
                 .setLevel0FileNumCompactionTrigger(LEVEL0_FILES)

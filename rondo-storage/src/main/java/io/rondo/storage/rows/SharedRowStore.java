@@ -13,7 +13,7 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
     /** Range tombstones slow every read of their memtable, so an interval with few rows is deleted row by row. */
     private static final int MAX_POINT_DELETES = 256;
 
-    private static final long MAX_BATCH_BYTES_PER_LOOP = 4 << 20;
+    private static final long MAX_BATCH_BYTES_PER_LOOP = 1 << 20;
 
     private final RowDatabase database;
     private final RowStoreHost host;
