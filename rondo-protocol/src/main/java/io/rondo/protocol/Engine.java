@@ -194,12 +194,15 @@ public final class Engine implements Database {
      * @return the monotonic time of the next timer, when the host must poll again
      */
     public long poll() {
+        context.getResumeGuard().startPoll();
         context.getOutbox().releaseSynced();
         do {
             context.getScheduler().runDueTasks();
         } while (context.getOutbox().releaseSynced());
         context.getOutbox().requestSync();
-        return context.getScheduler().getNextDeadlineMicros();
+        long deadlineMicros = context.getScheduler().getNextDeadlineMicros();
+        context.getResumeGuard().finishPoll(deadlineMicros);
+        return deadlineMicros;
     }
 
     @Override
@@ -329,7 +332,10 @@ public final class Engine implements Database {
             case NoticeStored stored -> handshake.onNoticeStored(sender, stored);
             case CatchUpChunk chunk -> catchUp.onChunk(chunk);
             case CatchUpRefusal refusal -> catchUp.onRefusal(refusal);
-            case Pong pong -> context.getPeers().onPong(sender.nodeId(), pong);
+            case Pong pong -> {
+                context.getPeers().onPong(sender.nodeId(), pong);
+                context.getResumeGuard().onPong(sender.nodeId(), pong);
+            }
             case NewerEpoch newer -> context.requestEpoch(sender.nodeId(), newer.topologyEpoch());
             default -> throw new IllegalArgumentException("unexpected reply " + message);
         }

@@ -95,7 +95,8 @@ public final class Batcher {
             if (coordinator.isBlocked(token)
                     || (tokenState != null
                             && tokenState.getRange().isCurrent()
-                            && tokenState.countOverdue() >= MAX_OVERDUE_TXNS)) {
+                            && tokenState.countOverdue() >= MAX_OVERDUE_TXNS)
+                    || context.getResumeGuard().isHolding(token)) {
                 return true;
             }
         }

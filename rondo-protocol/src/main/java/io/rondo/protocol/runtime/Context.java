@@ -26,6 +26,7 @@ public final class Context {
     private final Scheduler scheduler;
     private final Peers peers;
     private final Outbox outbox;
+    private final ResumeGuard resumeGuard;
     private final Address address;
     private final BiConsumer<Address, Message> inbox;
     private long sequenceCount;
@@ -39,6 +40,7 @@ public final class Context {
         this.address = new Address(host.nodeId(), host.loopIndex());
         this.peers = new Peers(address, host.incarnation(), host.clock(), host.network(), settings);
         this.outbox = new Outbox(host, settings, scheduler, peers);
+        this.resumeGuard = new ResumeGuard(this, settings.requestTimeoutMicros());
         this.inbox = inbox;
     }
 
@@ -64,6 +66,10 @@ public final class Context {
 
     public Outbox getOutbox() {
         return outbox;
+    }
+
+    public ResumeGuard getResumeGuard() {
+        return resumeGuard;
     }
 
     public Observer getObserver() {
