@@ -65,3 +65,21 @@ All on a machine with a load average of 60 to 100 on 16 to 32 cores, which turne
 - Set-up took 12 s, mostly the driver's one-second schema refresh after each table. With that off during set-up, it takes 2 to 3 s.
 
 The write timeouts that `verify --scenario ring --seed 7302` found have [their own entry](proposals-below-the-watermark.md).
+
+## Two availability failures under CPU starvation
+
+- `trade --seed 2 --rate 1500` failed once in three runs at a load average of about 60 on 32 CPUs, and passed on idle CPUs. The cause was
+  [commands that starved in different queues](contention.md#commands-that-starve-in-different-queues).
+- `majority --seed 100` had left 1.3% of requests unserved after paused nodes resumed, at a commit before `3d1aac5`. It did not recur: the release
+  passed once, and later commits five times with at most 3 of about 2,000 requests unserved, twice of them with six nodes on three shared CPUs. No
+  history of the failure was kept, so its cause is not known. The [changes for resumed nodes](resumed-node.md) address the same moment.
+
+## Disk faults on real processes
+
+Three nodes, 1,000 operations a second through nodes 1 and 2, and the fault on node 3. One run each.
+
+| Fault | Result |
+|---|---|
+| A `tmpfs` data directory is filled | Node 3 exits with "No space left on device". No client error. It starts again under its old ID once there is room. |
+| `strace` makes `fdatasync` return `EIO` | Node 3 exits, and no client gets an error. It catches up from its peers' journals after a restart. |
+| One row is deleted from the stopped node's RocksDB | With `scrub_interval_ms=50`, all three nodes count a difference within 12 s, the log names the token, and `admin status` reports it. |

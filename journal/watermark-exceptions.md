@@ -33,3 +33,7 @@ replica, whose bounds only rise.
 
 `StuckTransactionScenarioTest` has both failures. In 6,000 simulator seeds, 7,764 barriers completed with exceptions and 11,108 votes were
 refused on blocked tokens. A probe reply grows by one byte.
+
+On six processes with 16 ranges and 400 trades a second, a zone and one more node were killed with trades in flight. One of the survivors completed
+about five barriers with exceptions a second, and held 1,041, 420, 426 and 252 transactions after 8, 16, 24 and 32 s. About 100
+trades a second went on, none with a wrong answer. One run; the old code was not run for comparison.
