@@ -61,7 +61,7 @@ the connection.
 Module boundaries hold, no file has more than 600 lines, and a search by name found no unused method or class. Of 224 pairs of
 similar passages, 211 were alike only in shape, mostly constructors and message codecs. Merged: two sets of durable file
 operations, three workspaces over a map, two varint encoders, five read calls of the history recorder, two test clocks, and a
-recursive delete that Commons IO has. About 25 metaphors in names became technical terms.
+recursive delete that Commons IO has. About 25 metaphors and vague words in names became technical terms.
 
 ## As a new user
 
@@ -73,5 +73,7 @@ alone: a first start that fails still fixes `loop_count`, until the directory is
 ## Build time
 
 `.ci/run` took 850 s on 32 cores. About 60% was integration tests that ran one at a time and mostly waited for timeouts. `bin/test`
-now builds one module and runs one test class for every four cores, each cluster on its own loopback subnet. No test changed.
-Two cores run everything in sequence, as before. On 14 cores that other work kept busy, `bin/test` took 411 s.
+now builds one module and runs one test class for every four cores, each cluster on its own loopback subnet. No check changed.
+Two cores run everything in sequence, as before. It was timed only at low priority on 14 cores that other work kept busy, so with
+three classes at a time: `bin/test` took 411 s, and later, with more tests and a load average of 45 to 90, `.ci/run` took 700 s from a
+fresh clone, with 47 minutes of CPU time. The longest class, `NodeCommandIT`, took 155 s there.
