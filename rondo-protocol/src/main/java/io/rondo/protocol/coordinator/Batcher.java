@@ -75,7 +75,6 @@ public final class Batcher {
         int usedCount = requestCount + (queue == null ? 0 : queue.waiting.size() / 3);
         if (usedCount >= context.getSettings().maxRequests()
                 || state.getTxnCount() >= MAX_TXNS_IN_MEMORY
-                || context.getHost().rowStore().isBacklogged()
                 || StorageGuard.isBacklogged(context.getHost().journal())) {
             context.fail(callback, Failure.OVERLOADED);
             return;
@@ -90,6 +89,11 @@ public final class Batcher {
     }
 
     private boolean hasStalledToken(Command command) {
+        // A burst of large writes outruns the row store for a moment. That delays writers, and only a long stall fails
+        // them.
+        if (context.getHost().rowStore().isBacklogged()) {
+            return true;
+        }
         for (long token : command.getTokens()) {
             TokenState tokenState = state.findToken(token);
             if (coordinator.isBlocked(token)

@@ -24,7 +24,7 @@ public final class StorageGuard {
         return journal.getEndPosition() - journal.getSyncedPosition() > MAX_UNSYNCED_BYTES;
     }
 
-    /** A short backlog is not a stall: coordinators then refuse new writes, and those in flight should finish. */
+    /** A short backlog is not a stall: coordinators then hold back new writes, and those in flight should finish. */
     public void update(long nowMicros) {
         if (!context.getHost().rowStore().isBacklogged()) {
             lastHealthyMicros = nowMicros;
