@@ -17,8 +17,32 @@ and what went wrong in taking them. All are single runs on a 32-vCPU AMD EPYC vi
 | Decrement, sales a second | | 46,000, cold | 77,000 |
 | Restart (s) | | 6.4; 4.9; 7.0 | 6.8 |
 
+## JIT options
+
+The guess was that the tail at a node's first failure comes from deoptimization. `-XX:PerMethodTrapLimit=0
+-XX:PerBytecodeTrapLimit=0` removes uncommon traps, and `-XX:FreqInlineSize=150 -XX:InlineSmallCode=1500` shortens compilation.
+Commit `f4099a8`, two runs each, in the order default, options, options, default. The first run had 8% steal time, so its
+failure runs were at 90,000 ops/s, and the others at 102,000 to 113,000.
+
+| Measure | Default | With the four options |
+|---|---|---|
+| Seconds of load until 90% of peak | 42; 25 | 15; 16 |
+| Peak ops/s | 180,000; 226,000 | 205,000; 223,000 |
+| CPU per operation (µs) | 60; 51 | 56; 52 |
+| CAS p99 at 70%, two coordinators (ms), one run | 31 | 107 |
+| Pause, clients of the other nodes: CAS p99 / maximum (ms) | 15 / 31; 186 / 286 | 27 / 69; 91 / 177 |
+| Pause, `rondo-client` | 20 / 88; 22 / 52 | 138 / 352; 139 / 258 |
+| Kill and restart at 70%, one run | 306 / 571 | 319 / 621 |
+
+The options shorten the warm-up and do not shorten any tail, so the guess was wrong and they were not adopted. The inlining
+pair alone was not measured.
+
 ## What went wrong
 
+- **Virtual machines of one type had different processors.** The release `7e2c7fe` peaked at 180,000 ops/s on an older EPYC with 10%
+  steal time, where its predecessors had reached 260,000 on a newer one. Only figures from one machine and one hour are comparable.
+- **A comparison of thread priorities drowned in steal time.** One run each, without and with them: 147,000 and 140,000 ops/s at 24% and
+  19% steal time; at 150,000 ops/s, CAS p99 96 and 48 ms at 6% and 5%. The release had 44 ms on that machine.
 - **A busy hypervisor.** During the `dd9dfc5` runs the vCPUs waited for 22% of their CPU time, so that column does not show what
   the larger data set costs. `bin/benchmark` has printed steal time since; it was at most 4% in later runs.
 - **The preload of a million players took about 165 s**, and Cassandra's is slower, so later runs use 100,000.
