@@ -27,6 +27,7 @@ versions are measured against it.
 - [Outcomes of request IDs](request-outcomes.md)
 - [A node that resumes after a pause](resumed-node.md)
 - [Detecting a rolled-back disk](rollback-detection.md)
+- [Flow control between replicas](overload.md)
 - [Rows and commands](row-format.md)
 - [What stands between an event loop and RocksDB](row-store.md)
 - [Schema changes, DROP and TRUNCATE](schema-changes.md)

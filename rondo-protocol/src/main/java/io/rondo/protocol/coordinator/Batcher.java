@@ -97,6 +97,7 @@ public final class Batcher {
         for (long token : command.getTokens()) {
             TokenState tokenState = state.findToken(token);
             if (coordinator.isBlocked(token)
+                    || context.getPeers().isCongested(getShards(token))
                     || (tokenState != null
                             && tokenState.getRange().isCurrent()
                             && tokenState.countOverdue() >= MAX_OVERDUE_TXNS)
@@ -261,8 +262,9 @@ public final class Batcher {
                     queues.remove(token, this);
                 }
             } else if (!timer.isScheduled()) {
+                long waitedMicros = context.getNowMicros() - waiting.element().arrivalMicros;
                 timer = context.getScheduler()
-                        .schedule(context.getSettings().minRetryMicros() / 2, this::scheduleFlush);
+                        .schedule(context.getPeers().getPollMicros(waitedMicros), this::scheduleFlush);
             }
         }
 

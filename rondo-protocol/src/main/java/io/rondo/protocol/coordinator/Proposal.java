@@ -287,6 +287,10 @@ final class Proposal {
             coordinator.resolver.resolveAbandoned(definition);
             return;
         }
+        if (hasLiveMajority && !holdsOnEveryToken(index -> !context.getPeers().isCongested(shards[index]))) {
+            evaluateVotes();
+            return;
+        }
         if (acceptRound != null && isUndecided()) {
             acceptRound.send();
         }

@@ -123,8 +123,7 @@ public final class Reader {
         }
         Read read = new Read(spans, mayForward, callback, startMicros);
         reads.put(read.id, read);
-        read.scheduleTimeout();
-        read.startAttempt();
+        read.startUnlessCongested();
     }
 
     private void refuse(Address receiver, long readId) {
@@ -189,7 +188,24 @@ public final class Reader {
                     id, spans.getFirst().getFirstToken(), spans.getFirst().getLastToken(), getPlacementEpoch());
         }
 
-        void startAttempt() {
+        void startUnlessCongested() {
+            if (context.getPeers().isCongested(shards)) {
+                long waitedMicros = context.getNowMicros() - startMicros;
+                timer = context.getScheduler()
+                        .schedule(context.getPeers().getPollMicros(waitedMicros), this::resumeAfterCongestion);
+            } else {
+                scheduleTimeout();
+                startAttempt();
+            }
+        }
+
+        private void resumeAfterCongestion() {
+            if (!failIfExpired()) {
+                startUnlessCongested();
+            }
+        }
+
+        private void startAttempt() {
             RangeState local = state.findRange(rangeIndex);
             range = local != null && local.isCurrent() && handshake.isVoter(local) ? local : null;
             askedMask = context.ownsRange(rangeIndex) ? shards.getBit(context.getNodeId()) : 0;
@@ -295,13 +311,19 @@ public final class Reader {
             }
         }
 
-        private void onTimeout() {
+        private boolean failIfExpired() {
             boolean isMajorityLost = !hasQuorum && context.getPeers().isMajorityLost(shards, startMicros);
             if (isMajorityLost
                     || context.getNowMicros() - startMicros
                             >= context.getSettings().requestTimeoutMicros()) {
                 finish();
                 context.fail(callback, isMajorityLost ? Failure.UNAVAILABLE : Failure.TIMEOUT);
+            }
+            return isFinished;
+        }
+
+        private void onTimeout() {
+            if (failIfExpired()) {
                 return;
             }
             timeoutCount++;
@@ -312,7 +334,7 @@ public final class Reader {
             scheduleTimeout();
             if (range == null) {
                 askAnotherReplica();
-            } else if (!hasQuorum) {
+            } else if (!hasQuorum && !context.getPeers().isCongested(shards)) {
                 context.count(Event.READ_HEDGED);
                 askedMask = shards.getFullMask();
                 context.getOutbox().sendToVoters(shards, askedMask & ~repliedMask, probe);

@@ -23,6 +23,7 @@ public final class Peers {
     private static final long MINIMUM_WINDOW_MICROS = 5_000_000;
 
     private static final class Peer {
+        final RequestWindow window;
         long unansweredSinceMicros = NEVER;
         long nextPingMicros;
         long lastPongMicros;
@@ -38,6 +39,10 @@ public final class Peers {
         long deviationMicros;
         long timeoutMicros;
         int incarnation;
+
+        Peer(RequestWindow window) {
+            this.window = window;
+        }
 
         void updateMinimum(long sampleMicros, long nowMicros) {
             if (nowMicros >= windowEndMicros) {
@@ -76,6 +81,9 @@ public final class Peers {
             Peer peer = getPeer(nodeId);
             long nowMicros = clock.getMonotonicMicros();
             peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, nowMicros);
+            if (peer.window.addRequest()) {
+                peer.nextPingMicros = nowMicros;
+            }
             pingIfDue(nodeId, peer, nowMicros);
         }
     }
@@ -95,6 +103,7 @@ public final class Peers {
     public void onPong(int nodeId, Pong pong) {
         Peer peer = getPeer(nodeId);
         long nowMicros = clock.getMonotonicMicros();
+        peer.window.acknowledgePing(pong.sentMicros(), nowMicros);
         long sampleMicros = Math.clamp(nowMicros - pong.sentMicros(), 1, 3 * peer.timeoutMicros);
         if (peer.roundTripMicros == 0) {
             peer.roundTripMicros = sampleMicros;
@@ -144,6 +153,26 @@ public final class Peers {
         }
         return !shards.hasMajority(getResponsiveMask(shards, maxTimeoutMicros))
                 && clock.getMonotonicMicros() - sinceMicros >= Math.min(confirmationMicros, 3 * maxTimeoutMicros / 2);
+    }
+
+    /**
+     * Whether no majority of {@code shards} has room in its {@link RequestWindow}. Further requests, new or repeated,
+     * would expire in the peers' queues and keep those full. Unlike suspicion, this holds while old answers still
+     * arrive. See journal/overload.md.
+     */
+    public boolean isCongested(Shards shards) {
+        long nowMicros = clock.getMonotonicMicros();
+        int mask = shards.getFullMask();
+        boolean isReplica = shards.getBit(self.nodeId()) != 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            int nodeId = shards.voters().get(index);
+            Peer peer = peers.get(nodeId);
+            if (peer != null && peer.window.isFull(nowMicros, isReplica)) {
+                pingIfDue(nodeId, peer, nowMicros);
+                mask &= ~(1 << index);
+            }
+        }
+        return !shards.hasMajority(mask);
     }
 
     public void onRestart(Notice notice) {
@@ -210,18 +239,19 @@ public final class Peers {
         return Math.max(timeoutMicros, Math.min(timeoutMicros << Math.min(attemptCount, 10), maxTimeoutMicros / 2));
     }
 
-    /** The nearest of the voters in the non-empty {@code mask}, unsuspected if possible. */
+    /** How long a request that has been held for {@code waitedMicros} waits before it is examined again. */
+    public long getPollMicros(long waitedMicros) {
+        return Math.max(minTimeoutMicros / 2, waitedMicros / 8);
+    }
+
+    /** The nearest of the voters in the non-empty {@code mask}, unsuspected and with room if possible. */
     public int selectNearest(Shards shards, int mask) {
         int nearestNodeId = 0;
         long lowestCost = Long.MAX_VALUE;
         for (int index = 0; index < shards.voters().size(); index++) {
             if ((mask & 1 << index) != 0) {
                 int nodeId = shards.voters().get(index);
-                long cost = nodeId == self.nodeId()
-                        ? -1
-                        : isSuspected(nodeId)
-                                ? Long.MAX_VALUE - 1
-                                : getPeer(nodeId).getExpectedMicros();
+                long cost = getSelectionCost(shards, nodeId);
                 if (cost < lowestCost) {
                     lowestCost = cost;
                     nearestNodeId = nodeId;
@@ -229,6 +259,18 @@ public final class Peers {
             }
         }
         return nearestNodeId;
+    }
+
+    private long getSelectionCost(Shards shards, int nodeId) {
+        if (nodeId == self.nodeId()) {
+            return -1;
+        } else if (isSuspected(nodeId)) {
+            return Long.MAX_VALUE - 1;
+        }
+        Peer peer = getPeer(nodeId);
+        return peer.window.isFull(clock.getMonotonicMicros(), shards.getBit(self.nodeId()) != 0)
+                ? Long.MAX_VALUE - 2
+                : peer.getExpectedMicros();
     }
 
     /** Whether a majority has a timeout of at most {@code limitMicros}. One late reply does not exclude a voter. */
@@ -271,6 +313,7 @@ public final class Peers {
         if (nowMicros >= peer.nextPingMicros) {
             peer.nextPingMicros = nowMicros + PING_INTERVAL_IN_TIMEOUTS * peer.timeoutMicros;
             peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, nowMicros);
+            peer.window.addPing(nowMicros);
             network.send(nodeId, Network.ROUTED, new Ping(self.loopIndex(), nowMicros));
         }
     }
@@ -278,7 +321,7 @@ public final class Peers {
     private Peer getPeer(int nodeId) {
         Peer peer = peers.get(nodeId);
         if (peer == null) {
-            peer = new Peer();
+            peer = new Peer(new RequestWindow(maxTimeoutMicros));
             peer.timeoutMicros = Math.min(5 * minTimeoutMicros, maxTimeoutMicros);
             peers.put(nodeId, peer);
         }

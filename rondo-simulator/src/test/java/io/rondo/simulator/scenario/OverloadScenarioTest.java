@@ -23,7 +23,10 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog must drain on slow CPUs, where repeated requests for it would otherwise crowd out the answers. */
 class OverloadScenarioTest {
@@ -113,6 +116,21 @@ class OverloadScenarioTest {
         List<Operation> lastWrites = writes.subList(4_000, 6_000);
         lastWrites.forEach(scenario::awaitAnswer);
         return lastWrites;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void burstWaitsAtItsCoordinatorUntilThePeersHaveRoom(boolean isRead) {
+        IntStream.of(2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setTaskMicros(20));
+        long messageCount = scenario.getMessageCount();
+        List<Operation> burst = LongStream.range(0, 2_500)
+                .map(index -> TOKEN_A - 2 * index)
+                .mapToObj(token -> isRead ? scenario.read(1, token) : scenario.append(1, token))
+                .toList();
+        scenario.runFor(10);
+        // A window of 1,024 requests, and its pings, for each of two peers.
+        assertThat(scenario.getMessageCount() - messageCount).isBetween(1_024L, 2_100L);
+        burst.forEach(scenario::awaitSuccess);
     }
 
     private void checkDrain(Predicate<Packet> outage, IntToLongFunction sharedToken) {

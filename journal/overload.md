@@ -1,0 +1,39 @@
+# Flow control between replicas
+
+## Problem
+
+On 12 machines at 42% of their peak, with an open loop of uniform keys and 100 hot rows, one node was killed and restarted. Five
+seconds later its two healthy peers committed nothing, and stayed so until the load stopped. The overload experiment had passed, but its
+generator kept only about 5,000 requests in flight on each fast event loop, which is a quarter of a second of work.
+
+Wrong guess: that 1,016 ranges catching up at once overloaded the peers. Catch-up runs eight ranges at a time, and a second restart
+was harmless. Any slowdown does it: give the three replicas a fifth of their time for 10 s (`SIGSTOP` for 80 ms of every 100), and goodput
+is still zero 160 s later.
+
+The peers' sockets held up to 8 MB each, seconds of work. A `PreAccept` that waits so long arrives behind a barrier's fence and is
+refused, and its coordinator had sent it about ten times by then. No barrier finished, so 650,000 transactions were in memory, and the hot
+tokens' pending lists made each vote, probe and wait linear in their length. Each timeout freed a client to send a new request.
+
+## Options
+
+The slowdown above, one run each, on one of the three replicas.
+
+| Rule | After the slowdown |
+|---|---|
+| None | no commit in 160 s |
+| Hold new and repeated requests while a majority has a ping outstanding for 500 ms | no commit in 50 s: each pong released everything that was held |
+| The same, and at most 1,024 unacknowledged requests to a peer (chosen) | commits throughout; the normal rate after 14 s; no error after 30 s, once the hot tokens had drained |
+
+On 48 machines a fixed window was not enough. With one node killed, its two slow peers were over their capacity, and the drivers sent what
+failed to the 45 other nodes, each with a window of its own. No commit followed for 170 s. Halving every window on a slow ping bounded the memory,
+and the replica set recovered 10 s after the node's restart, but its own windows shrank to 8 and it committed almost nothing meanwhile. So only
+coordinators that are no replicas halve their window. That step was not measured alone. Replicas were later also exempted from the rule of 500 ms, under
+which lost pongs alone stopped them.
+
+Not tried: a limit on all of a loop's transactions in flight. Those on a range without a majority would fill it and starve the
+other ranges. The window is per peer, and only a majority needs room, so a dead or paused replica holds nothing back.
+
+## Left
+
+Held requests are polled, at an eighth of their age. A queue that each pong wakes would cost less under sustained overload. Recovery of a hot token
+with hundreds of undecided transactions is still quadratic: every waiting read resolves every pending transaction at each timeout.

@@ -1,0 +1,71 @@
+package io.rondo.protocol.runtime;
+
+import java.util.ArrayDeque;
+
+/**
+ * The requests that may still be queued at one peer. A ping travels behind them, so its answer acknowledges all that were
+ * sent before it, whether they were answered or lost. The capacity halves when that takes long, because drivers send the
+ * requests that a replica fails to every other node, and all their windows share the replica's queue.
+ */
+final class RequestWindow {
+    /** A few tens of milliseconds of a peer's work, and 10,000 requests a second at a round trip of 80 ms. */
+    static final int MAX_CAPACITY = 1024;
+
+    static final int MIN_CAPACITY = 8;
+
+    private static final int PINGS_PER_WINDOW = 8;
+    private static final int MAX_PENDING_PINGS = 32;
+
+    private record PendingPing(long sentMicros, long requestCount) {}
+
+    private final long overdueMicros;
+    private final ArrayDeque<PendingPing> pings = new ArrayDeque<>(2);
+    private int capacity = MAX_CAPACITY;
+    private long lastDecreaseMicros = Long.MIN_VALUE;
+    private long requestCount;
+    private long pingedCount;
+    private long acknowledgedCount;
+
+    /** A ping that takes {@code overdueMicros} closes the window, and one that takes half of it shrinks the window. */
+    RequestWindow(long overdueMicros) {
+        this.overdueMicros = overdueMicros;
+    }
+
+    /** Counts a request, and returns whether a ping should follow it. */
+    boolean addRequest() {
+        return ++requestCount - pingedCount >= Math.max(MIN_CAPACITY, capacity / PINGS_PER_WINDOW);
+    }
+
+    void addPing(long nowMicros) {
+        pingedCount = requestCount;
+        if (pings.size() == MAX_PENDING_PINGS) {
+            pings.removeLast();
+        }
+        pings.add(new PendingPing(nowMicros, requestCount));
+    }
+
+    void acknowledgePing(long sentMicros, long nowMicros) {
+        long usedCount = Math.min(capacity, requestCount - acknowledgedCount);
+        while (!pings.isEmpty() && pings.element().sentMicros() <= sentMicros) {
+            acknowledgedCount = pings.remove().requestCount();
+        }
+        long roundTripMicros = nowMicros - sentMicros;
+        if (roundTripMicros < overdueMicros / 2) {
+            capacity = Math.min(MAX_CAPACITY, capacity + (roundTripMicros < overdueMicros / 8 ? capacity : 1));
+        } else if (sentMicros >= lastDecreaseMicros) {
+            // Earlier pings describe the queue before the last decrease.
+            lastDecreaseMicros = nowMicros;
+            capacity = (int) Math.max(MIN_CAPACITY, usedCount / 2);
+        }
+    }
+
+    /** Replicas of the range are few and the cheapest coordinators, so slow pings do not reduce their window. */
+    boolean isFull(long nowMicros, boolean isReplica) {
+        long pendingCount = requestCount - acknowledgedCount;
+        if (isReplica) {
+            return pendingCount >= MAX_CAPACITY;
+        }
+        return pendingCount >= capacity
+                || (!pings.isEmpty() && nowMicros - pings.element().sentMicros() > overdueMicros);
+    }
+}
