@@ -43,6 +43,7 @@ final class LoopGroup implements StorageHost {
                 int cpu = cpus.get(index);
                 engineLoops.get(index).execute(() -> CpuAffinity.pinThread(cpu));
             }
+            ThreadPriorities.adjustThreads();
         }
     }
 

@@ -1,12 +1,16 @@
 package io.rondo.storage.rows;
 
-import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
-/** The changes on their way from one event loop to the thread that writes the database. Thread-safe. */
+/**
+ * The changes on their way from one event loop to the thread that writes the database. Adding takes no lock, so the loop
+ * never waits for that thread, which has a lower priority.
+ */
 final class ChangeQueue {
-    private final ArrayDeque<Change> changes = new ArrayDeque<>();
-    private long addedSequence;
+    private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
+    private volatile long addedSequence;
     private boolean hasFailed;
     private volatile long writtenSequence;
 
@@ -15,12 +19,12 @@ final class ChangeQueue {
         writtenSequence = sequence;
     }
 
-    synchronized void add(Change change) {
-        changes.add(change);
+    void add(Change change) {
         addedSequence = change.sequence();
+        changes.add(change);
     }
 
-    synchronized long getAddedSequence() {
+    long getAddedSequence() {
         return addedSequence;
     }
 
@@ -28,13 +32,13 @@ final class ChangeQueue {
      * Moves the changes whose records are below {@code syncedPosition} to {@code batch}, and returns whether it stopped
      * because they had reached {@code maxBytes}.
      */
-    synchronized boolean moveSyncedChanges(long syncedPosition, long maxBytes, List<Change> batch) {
+    boolean moveSyncedChanges(long syncedPosition, long maxBytes, List<Change> batch) {
         long byteCount = 0;
-        while (!changes.isEmpty() && changes.getFirst().journalPosition() < syncedPosition) {
+        while (!changes.isEmpty() && changes.element().journalPosition() < syncedPosition) {
             if (byteCount >= maxBytes) {
                 return true;
             }
-            Change change = changes.removeFirst();
+            Change change = changes.remove();
             batch.add(change);
             byteCount += change.sizeBytes();
         }
