@@ -30,11 +30,12 @@ the net gains. Each row adds to the one before, over random changes of rings wit
 | Widen the tolerance while the zones' means allow it, and first pass on ranges that are not yet copied | 2 of 778 | 1.29x |
 | Widen it for joins too, and search for the path with the fewest extra copies | 8 of 1,953 | 1.50x |
 | Let a path end at any node that stays within its tolerance, not only at one on the other side of its quota | 0 of 1,638 | 1.15x |
-| A later seed had 1.203x, so accept 5% in place of 10% more copies for better balance | that seed | 1.17x |
+| A later seed had 1.203x, so accept 5% in place of 10% more copies for better balance | 0 of 1,953 | 1.17x |
 
 The test's bound was 3x of the net gains. It is now 1.2x of that minimum for the rings that once missed it, and 1.3x for random ones. The flow itself was not made the planner: it has an edge
 for each node and replica set, a million at 1,000 nodes, and knows nothing of runs, tokens or peers. A layout without one replica per
-zone is now planned two to six times; with 1,000 nodes in four zones that took 1.5 s on a busy machine.
+zone is now planned two to six times; one search for each range made the slowest plan take 9.8 s on a busy machine. Repeating a
+path on the following ranges brought that to 3.1 s, or 1.7 s of CPU, with the same worst ratio. 1,000 nodes in four zones take 1.8 s of CPU.
 
 The remaining excess is the price of few peers. When a node always shares its ranges with the same two others, those two cannot inherit
 them, and must take other ranges from third nodes. Three zones with three replicas never pay it.

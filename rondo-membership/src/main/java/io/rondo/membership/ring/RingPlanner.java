@@ -172,21 +172,44 @@ public final class RingPlanner {
      * @param isFree whether nodes give only ranges that they have yet to copy, which adds no copy to the plan
      */
     private void relaySurplus(boolean isFree) {
-        for (Hop last = findRelayPath(isFree); last != null; last = findRelayPath(isFree)) {
-            for (Hop hop = last; hop.previous != null; hop = hop.previous) {
+        // One end of a path is outside its tolerance, and the other stays within it.
+        relay(
+                nodeId -> getDeficit(nodeId) < -tolerances.get(nodeId),
+                nodeId -> getDeficit(nodeId) > -tolerances.get(nodeId),
+                isFree);
+        relay(
+                nodeId -> getDeficit(nodeId) < tolerances.get(nodeId),
+                nodeId -> getDeficit(nodeId) > tolerances.get(nodeId),
+                isFree);
+    }
+
+    /** A search scans the ring, so each path is repeated on the following ranges while it can be. */
+    private void relay(IntPredicate donorFilter, IntPredicate receiverFilter, boolean isFree) {
+        Hop last = findPath(donorFilter, receiverFilter, isFree);
+        while (last != null) {
+            Hop hop = last;
+            for (; hop.previous != null; hop = hop.previous) {
                 replaceReplica(assignment.get(hop.range), hop.previous.nodeId, hop.nodeId);
             }
+            Hop next = donorFilter.test(hop.nodeId) && receiverFilter.test(last.nodeId) ? shiftPath(last) : null;
+            last = next != null ? next : findPath(donorFilter, receiverFilter, isFree);
         }
     }
 
-    /** One end of the path is outside its tolerance, and the other stays within it. */
-    private @Nullable Hop findRelayPath(boolean isFree) {
-        IntPredicate isTooFull = nodeId -> getDeficit(nodeId) < -tolerances.get(nodeId);
-        IntPredicate isTooEmpty = nodeId -> getDeficit(nodeId) > tolerances.get(nodeId);
-        Hop path = findPath(isTooFull, nodeId -> getDeficit(nodeId) > -tolerances.get(nodeId), isFree);
-        return path != null || deficits.keySet().stream().noneMatch(isTooEmpty::test)
-                ? path
-                : findPath(nodeId -> getDeficit(nodeId) < tolerances.get(nodeId), isTooEmpty, isFree);
+    /** The same path over the next range of each hop, or null if that breaks a rule or may cost more copies. */
+    private @Nullable Hop shiftPath(Hop hop) {
+        if (hop.previous == null) {
+            return hop;
+        }
+        Hop previous = shiftPath(hop.previous);
+        int range = hop.range + 1;
+        return previous != null
+                        && range < current.size()
+                        && current.get(range).equals(current.get(hop.range))
+                        && assignment.get(range).contains(previous.nodeId)
+                        && rules.canAdd(copyWithout(assignment.get(range), previous.nodeId), hop.nodeId)
+                ? new Hop(previous, hop.nodeId, range)
+                : null;
     }
 
     /** A path with the fewest extra copies, over distinct ranges, from a donor to a receiver. */
@@ -202,6 +225,9 @@ public final class RingPlanner {
             } else {
                 unvisited.add(nodeId);
             }
+        }
+        if (unvisited.stream().noneMatch(receiverFilter::test)) {
+            return null;
         }
         while (!(queue.isEmpty() && copyQueue.isEmpty()) && !unvisited.isEmpty()) {
             boolean isHeld = queue.isEmpty();
