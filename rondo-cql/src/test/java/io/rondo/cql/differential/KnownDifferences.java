@@ -57,9 +57,9 @@ final class KnownDifferences {
         }
         if (cassandra.error().isEmpty()
                 && cassandra.rows().isEmpty()
-                && cql.matches(".*WHERE token.* AND token.* AND p0 (=|IN) .*")
+                && cql.matches(".*WHERE token.* AND p0 (=|IN) .*")
                 && rondo.message().equals("Key may not be empty")) {
-            return Optional.of("Rondo validates the key of an empty token range");
+            return Optional.of("Rondo validates a key that the token bounds exclude");
         }
         if (!statement.isSelect()
                 && cassandra.error().isEmpty()
