@@ -3,7 +3,7 @@
 ## Problem
 
 The main job cost 42 to 48 µs of server CPU per operation, against a goal of 30. At half of the peak rate, the CAS p99 was
-above 20 ms, against a goal of 10. Neither goal is met yet.
+above 20 ms, against a goal of 10. [Performance](../docs/performance.md) has the current figures.
 
 All figures here are from one shared 32-vCPU AMD EPYC guest with a load average of 30 to 80. Unless stated otherwise, the
 job is `bench` with 100,000 players on 3 nodes of 4 cores.
@@ -89,17 +89,68 @@ Figures are the median of the per-second CAS p99, in ms, from 9 and 15 samples.
 The first run suggested that a lower priority halves the p99, and the second contradicted it. A low priority could also starve
 the row writer at saturation. None was kept.
 
-**Spacing the iterations is open.** A loop that sleeps until a least interval has passed since its last busy iteration makes
-larger batches. In turns of 3 s, as above:
+**A first trial of spacing.** A loop that sleeps until a least interval has passed since its last busy iteration makes
+larger batches. At 100,000 operations a second, 200 and 400 µs cut the CPU time per operation from 83 µs to 72 and 61. Other work on
+the same CPUs made the latencies meaningless, so it was not kept then.
 
-| CPU µs per operation | No spacing | 200 µs | 300 µs | 400 µs | 600 µs |
-|---|---|---|---|---|---|
-| 100,000 operations a second | 83 | 72 | | 61 | |
-| 130,000 operations a second | 64 | | 54 | | 50 |
+## Second pass: cores of their own
 
-Other work on the same CPUs made the latencies of these runs meaningless. Spacing can add its interval to every hop, and
-cannot raise the peak, so it was not kept. It deserves a trial on a quiet machine, applied only while a loop is busy.
+The nodes now had their 12 CPUs to themselves, but builds and tests kept the other 14 full and shared the cache and the disk. One warm
+cluster switched between settings every 3 or 4 s, three to five times each. These are comparisons within a run, not current figures.
 
-## Not tried
+**The scheduler's statistics showed the first cause.** At saturation each loop ran for 60 to 75% of the time and waited in a run queue
+for another 25%, while every core was idle for 15%. The kernel put two loops on one core. The journal thread ran for 23% and waited for
+24 to 46%, so up to half of a "sync" was spent waiting for a CPU. A real-time thread on every core saw no gap above 8 ms, and a separate
+sync none above 8 ms, in seconds whose p99 was 200 ms. So the stalls came from neither the hypervisor nor the disk.
 
-Fewer copies of rows in CQL results, and fewer lambdas and queue hops per request, were each worth about 1% in the profile.
+| Change | Measure | Without | With | Kept |
+|---|---|---|---|---|
+| Each loop pinned to a CPU | p50 at 140,000 ops/s, Zipf | 4.4 ms | 2.2 ms | yes |
+| | p50 and median p99 at 150,000, uniform | 2.0; 11 ms | 1.4; 11 ms | |
+| Iterations at least 300 µs apart | CPU of 12 cores at 160,000, Zipf | 88% | 71% | yes |
+| | p50 and median p99 there | 2.3; 25 ms | 3.4; 17 ms | |
+| | ops/s and median p99 in a closed loop | 248,000; 81 ms | 282,000; 50 ms | |
+| 600 µs apart | CPU, p50 and median p99 at 160,000 | | 64%; 5.4; 23 ms | no |
+| Merged reads, and an overlay that is indexed on demand | median p99 at 160,000 | 31 ms | 25 ms | yes |
+| Each of those two alone | ops/s in a closed loop | 258,000; 255,000 | 248,000 | no gain shown |
+| Merged reads | share of reads that need no probe, at the peak | 0 | 17% | |
+| The overlay | `LoopRowStore.write` in the profile | 3.6% | 2.0% | |
+| Memtables in huge pages | `RowDatabase.write` in the profile | 6.8% | 5.5% | yes |
+| Row batches every 3 ms, or every 100 ms | median p99; ops/s | 25 ms; 248,000 | 26 ms; 241,000 | no |
+| Syncs at least 900 µs apart | CPU and p50 at 160,000 | 88%; 2.3 ms | 86%; 3.3 ms | no |
+| `O_DIRECT` for the journal | CPU of a synced 20 KB write, in a C program | 91 to 154 µs | 50 to 62 µs | no |
+
+Spacing is the largest gain, and our guess that it cannot raise the peak was wrong: the less busy loops stop wasting the CPU that the
+other threads need. `Pacer` applies it only while a loop is more than 40% busy. `O_DIRECT` would save 2% of the CPU time, but catch-up and
+restarts read the journal from the page cache.
+
+**Background work is the second cause.** The busiest loop needs three quarters of its core. A compaction (8 s of one core in every 80)
+or a collector cycle on that core leaves it half, and its queue grows: one run at 170,000 reached 1.7 s during a compaction. The
+collector's pacer also put each loop to sleep for 20 to 30 ms in a cycle.
+
+| Setting, without spacing, at 150,000 on uniform keys | Median p99 (ms) |
+|---|---|
+| Pinned | 11 |
+| Also all background threads at `SCHED_IDLE` | 38 |
+| Also all of them 10 nice levels lower | 19 |
+
+With no idle time, a low priority starves threads that loops wait for. With spacing there is idle time, so we tried again with 5 levels, a
+queue without a lock between the loops and the row writer, a 100 µs slice for the journal thread, and no collector pacing. In the
+alternating run, the two best seconds went from 19 and 24 ms to 14 and 15, but compactions spoiled the medians. One run each on a separate
+machine, near its peak, gave a CAS p99 of 96 ms without and 48 ms with these four. That is weak evidence, and they were not separated.
+
+**Fetches on hot tokens.** At the peak the nodes sent 3,000 to 9,000 fetches a second with no fault, because a wait fetched at once if its
+blocker was one timeout old, which is normal on a busy token. It now takes three.
+
+**The generator.** With a soft limit of 2 GB its collector ran without a break at 180,000 operations a second, and its first seconds
+are dominated by its own JIT compiler. `bin/benchmark` now gives it 8 GB.
+
+## Where the rest goes
+
+| Target | Profile | Next |
+|---|---|---|
+| 30 µs per operation | Socket calls 14%, the row writer 9%, barriers and eviction 5%, the journal 4%. The rest is flat, and so are the 8 KB that an operation allocates on three nodes. | Barrier replies that carry a digest of the applied transactions; fewer objects per transaction. |
+| CAS p99 of 10 ms at 70% | On uniform keys the p99 is 9 to 12 ms. With Zipf keys the busiest token has 8% of all operations, so the p99 is that token's: two rounds, and a wait for its predecessor. | Move client connections off the busiest loop. |
+| Request IDs at 70% of the peak | Looking up the absent outcome in RocksDB's memtables and Bloom filters takes 7%, at the coordinator and again at replicas that execute. | Let the row cache remember each token's highest outcome key. |
+| Restart in 5 s | With 1 GB of journal: 1.6 s to touch the heap, 1.2 s for classes and the scan, 2.7 s for the replay. JIT compilation takes over a quarter of the CPU time. | Skip the protocol records below the last checkpoint; a class archive. |
+| Values of 100 KB and more | Each value is journaled twice, in its command and in its row, so three nodes write 1 GB/s. | Let the row's record refer to the command's bytes. |

@@ -47,3 +47,10 @@ In the last run, the first pause also had a request of 113 ms when it began. The
 
 The first resume of a run is usually the worst, which suggests deoptimization of code that has not run before. That was
 not tested. In the traced run the timeouts between the healthy nodes were 40 to 130 ms, so even two of them exceed the limit.
+
+## Holding the proposals instead
+
+Change 2 shortens the time for which a resumed node's transactions block their tokens. `ResumeGuard` avoids creating them. An engine
+whose poll is 250 ms late proposes nothing on a range until a majority has answered a ping sent after the pause. That pong arrives behind
+the backlog, so the votes that follow are prompt. The hold lasts at most 500 ms, and starts at most every 1.5 s, because an overloaded
+engine is late in every poll. `ResumeScenarioTest` shows the behaviour; its own gain was not measured apart from the other changes.
