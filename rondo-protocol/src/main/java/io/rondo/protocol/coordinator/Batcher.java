@@ -7,6 +7,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.replica.StorageGuard;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.LoadShedder;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
@@ -47,6 +48,7 @@ public final class Batcher {
     private final Context context;
     private final ReplicaState state;
     private final Coordinator coordinator;
+    private final LoadShedder shedder;
     private final Long2ObjectMap<TokenQueue> queues = new Long2ObjectOpenHashMap<>();
     /**
      * The tokens of the commands over several tokens that are in flight, with their number. Such transactions execute one
@@ -66,6 +68,7 @@ public final class Batcher {
         this.context = context;
         this.state = state;
         this.coordinator = coordinator;
+        this.shedder = new LoadShedder(context);
     }
 
     public void submit(Command command, Callback<byte[]> callback) {
@@ -74,6 +77,7 @@ public final class Batcher {
         // A hot token may fill only part of the capacity, which leaves room for the others.
         int usedCount = requestCount + (queue == null ? 0 : queue.waiting.size() / 3);
         if (usedCount >= context.getSettings().maxRequests()
+                || (queue == null && shedder.shouldRefuse(token, queues.size()))
                 || state.getTxnCount() >= MAX_TXNS_IN_MEMORY
                 || StorageGuard.isBacklogged(context.getHost().journal())) {
             context.fail(callback, Failure.OVERLOADED);
@@ -97,7 +101,7 @@ public final class Batcher {
         for (long token : command.getTokens()) {
             TokenState tokenState = state.findToken(token);
             if (coordinator.isBlocked(token)
-                    || context.getPeers().isCongested(getShards(token))
+                    || shedder.shouldHold(getShards(token))
                     || (tokenState != null
                             && tokenState.getRange().isCurrent()
                             && tokenState.countOverdue() >= MAX_OVERDUE_TXNS)

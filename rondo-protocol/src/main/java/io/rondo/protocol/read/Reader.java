@@ -16,6 +16,7 @@ import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.LoadShedder;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
@@ -38,6 +39,7 @@ public final class Reader {
     private final RestartHandshake handshake;
     private final Waits waits;
     private final Watermarks watermarks;
+    private final LoadShedder shedder;
     private final Long2ObjectMap<Read> reads = new Long2ObjectOpenHashMap<>();
 
     public Reader(Context context, ReplicaState state, RestartHandshake handshake, Waits waits, Watermarks watermarks) {
@@ -46,6 +48,7 @@ public final class Reader {
         this.handshake = handshake;
         this.waits = waits;
         this.watermarks = watermarks;
+        this.shedder = new LoadShedder(context);
     }
 
     public void read(List<Span> spans, Callback<ReadResult> callback) {
@@ -117,7 +120,8 @@ public final class Reader {
     }
 
     private void startRead(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
-        if (reads.size() >= context.getSettings().maxRequests()) {
+        if (reads.size() >= context.getSettings().maxRequests()
+                || shedder.shouldRefuse(spans.getFirst().getFirstToken(), reads.size())) {
             context.fail(callback, Failure.OVERLOADED);
             return;
         }
@@ -189,7 +193,7 @@ public final class Reader {
         }
 
         void startUnlessCongested() {
-            if (context.getPeers().isCongested(shards)) {
+            if (shedder.shouldHold(shards)) {
                 long waitedMicros = context.getNowMicros() - startMicros;
                 timer = context.getScheduler()
                         .schedule(context.getPeers().getPollMicros(waitedMicros), this::resumeAfterCongestion);

@@ -85,6 +85,27 @@ class OverloadScenarioTest {
                 .hasValue(8);
     }
 
+    @Test
+    void standingQueueRefusesAtOnceButBurstDoesNot() {
+        IntStream.of(2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setTaskMicros(200));
+        List<Operation> burst = IntStream.range(0, 3_000)
+                .mapToObj(index -> scenario.append(1, TOKEN_A - index))
+                .toList();
+        scenario.runFor(MILLISECOND);
+        assertThat(burst).filteredOn(Operation::isAnswered).allMatch(Operation::isSuccessful);
+
+        List<Operation> writes = new ArrayList<>();
+        for (int index = 0; index < 4_800; index++) {
+            writes.add(scenario.append(1, TOKEN_A - burst.size() - index));
+            scenario.runFor(MILLISECOND / 4);
+        }
+
+        assertThat(writes.subList(writes.size() - 200, writes.size()))
+                .filteredOn(Operation::isAnswered)
+                .extracting(Operation::getAnswer)
+                .contains(new Operation.Answer.Failed(Failure.OVERLOADED));
+    }
+
     /** Each write extends the chains of three tokens, and the offered rate is far above what those can execute. */
     @Test
     void contendedTransactionsKeepSucceedingUnderSustainedLoad() {

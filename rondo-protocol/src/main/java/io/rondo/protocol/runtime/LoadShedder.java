@@ -1,0 +1,55 @@
+package io.rondo.protocol.runtime;
+
+import io.rondo.protocol.ring.Shards;
+import java.util.IdentityHashMap;
+
+/**
+ * Refuses new requests at once while a standing queue waits for congested replicas. Holding them until they expire would
+ * cost the processor time that the others need. A burst or a short stall refuses nothing. See journal/overload.md.
+ */
+public final class LoadShedder {
+    /** Twice a {@link RequestWindow}, so that requests are waiting whenever a window opens. */
+    private static final int MAX_STANDING_COUNT = 2 * RequestWindow.MAX_CAPACITY;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Context context;
+    /** A window opens with each pong, so its state when a request arrives says little. Empty without a queue. */
+    private final IdentityHashMap<Shards, Long> lastCongestedMicros = new IdentityHashMap<>();
+
+    private long queuedSinceMicros = NEVER;
+
+    public LoadShedder(Context context) {
+        this.context = context;
+    }
+
+    /** Whether a request must wait for room at {@code shards}. */
+    public boolean shouldHold(Shards shards) {
+        boolean isCongested = context.getPeers().isCongested(shards);
+        if (isCongested && queuedSinceMicros != NEVER) {
+            lastCongestedMicros.put(shards, context.getNowMicros());
+        }
+        return isCongested;
+    }
+
+    /** Whether to refuse a request on {@code token} that would join {@code unansweredCount} others. */
+    public boolean shouldRefuse(long token, int unansweredCount) {
+        if (unansweredCount < MAX_STANDING_COUNT / 2) {
+            queuedSinceMicros = NEVER;
+            if (!lastCongestedMicros.isEmpty()) {
+                lastCongestedMicros.clear();
+            }
+            return false;
+        }
+        long nowMicros = context.getNowMicros();
+        queuedSinceMicros = Math.min(queuedSinceMicros, nowMicros);
+        long thresholdMicros = nowMicros - context.getSettings().requestTimeoutMicros() / 3;
+        if (unansweredCount < MAX_STANDING_COUNT || queuedSinceMicros > thresholdMicros) {
+            return false;
+        }
+        // A range without a majority is unavailable, not overloaded.
+        Shards shards = context.getRing().getShards(context.getRing().getRange(token));
+        return lastCongestedMicros.getOrDefault(shards, Long.MIN_VALUE) > thresholdMicros
+                && !context.getPeers().isMajorityLost(shards, 0);
+    }
+}
