@@ -8,6 +8,9 @@ import java.util.function.Function;
 public final class MessageCodec {
     public static final int VERSION = 3;
 
+    /** The lowest version that this release can also speak. */
+    public static final int LOWEST_VERSION = 3;
+
     private record Type(Class<? extends Message> messageClass, Function<ByteBuf, Message> reader) {}
 
     /** The index is the type byte, so new types go at the end. */

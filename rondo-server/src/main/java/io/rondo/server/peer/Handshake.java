@@ -51,6 +51,7 @@ record Handshake(
                 .writeInt(MAGIC)
                 .writeShort(TRANSPORT_VERSION)
                 .writeShort(MessageCodec.VERSION)
+                .writeShort(MessageCodec.LOWEST_VERSION)
                 .writeByte(status.ordinal())
                 .writeLong(clusterId.getMostSignificantBits())
                 .writeLong(clusterId.getLeastSignificantBits())
@@ -69,12 +70,7 @@ record Handshake(
         if (payload.readInt() != MAGIC) {
             throw new DecoderException("the peer does not speak Rondo's peer protocol");
         }
-        int transportVersion = payload.readUnsignedShort();
-        int messageVersion = payload.readUnsignedShort();
-        if (transportVersion != TRANSPORT_VERSION || messageVersion != MessageCodec.VERSION) {
-            throw new DecoderException("the peer has transport version %d and message version %d, expected %d and %d"
-                    .formatted(transportVersion, messageVersion, TRANSPORT_VERSION, MessageCodec.VERSION));
-        }
+        checkVersions(payload);
         Handshake handshake = new Handshake(
                 Status.values()[payload.readUnsignedByte()],
                 new UUID(payload.readLong(), payload.readLong()),
@@ -92,5 +88,23 @@ record Handshake(
             throw new DecoderException("loopIndex or loopCount is out of range: " + handshake);
         }
         return handshake;
+    }
+
+    /** Both sides use the highest message version that both support, so a later release can serve this one. */
+    private static void checkVersions(ByteBuf payload) {
+        int transportVersion = payload.readUnsignedShort();
+        int highestVersion = payload.readUnsignedShort();
+        if (transportVersion != TRANSPORT_VERSION
+                || highestVersion < MessageCodec.LOWEST_VERSION
+                || payload.readUnsignedShort() > MessageCodec.VERSION) {
+            throw new DecoderException(
+                    "the peer has transport version %d and message version %d, expected %d and support for %d to %d"
+                            .formatted(
+                                    transportVersion,
+                                    highestVersion,
+                                    TRANSPORT_VERSION,
+                                    MessageCodec.LOWEST_VERSION,
+                                    MessageCodec.VERSION));
+        }
     }
 }

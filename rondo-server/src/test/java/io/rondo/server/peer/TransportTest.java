@@ -229,8 +229,19 @@ class TransportTest {
         ByteBuf payload =
                 Handshake.createAnonymous(Handshake.Status.READY).encodeFrame().skipBytes(FrameCodec.HEADER_BYTES);
         payload.setShort(payload.readerIndex() + Integer.BYTES + Short.BYTES, 999);
+        payload.setShort(payload.readerIndex() + Integer.BYTES + 2 * Short.BYTES, 998);
 
         assertThatThrownBy(() -> Handshake.decode(payload)).hasMessageContaining("message version 999");
+        payload.release();
+    }
+
+    @Test
+    void acceptsLaterReleaseThatSupportsThisMessageVersion() {
+        Handshake handshake = Handshake.createAnonymous(Handshake.Status.READY);
+        ByteBuf payload = handshake.encodeFrame().skipBytes(FrameCodec.HEADER_BYTES);
+        payload.setShort(payload.readerIndex() + Integer.BYTES + Short.BYTES, 999);
+
+        assertThat(Handshake.decode(payload)).isEqualTo(handshake);
         payload.release();
     }
 
