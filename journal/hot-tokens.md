@@ -36,6 +36,9 @@ larger batches raised it, and it raised the batches, to a main-job p99 of 36 ms 
 
 One transaction in flight for each coordinator instead of two gave 71,000 a second at 12 ms, no better than smaller batches.
 
+With 44 purchases in a batch the drop fell below 20,000 a second, so it has 67. On an idle machine that gives 22,300 a second and a
+main-job p99 of 20 ms, against 32,000 and 36 ms with the inflated batches.
+
 ## Prefetch
 
 Small batches pay only if a link of the chain is short, and a link began with the read of all its keys. The coordinator now reads
@@ -75,7 +78,7 @@ contacted. That follows from the design and was not measured.
 ## Tried and dropped
 
 Executing a batch in slices of 48 commands, with a loop iteration between them, moved the main job's p99 from 15 to 14 ms and cost
-15% of the throughput. Proposing the next batch in a later iteration changed nothing.
+15% of the throughput. Proposing the next batch in a later iteration changed nothing. Neither did unpinning the event loops, in a noisy run.
 
 ## What remains
 
