@@ -14,15 +14,16 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells Linux how the node's other threads share a CPU with a pinned event loop. Threads are found by name, because the
- * JVM and RocksDB create most of them. A failure is ignored, because it affects only speed. See journal/hot-path.md.
+ * Tells Linux how the node's other threads share a CPU with a pinned event loop. Threads are found by name, because
+ * RocksDB creates its own. A failure is ignored, because it affects only speed. See journal/hot-path.md.
  */
 final class ThreadPriorities {
-    private static final Pattern BACKGROUND_NAMES = Pattern.compile("rocksdb:.*|Shenandoah GC.*|row-writer");
+    /** The collector is not among them: at saturation its cycles would last seconds, and slow the loops throughout. */
+    private static final String BACKGROUND_PREFIX = "rocksdb:";
+
     private static final String JOURNAL_NAME = "journal-commit";
 
     /** Leaves a busy loop three quarters of its CPU. */
@@ -51,7 +52,7 @@ final class ThreadPriorities {
                 String name = readName(thread);
                 if (name.equals(JOURNAL_NAME)) {
                     setAttributes(threadId, processNice, JOURNAL_SLICE_NANOS);
-                } else if (BACKGROUND_NAMES.matcher(name).matches()) {
+                } else if (name.startsWith(BACKGROUND_PREFIX)) {
                     setAttributes(threadId, processNice + BACKGROUND_NICE_INCREMENT, 0);
                 }
             }

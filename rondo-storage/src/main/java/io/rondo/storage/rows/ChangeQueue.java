@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * The changes on their way from one event loop to the thread that writes the database. Adding takes no lock, so the loop
- * never waits for that thread, which has a lower priority.
+ * never waits for that thread, which can be preempted for milliseconds.
  */
 final class ChangeQueue {
     private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
