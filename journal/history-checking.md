@@ -69,7 +69,9 @@ The write timeouts that `verify --scenario ring --seed 7302` found have [their o
 ## Two availability failures under CPU starvation
 
 - `trade --seed 2 --rate 1500` failed once in three runs at a load average of about 60 on 32 CPUs, and passed on idle CPUs. The cause was
-  [commands that starved in different queues](contention.md#commands-that-starve-in-different-queues).
+  [commands that starved in different queues](contention.md#commands-that-starve-in-different-queues). With that change, at `b68ac7b`, four of five
+  runs on saturated CPUs passed with no request unserved. The fifth left 784 of 14,468 unserved, with no wrong answer. Its median latency never fell below 300 ms, against
+  3 ms on idle CPUs, so the 30 hot tokens were beyond their capacity throughout. The change was not compared with its predecessor on real processes.
 - `majority --seed 100` had left 1.3% of requests unserved after paused nodes resumed, at a commit before `3d1aac5`. It did not recur: the release
   passed once, and later commits five times with at most 3 of about 2,000 requests unserved, twice of them with six nodes on three shared CPUs. No
   history of the failure was kept, so its cause is not known. The [changes for resumed nodes](resumed-node.md) address the same moment.

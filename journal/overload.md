@@ -33,6 +33,29 @@ which lost pongs alone stopped them.
 Not tried: a limit on all of a loop's transactions in flight. Those on a range without a majority would fill it and starve the
 other ranges. The window is per peer, and only a majority needs room, so a dead or paused replica holds nothing back.
 
+## Refusing at once
+
+`bench` cannot keep enough requests in flight to reach a refusal: with 400,000, the generator itself stalled. A throwaway generator spoke the native
+protocol over 288 connections, with up to 1,024 requests on each, like as many drivers. It sent prepared single-row reads and writes of 100,000 keys to three
+nodes, each with one event loop, two CPUs and its data in memory. It measured the peak in a closed loop, offered twice that in an open loop for 14 s or more, and
+counted answers within 2 s, after the first 5 or 6 s.
+
+| Version | CPUs, heap | Writes | Peak, ops/s | Goodput at twice the peak | `Overloaded`, other errors a second |
+|---|---|---|---|---|---|
+| No window | shared, 1 GB | 40% | 80,000 | 0, and still 0 at half of the peak afterwards | 35,000; 88,000 |
+| Window | shared, 2 GB | 40% | 55,000 | 42,000 | 37,000; 37,000 |
+| And refusal of a request that finds a standing queue and a full window | own, 2 GB | 40%; 40%; 100% | 69,000; 97,000; 53,000 | 41,000; 17,000; 18,000 | |
+| And refusal if the window was full in the last 500 ms (chosen) | own, 2 GB | 40% | 91,000 | 74,000 | 107,000; 2,100 |
+| | | 40% | 102,000 | 69,000 | 131,000; 4,300 |
+| | | 100% | 57,000 | 49,000 | 65,000; 0 |
+
+With the chosen rule, the median of the successes was about 100 ms, resident memory peaked at 2.6 GB, and half of the peak was served at 1 to 2 ms six seconds
+later. The other errors are timeouts. The window alone was not run on CPUs of its own, so the second row does not show the rule's own gain.
+
+Wrong guess: that refusals were too expensive. A profile of the third version had about a tenth of the event loop in client input and refusals, and 69% in
+timers and deferred tasks, most of it polling held requests. An iteration reads its pongs first, so the window was open when new requests arrived, and all
+were admitted. Next: the queue below, in place of polling.
+
 ## Left
 
 Held requests are polled, at an eighth of their age. A queue that each pong wakes would cost less under sustained overload. Recovery of a hot token

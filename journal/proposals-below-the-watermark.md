@@ -32,7 +32,12 @@ The cost is one map entry for each coordinating event loop that has ever had a t
 checkpoint. The commit path is unchanged. Data of earlier releases lacks the map. That is safe because such nodes exchange no
 messages with this release, so every coordinator has a newer incarnation than their promises.
 
+With both changes, `ring --seed 7302` passed with no request unserved, and so did two runs of the new scenario `skew-restart` with ten restarts.
+
 ## The clock
 
 The restarted node was ahead because it started at the median of the wall clocks, towards which its peers were still slewing. It now
 starts at its peers' cluster time. Before, a restart also bypassed the 30 s that a step of two zones must last.
+
+A busy node's first samples are slow and asymmetric, and put its first estimate about 200 ms off. A sample that cannot tell the peer's wall clock from
+the node's own now counts as equal to it.
