@@ -9,22 +9,46 @@ changed and what they left unexplained.
 ## Findings that changed the code
 
 - **Decommission closed connections with requests in flight.** Shrinking from 12 nodes to 3 under load gave 72 connection errors. After
-  the fix, three removals on one machine gave none. The run with 10 GB on each node was not repeated.
+  the fix, the same run had none, but one `Overloaded`: a node that had left learned no further epochs while it drained its clients.
 - **A restarted node missed committed transactions.** The reply to a restart notice listed only undecided transactions. A campaign
   of 100,000 simulator seeds found it; campaigns of 10,000 had passed. The reply now has committed transactions and the watermark. The
   patch `restart-notice-returns-only-undecided` keeps the bug, and a scenario detects it.
 - **A barrier's delay multiplied an outdated timeout by the replica's rank.** The same campaign found a seed whose journal exceeded its
   bound. The timeout alone now bounds the delay.
+- **A slow replica set never recovered.** See [flow control](overload.md).
 
-## Unexplained
+## Errors on joiners
 
-- **Growing from 300 to 330 nodes gave about 33,000 timeouts and `Unavailable` errors in 30 s**, concentrated on the joiners once they
-  became active. Each had one core, a cold JVM and about 80 new peers. No profile was taken, so warm-up is only a guess. Next: profile a
-  joiner on 4 cores, and open its peer connections before it is announced to drivers.
-- **A cold start with 14 GB of rows and 1.6 GB of memory gave 852 `Overloaded` errors in its first 26 s.** The load began with
-  empty caches. The per-second lines add up to 1,012; the difference was not traced.
-- **Two `verify` runs failed the availability check, with no wrong answer.** `majority --seed 100` left 1.3% of requests unserved
-  after paused nodes resumed; the limit is 1%. It passed at `3d1aac5`, but a seed does not fix real processes' timing. `trade --seed 2 --rate 1500` failed the same check and was not diagnosed.
-- **Two of 100,000 ring-change seeds never settle.** In 75156, a new node's only other seed is decommissioned before it registers. In
-  94514, a node is removed while it is down, and restarts after the ring has been replaced; it keeps running. Next: decide whether the
-  nodes or the simulator must supply a live address.
+Growing from 300 to 330 one-core machines first gave 33,000 errors in 30 s. Twelve nodes of 2 cores plus three showed the same: a stall of
+1.3 s at the moment when all drivers learned the new ring. The JIT compiler took 48% of a joiner's CPU. Streaming and voting had warmed only the replica's code, and the CQL
+and coordinator code met its whole load in the interpreter. Cold peer connections, the other guess, cannot be the cause, since a joiner
+has used them throughout its moves.
+
+Each driver connection now hears of a join after a random delay of up to 30 s. At 300 nodes of 3 cores, with 27 times the earlier load, a joiner's
+connections then rose evenly over 30 s. The change was not measured alone, and it is not enough. In the first join, one of ten new replica sets was still
+over its capacity for 20 s; in the second, beside the drop, several were. That one set spent 1.4 cores where it later needed 0.7, lost 0.2 to the hypervisor, and
+already served all of its reads as forwarded ones.
+
+Next: let a joiner run its CQL and coordinator code before it takes ranges, or start it with stored profiles. Moving one zone at a time would also leave every
+range two warm replicas; today equal joins give a range three cold ones within a minute.
+
+## The run at 300 nodes
+
+- **The generator was the first limit.** At 12 nodes it cost 20 to 60 µs a request, and at 300 the driver alone cost 140 to 200 and `rondo-client` 60. The latter chooses
+  nodes itself, so the likely cause is the driver's query plan, which visits every node; no profile was taken. A rehearsal at 48 nodes did not show it.
+- **A closed loop fails at this size.** With uniform keys, all 25,600 batches of the preload gathered on the slowest replica set, which refused
+  some for longer than the preload retries. It stopped at 20 of 40 million players. The preload needs a rate.
+- **Recovery from overload is slow on hot tokens.** The set that failed at 2,000,000 ops/s held 80,000 transactions, and settled them at about
+  150 recoveries a second with its event loop fully busy. That build had flow control but no load shedding.
+- **A killed node can overload its two peers.** At 48 nodes, slow machines with 6,700 ops/s each failed most requests until it was back. At 3,600 each they failed none.
+- Two of the 300 machines were lost during the preload. Empty nodes at their addresses took over their ranges without a command.
+- The median node has about 43 peer connections at any size. A few have one to every node; with 360 nodes, after the joins, the median was 108.
+
+## Earlier findings, followed up
+
+- **A cold start with data beyond memory** once gave 852 `Overloaded` errors. A second run had none, with the row backlog under 1 MB. Requests took up to 1.3 s
+  in its first 7 s, the slowest on hot tokens, and a write that waits 1 s for its token is refused. That is the likely cause, but it is not confirmed.
+- **Nine rows were missing after an aborted preload.** The preload counted started writes as its progress, and retries a refused one 200 ms later, so an abort
+  can leave gaps below that count. It now counts completed writes. A preload of 4 million players with thousands of refusals ran to its end, and a read of every
+  wallet found none missing. An abort without refusals left no gap. The nine rows themselves could not be examined again.
+- **A full scan of a small table took over 30 s** beside 16 GB of other rows on a node with little memory. It was seen once, and not diagnosed.
