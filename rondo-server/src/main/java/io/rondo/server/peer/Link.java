@@ -150,8 +150,9 @@ final class Link {
         }
     }
 
+    /** A frame returns to the queue if the attached connection has closed while this link's own attempt is pending. */
     private void sendAwaitingFrames() {
-        while (!framesAwaitingConnection.isEmpty()) {
+        for (int count = framesAwaitingConnection.size(); count > 0 && !framesAwaitingConnection.isEmpty(); count--) {
             sendHeldFrame(framesAwaitingConnection.remove());
         }
     }
