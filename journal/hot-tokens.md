@@ -100,4 +100,5 @@ or it is committed and no surviving replica can produce the buyer's rows.
 ## 50,000 clients
 
 An earlier run had 49,000 errors of unrecorded cause. Now all decrements are served, with a p99 of 0.8 s. At 31,000 purchases a
-second, 50,000 clients would wait 1.6 s. A request that has not started after 1 s gets `Overloaded`, which is definite, and nothing times out.
+second, 50,000 clients would wait 1.6 s. A request that has not started after 1 s gets `Overloaded`, which is definite, and on 3 nodes nothing times out.
+On 12 cold nodes of one core and a busy machine, 0.5% of the purchases timed out in the driver. That was not diagnosed.
