@@ -49,6 +49,6 @@ range two warm replicas; today equal joins give a range three cold ones within a
 - **A cold start with data beyond memory** once gave 852 `Overloaded` errors. A second run had none, with the row backlog under 1 MB. Requests took up to 1.3 s
   in its first 7 s, the slowest on hot tokens, and a write that waits 1 s for its token is refused. That is the likely cause, but it is not confirmed.
 - **Nine rows were missing after an aborted preload.** The preload counted started writes as its progress, and retries a refused one 200 ms later, so an abort
-  can leave gaps below that count. It now counts completed writes. A preload of 4 million players with thousands of refusals ran to its end, and a read of every
+  can leave gaps below that count. It now counts completed writes. A preload of 4 million players with over 1,600 refusals ran to its end, and a read of every
   wallet found none missing. An abort without refusals left no gap. The nine rows themselves could not be examined again.
 - **A full scan of a small table took over 30 s** beside 16 GB of other rows on a node with little memory. It was seen once, and not diagnosed.
