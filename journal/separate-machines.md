@@ -52,3 +52,28 @@ range two warm replicas; today equal joins give a range three cold ones within a
   can leave gaps below that count. It now counts completed writes. A preload of 4 million players with over 1,600 refusals ran to its end, and a read of every
   wallet found none missing. An abort without refusals left no gap. The nine rows themselves could not be examined again.
 - **A full scan of a small table took over 30 s** beside 16 GB of other rows on a node with little memory. It was seen once, and not diagnosed.
+- **Two of 100,000 ring-change seeds never settled.** In 94514, a removed node restarted after every node that it knew was gone; it now also pings its seeds. In
+  75156, a new node's only seed left before it answered. No node can repair that, so the simulator now restarts such a node with current seeds.
+
+## The campaigns
+
+[Testing](../docs/testing.md#results) has the totals. None of these failures is fixed.
+
+**Seeds 38713 and 737544** (`PROGRESS` with wrong clocks). A coordinator that holds no replica commits. The replicas execute and apply the write themselves, and its
+`ReadRows` and `Fetch` requests then get no rows and no outcome until the request times out. In both, timestamps are far from the clocks, so the likely cause is that a
+barrier passes the transaction at once and evicts it. Next: have a replica that executes a transaction send the outcome to its coordinator before it can be evicted, or check why that is missed.
+
+**Seed 43962** (`QUIESCENCE`). Node 8 coordinated a transaction over two ranges in epoch 13, which was applied. A minute and 20 epochs later it
+still sends requests for it every few seconds, and gets `STALE_EPOCH` and `NO_RECORD`.
+
+**`verify` with two clusters on 8 cores.** The same 328 runs were made at `75434fd` and at `014b6f0`, which stops lowering the collector's priority and fixes an
+endless loop in `Link`. Only `AVAILABILITY` failed:
+
+| Commit | Runs, with the share of unanswered requests |
+|---|---|
+| `75434fd` | `ring` 110 (1.5%) and 124 (7.1%); `ring-outage` 10 (1.2%), 116 (1.2%) and 118 (1.8%) |
+| `014b6f0` | `rejoin` 3 (2.0%); `ring` 110 (2.3%); `ring-outage` 132 (1.8%) |
+
+In the six histories that were read, timeouts gather in the 3 to 5 s after several nodes start together, and then end. The machines' load average was 15 to 31. With
+one cluster on a machine, 102 new seeds of `ring` and `ring-outage` passed, and so did `ring` 110 six times. That points to cold JVMs on
+saturated CPUs, as with the joiners above; it does not make those runs pass.
