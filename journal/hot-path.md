@@ -140,7 +140,8 @@ alternating run, the two best seconds went from 19 and 24 ms to 14 and 15, but c
 machine, near its peak, gave a CAS p99 of 96 ms without and 48 ms with these four. That is weak evidence, and they were not separated.
 
 It was also wrong for the collector. At saturation its cycles then took 1 to 4 s instead of 0.2 to 1, ran almost without a break, and once
-ran out of memory; the row writer was runnable all the time. Only RocksDB's threads keep the lower priority.
+ran out of memory; the row writer was runnable all the time. Only RocksDB's threads keep the lower priority. The option that turns
+pacing off is deprecated and prints a warning at each start, so only the earlier start of a cycle remains.
 
 **Fetches on hot tokens.** At the peak the nodes sent 3,000 to 9,000 fetches a second with no fault, because a wait fetched at once if its
 blocker was one timeout old, which is normal on a busy token. It now takes three.
