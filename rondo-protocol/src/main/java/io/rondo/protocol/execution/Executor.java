@@ -36,7 +36,7 @@ public final class Executor {
         SUBSTITUTE,
         /** A substitute that drops the commands, because one of their ranges has lost its data. */
         DROPPER,
-        /** A replica that executes on its own rows, and sends nothing. */
+        /** A replica that executes on its own rows, and sends nothing if the coordinator is a replica too. */
         REPLICA
     }
 
@@ -325,7 +325,9 @@ public final class Executor {
                 return;
             }
             context.deliverLocally(outcome);
-            if (role != Role.REPLICA) {
+            // A coordinator without the rows could not get them any more, and the outcome may be evicted before it
+            // asks.
+            if (role != Role.REPLICA || !decision.definition().isMember()[0]) {
                 context.broadcast(outcome);
             }
         }

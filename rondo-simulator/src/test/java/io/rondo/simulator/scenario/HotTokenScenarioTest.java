@@ -12,8 +12,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.ReadRows;
+import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
@@ -65,6 +68,13 @@ class HotTokenScenarioTest {
                         .max()
                         .orElseThrow())
                 .isBetween(16, 100);
+        scenario.finish();
+    }
+
+    @Test
+    void coordinatorWithoutRowsGetsResultFromReplicasThatExecute() {
+        scenario.block(ofType(Rows.class).or(ofType(ReadRows.class)).or(ofType(Fetch.class)));
+        scenario.awaitSuccess(scenario.append(4, TOKEN_A));
         scenario.finish();
     }
 
