@@ -17,6 +17,13 @@ and what went wrong in taking them. All are single runs on a 32-vCPU AMD EPYC vi
 | Decrement, sales a second | | 46,000, cold | 77,000 |
 | Restart (s) | | 6.4; 4.9; 7.0 | 6.8 |
 
+At `1cfe9a6`, durable Cassandra reached 15,700 ops/s and 6,600 for CAS alone, so the ratios were 17x and 21x. At `0282944`, CAS p99 at
+10, 30, 50, 70 and 90% of a peak of 285,000 was 3.3, 5.1, 10.9, 89 and 125 ms. At `1cfe9a6`, a kill at half of peak gave maxima of 107 ms,
+and 236 ms for `rondo-client`. `large-value` ran at 2,400 ops/s against Cassandra's 3,200 at `f82ddd9`.
+
+At `f4099a8`, `batch:200` had 848 `Overloaded` and 32 `WriteTimeout` errors in 5 s, and `large-value:1000000` had 3 and 2. Both had a maximum
+of 1.5 to 1.6 s. At `75434fd` the timeouts were gone.
+
 ## JIT options
 
 The guess was that the tail at a node's first failure comes from deoptimization. `-XX:PerMethodTrapLimit=0
@@ -39,6 +46,11 @@ pair alone was not measured.
 
 ## What went wrong
 
+- **The optimizations since `baseline` do not show at peak.** On a quiet machine the median is 240,000 ops/s against 254,000, with
+  overlapping ranges, and CAS alone fell from 190,000 to 147,000. Warm-up takes about twice as long. The comparison came after the last change,
+  so nothing was bisected. Next: bisect `cas`, and repeat it on a commit that does not lower the collector's priority.
+- **30 s of warm-up was too short** for the `55a9c42` runs: 90% of the measured peak came after 27 to 32 s, and the cluster that measured 116,000
+  later reached 208,000, and then 118,000, each time after a restart of one node. The rates derived from those peaks are therefore low.
 - **Virtual machines of one type had different processors.** The release `7e2c7fe` peaked at 180,000 ops/s on an older EPYC with 10%
   steal time, where its predecessors had reached 260,000 on a newer one. Only figures from one machine and one hour are comparable.
 - **A comparison of thread priorities drowned in steal time.** One run each, without and with them: 147,000 and 140,000 ops/s at 24% and
