@@ -158,3 +158,11 @@ are dominated by its own JIT compiler. `bin/benchmark` now gives it 8 GB.
 | Request IDs at 70% of the peak | Looking up the absent outcome in RocksDB's memtables and Bloom filters takes 7%, at the coordinator and again at replicas that execute. | Let the row cache remember each token's highest outcome key. |
 | Restart in 5 s | With 1 GB of journal: 1.6 s to touch the heap, 1.2 s for classes and the scan, 2.7 s for the replay. JIT compilation takes over a quarter of the CPU time. | Skip the protocol records below the last checkpoint; a class archive. |
 | Values of 100 KB and more | Each value is journaled twice, in its command and in its row, so three nodes write 1 GB/s. | Let the row's record refer to the command's bytes. |
+
+## The sum is no gain
+
+Each setting above won its comparison inside one cluster, but the finished commit is not faster than the release. Run at the same time on
+3 cores a node, it peaked at 140,000 operations a second against 154,000, with equal latency and CPU time at 80,000. On a separate machine,
+CAS alone was 23% slower than `baseline`, and warm-up took twice as long. Watermark exceptions, byte budgets and flow control entered the
+hot path in the same period: `Bound` has about 2% of the profile, and the advance check in `Waits` another 2%. Pinned loops may also suffer
+more from the JIT compiler and from a slow virtual CPU. None of this is established. Next: bisect `cas`, with both commits running at once.

@@ -57,11 +57,11 @@ range two warm replicas; today equal joins give a range three cold ones within a
 
 ## The campaigns
 
-[Testing](../docs/testing.md#results) has the totals. None of these failures is fixed.
+[Testing](../docs/testing.md#results) has the totals. Only the first of these failures is fixed.
 
 **Seeds 38713 and 737544** (`PROGRESS` with wrong clocks). A coordinator that holds no replica commits. The replicas execute and apply the write themselves, and its
 `ReadRows` and `Fetch` requests then get no rows and no outcome until the request times out. In both, timestamps are far from the clocks, so the likely cause is that a
-barrier passes the transaction at once and evicts it. Next: have a replica that executes a transaction send the outcome to its coordinator before it can be evicted, or check why that is missed.
+barrier passes the transaction at once and evicts it. The traces confirmed that the replicas executed silently. Since `7e1455a` they send the outcome if the coordinator is not a member of the shard, and both seeds pass.
 
 **Seed 43962** (`QUIESCENCE`). Node 8 coordinated a transaction over two ranges in epoch 13, which was applied. A minute and 20 epochs later it
 still sends requests for it every few seconds, and gets `STALE_EPOCH` and `NO_RECORD`.
@@ -77,3 +77,6 @@ endless loop in `Link`. Only `AVAILABILITY` failed:
 In the six histories that were read, timeouts gather in the 3 to 5 s after several nodes start together, and then end. The machines' load average was 15 to 31. With
 one cluster on a machine, 102 new seeds of `ring` and `ring-outage` passed, and so did `ring` 110 six times. That points to cold JVMs on
 saturated CPUs, as with the joiners above; it does not make those runs pass.
+
+At `7e1455a`, 160 more runs without ring changes had two failures, both on one machine, which was the slowest of the ten in the static simulator campaign. We released the
+machines before fetching the histories, so only the summaries remain.
