@@ -64,3 +64,9 @@ with joiners that are already warm.
 
 Only receivers were throttled, so nine joiners could take nine times the rate from three sources. The limit now applies to sources too.
 Its effect on latency was not measured.
+
+## 300 + 30 nodes on one machine
+
+The first run had 678 driver timeouts in 390,648 requests, within three seconds in which the generator, on the nodes' cores, ran up to 3 s
+late. The second did not start: 7 of 300 nodes hung in an endless loop in `Link`. The third, after that fix and with three cores reserved for
+the generator, had no error.
