@@ -26,8 +26,16 @@ Options for the size of an execution's input:
 3. **Measure with unlogged reads before proposing.** Chosen. It changes nothing in the protocol, and costs requests of up to 64
    rows nothing. Rounds grow fourfold, so 8,192 rows take five.
 
-What remains: the check is per request. Concurrent requests on one partition can form a batch whose rows together exceed the
-heap, if that partition holds gigabytes. Option 2 would close that.
+That check is per request, and concurrent requests share a transaction. 400 concurrent updates of 3 MB rows in one partition
+stopped three nodes with heaps of 768 MiB, and again within seconds of their restart. Options:
+
+1. **Few rows in a batch.** The coordinator does not know their sizes, so the limit would be about 64, and a drop needs hundreds.
+2. **Adapt the batch size to the sizes seen.** A partition with small hot rows and large cold ones defeats it.
+3. **Skip a batch above a limit, and propose its commands again.** A node of the previous release would execute the same batch.
+4. **Read and run one command at a time.** Chosen. The outcome does not depend on it, so each executor decides alone. The row
+   store abandons a read at 64 MiB, and a remote replica answers `RowsTooLarge`. A reply names its command, because a late
+   one for another command would pass for absent rows. The stopped cluster started and served with this change. Under the same
+   load it stayed up, though most of those requests timed out. A quarter of the simulator's runs set the limit to 100 bytes.
 
 ## Errors and retries
 

@@ -12,6 +12,7 @@ package io.rondo.protocol;
  * @param chunkBytes the size of a catch-up message
  * @param maxRequests the number of unanswered writes, and of unanswered reads, above which new ones are refused
  * @param maxBatchCommands the number of commands in one transaction
+ * @param maxInputBytes the size of a transaction's rows above which it reads and runs one command at a time
  * @param snapshotBytesPerSecond the rate at which the engine copies rows from its peers, and that at which it sends them
  */
 public record Settings(
@@ -24,6 +25,7 @@ public record Settings(
         int chunkBytes,
         int maxRequests,
         int maxBatchCommands,
+        int maxInputBytes,
         long snapshotBytesPerSecond) {
 
     /** Production values for one of {@code loopCount} engines. The deadline is below the drivers' default of 2 s. */
@@ -38,6 +40,7 @@ public record Settings(
                 256 << 10,
                 32_768,
                 1024,
+                64 << 20,
                 (64L << 20) / loopCount);
     }
 }

@@ -6,6 +6,7 @@ import io.rondo.cql.row.Limits;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import java.util.Collection;
 import java.util.List;
@@ -16,8 +17,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the rows of a request that names many, before it becomes a transaction. An execution holds all its input in
- * memory, and a committed transaction must execute, so one that is too large would stop each replica at every start.
+ * Measures the rows of a request that names many, before it becomes a transaction. An execution holds all rows of a
+ * command in memory, and a committed transaction must execute, so one that is too large would stop each replica at every start.
  * Afterwards the rows can grow only by what clients write until the commit. See journal/audit.md.
  */
 public final class InputSizeCheck implements Callback<ReadResult> {
@@ -57,8 +58,7 @@ public final class InputSizeCheck implements Callback<ReadResult> {
     @Override
     public void onSuccess(ReadResult result) {
         byteCount.addAndGet(result.pages().stream()
-                .flatMap(page -> page.rows().stream())
-                .mapToLong(row -> row.key().length + row.value().length)
+                .mapToLong(page -> Row.countBytes(page.rows()))
                 .sum());
         finishRead();
     }

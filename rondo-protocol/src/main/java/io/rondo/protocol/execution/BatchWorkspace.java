@@ -26,13 +26,19 @@ final class BatchWorkspace implements Workspace {
     private final Ring ring;
     private long writtenBytes;
 
-    BatchWorkspace(List<TokenRows> inputs, Ring ring) {
+    BatchWorkspace(Ring ring) {
         this.ring = ring;
+    }
+
+    /** Replaces the input, which is as it was before the transaction. The writes so far stay in effect. */
+    void setInput(List<TokenRows> inputs) {
+        rows.clear();
         for (TokenRows input : inputs) {
             for (Row row : input.rows()) {
                 rows.put(row.key(), row.value());
             }
         }
+        intervalDeletes.forEach(write -> write.applyTo(rows));
     }
 
     @Override

@@ -6,9 +6,11 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.ReadCommandRows;
 import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
@@ -74,7 +76,10 @@ public final class Executor {
                 execution.hasPrefetch = true;
             } else if (rowSource.findReadableRange(tokens[index]) != null) {
                 rowSource.readEarly(
-                        id, tokens[index], program.getSpans(index), rows -> execution.offerRows(rows, false));
+                        id,
+                        tokens[index],
+                        program.getSpans(index),
+                        rows -> execution.offerRows(rows, Program.ALL_COMMANDS, false));
             } else {
                 int nodeId = selectReader(tokens[index], shards[index], 0);
                 readerNodeIds[index] = nodeId;
@@ -121,10 +126,18 @@ public final class Executor {
         }
     }
 
-    public void onRows(Rows message) {
+    public void onRows(Rows message, int commandIndex) {
         Execution execution = executions.get(message.id());
         if (execution != null) {
-            execution.offerRows(new TokenRows(message.token(), message.label(), message.rows()), message.isExact());
+            execution.offerRows(
+                    new TokenRows(message.token(), message.label(), message.rows()), commandIndex, message.isExact());
+        }
+    }
+
+    public void onRowsTooLarge(TxnId id) {
+        Execution execution = executions.get(id);
+        if (execution != null && execution.commandIndex == Program.ALL_COMMANDS) {
+            execution.gatherRowsOfCommand(0);
         }
     }
 
@@ -185,6 +198,13 @@ public final class Executor {
 
         Scheduler.Timer retry = Scheduler.Timer.NONE;
 
+        @Nullable
+        Evaluation evaluation;
+
+        /** The command whose rows {@link #inputs} holds, once those of all commands have proved too large. */
+        int commandIndex = Program.ALL_COMMANDS;
+
+        long inputBytes;
         int missingCount;
         int retryCount;
         boolean hasPrefetch;
@@ -207,7 +227,7 @@ public final class Executor {
             for (int index = 0; index < inputs.length; index++) {
                 TokenRows early = inputs[index];
                 long token = program.getTokens()[index];
-                if (role == Role.DROPPER && context.getRing().predatesLoss(id, token)) {
+                if (isDropped(token)) {
                     inputs[index] = new TokenRows(token, Timestamp.ZERO, List.of());
                 } else if (early == null || !isUpToDate(early.label(), decision, index)) {
                     inputs[index] = null;
@@ -216,22 +236,69 @@ public final class Executor {
             }
             if (missingCount == 0) {
                 context.count(Event.ROWS_READ_EARLY);
-                finish(decision);
+                evaluate(decision);
             } else {
                 requestMissingRows();
             }
         }
 
-        void offerRows(TokenRows rows, boolean isExact) {
+        void offerRows(TokenRows rows, int rowsCommandIndex, boolean isExact) {
             int index = Arrays.binarySearch(program.getTokens(), rows.token());
-            if (commit == null) {
-                inputs[index] = rows;
-            } else if (!isFinished && inputs[index] == null && (isExact || isUpToDate(rows.label(), commit, index))) {
-                inputs[index] = rows;
-                if (--missingCount == 0) {
-                    finish(commit);
+            if (isFinished
+                    || rowsCommandIndex != commandIndex
+                    || (commit != null
+                            && (inputs[index] != null || !(isExact || isUpToDate(rows.label(), commit, index))))) {
+                return;
+            }
+            inputs[index] = rows;
+            inputBytes += Row.countBytes(rows.rows());
+            if (commandIndex == Program.ALL_COMMANDS
+                    && (rows.isTooLarge() || inputBytes > context.getSettings().maxInputBytes())) {
+                gatherRowsOfCommand(0);
+            } else if (commit != null && --missingCount == 0) {
+                evaluate(commit);
+            }
+        }
+
+        /** Discards the input. The first command also reads the tokens that it has no rows of, for their labels. */
+        void gatherRowsOfCommand(int nextIndex) {
+            commandIndex = nextIndex;
+            retry.cancel();
+            retryCount = 0;
+            Arrays.fill(isReadingLocally, false);
+            Arrays.fill(triedMasks, 0);
+            Commit decision = commit;
+            if (decision == null) {
+                Arrays.fill(inputs, null);
+                return;
+            }
+            missingCount = 0;
+            for (int index = 0; index < inputs.length; index++) {
+                TokenRows previous = inputs[index];
+                if (previous != null
+                        && (isDropped(previous.token())
+                                || (nextIndex > 0
+                                        && program.getSpans(index, nextIndex).isEmpty()))) {
+                    inputs[index] = new TokenRows(previous.token(), previous.label(), List.of());
+                } else {
+                    inputs[index] = null;
+                    missingCount++;
                 }
             }
+            context.getScheduler().defer(() -> {
+                if (isFinished || commandIndex != nextIndex) {
+                    return;
+                }
+                if (missingCount == 0) {
+                    evaluate(decision);
+                } else {
+                    requestMissingRows();
+                }
+            });
+        }
+
+        private boolean isDropped(long token) {
+            return role == Role.DROPPER && context.getRing().predatesLoss(id, token);
         }
 
         /** Whether each dependency is the label, or is known to be invalid, below the label or above the transaction. */
@@ -257,9 +324,13 @@ public final class Executor {
 
         /** The proposal cancels a coordinator's execution. Any other ends a request timeout after its last request. */
         void requestMissingRows() {
+            int requestedIndex = commandIndex;
             for (int index = 0; index < inputs.length && !isFinished; index++) {
                 if (inputs[index] == null) {
                     requestRows(requireNonNull(commit), index);
+                }
+                if (commandIndex != requestedIndex) {
+                    return;
                 }
             }
             retry.cancel();
@@ -279,15 +350,20 @@ public final class Executor {
         /** Reads locally if possible. Once that has taken a timeout, other replicas are asked too, in turn. */
         private void requestRows(Commit decision, int index) {
             long token = program.getTokens()[index];
+            int requestedIndex = commandIndex;
             ReadRows request = new ReadRows(
-                    id, decision.micros(), token, decision.dependencies().get(index), program.getSpans(index));
+                    id,
+                    decision.micros(),
+                    token,
+                    decision.dependencies().get(index),
+                    program.getSpans(index, requestedIndex));
             boolean isReadable = rowSource.findReadableRange(token) != null;
             if (isReadable && !isReadingLocally[index]) {
                 isReadingLocally[index] = true;
-                rowSource.readExactly(request, rows -> {
-                    isReadingLocally[index] = false;
+                rowSource.readExactly(request, requestedIndex, rows -> {
+                    isReadingLocally[index] &= commandIndex != requestedIndex;
                     if (rows != null) {
-                        offerRows(rows, true);
+                        offerRows(rows, requestedIndex, true);
                     }
                 });
             }
@@ -302,23 +378,38 @@ public final class Executor {
                 triedMasks[index] |= shards.getBit(nodeId);
                 if (nodeId != 0) {
                     context.count(Event.ROWS_REQUESTED);
-                    context.getOutbox().send(nodeId, request);
+                    context.getOutbox()
+                            .send(
+                                    nodeId,
+                                    requestedIndex == Program.ALL_COMMANDS
+                                            ? request
+                                            : new ReadCommandRows(requestedIndex, request));
                 }
             }
         }
 
-        private void finish(Commit decision) {
-            cancel(id);
+        private void evaluate(Commit decision) {
             if (role != Role.DROPPER && context.getRing().predatesLoss(id, decision.tokens())) {
+                cancel(id);
                 return; // This engine may have answered an OutcomeQuery since it read the rows.
             }
             List<TokenRows> rows = new ArrayList<>(inputs.length);
             for (TokenRows input : inputs) {
                 rows.add(requireNonNull(input));
             }
-            Apply outcome = role == Role.DROPPER
-                    ? program.recordLoss(decision, rows, context.getRing())
-                    : program.execute(decision, rows, context.getRing());
+            if (evaluation == null) {
+                evaluation = new Evaluation(program, decision, context.getRing(), role == Role.DROPPER);
+            }
+            evaluation.runCommands(rows, commandIndex == Program.ALL_COMMANDS ? Integer.MAX_VALUE : 1);
+            if (evaluation.isComplete()) {
+                finish(decision, evaluation.createOutcome(rows));
+            } else {
+                gatherRowsOfCommand(commandIndex + 1);
+            }
+        }
+
+        private void finish(Commit decision, Apply outcome) {
+            cancel(id);
             context.getObserver().onExecuted(id, outcome.effects(), outcome.results());
             if (!outcome.isReplicated()) {
                 replicator.replicate(outcome);

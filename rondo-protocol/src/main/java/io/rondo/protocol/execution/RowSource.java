@@ -1,8 +1,10 @@
 package io.rondo.protocol.execution;
 
+import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.Rows;
+import io.rondo.protocol.message.RowsTooLarge;
 import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.row.Page;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the input of a transaction from this engine's rows, for an execution here or elsewhere. */
 public final class RowSource {
-    private record RemoteRead(Address sender, TxnId id, long token) {}
+    private record RemoteRead(Address sender, TxnId id, long token, int commandIndex) {}
 
     private final Context context;
     private final ReplicaState state;
@@ -74,21 +76,21 @@ public final class RowSource {
                         request.id(),
                         token,
                         program.getSpans(index),
-                        rows -> sendRows(sender, request.id(), rows, false));
+                        rows -> sendRows(sender, request.id(), Program.ALL_COMMANDS, rows, false));
             }
         }
     }
 
     /** A repeated request joins the one that still waits for its dependencies. */
-    public void onReadRows(Address sender, ReadRows request) {
-        RemoteRead read = new RemoteRead(sender, request.id(), request.token());
+    public void onReadRows(Address sender, ReadRows request, int commandIndex) {
+        RemoteRead read = new RemoteRead(sender, request.id(), request.token(), commandIndex);
         if (!remoteReads.add(read)) {
             return;
         }
-        readExactly(request, rows -> {
+        readExactly(request, commandIndex, rows -> {
             remoteReads.remove(read);
             if (rows != null) {
-                sendRows(sender, request.id(), rows, true);
+                sendRows(sender, request.id(), commandIndex, rows, true);
             } else {
                 decisions.sendDecision(sender, request.id(), request.tokens());
             }
@@ -117,7 +119,12 @@ public final class RowSource {
         }
         Prefetch prefetch = new Prefetch(range, spans);
         prefetchesByToken.computeIfAbsent(token, _ -> new LinkedHashMap<>()).put(id, prefetch);
-        state.readRows(range, spans, pages -> prefetch.setStoredRows(pages == null ? null : joinPages(pages)));
+        readRows(
+                range,
+                token,
+                spans,
+                Program.ALL_COMMANDS,
+                rows -> prefetch.setStoredRows(rows == null || rows.isTooLarge() ? null : rows.rows()));
         return true;
     }
 
@@ -135,7 +142,7 @@ public final class RowSource {
             return;
         }
         Timestamp label = state.getFrontier(range, token);
-        readRows(range, token, spans, rows -> {
+        readRows(range, token, spans, Program.ALL_COMMANDS, rows -> {
             if (rows != null && rows.label().equals(label)) {
                 consumer.accept(rows);
             }
@@ -143,7 +150,7 @@ public final class RowSource {
     }
 
     /** Passes on the rows just before the transaction, or null if this engine cannot produce them. */
-    void readExactly(ReadRows request, Consumer<@Nullable TokenRows> consumer) {
+    void readExactly(ReadRows request, int commandIndex, Consumer<@Nullable TokenRows> consumer) {
         long token = request.token();
         RangeState range = findReadableRange(token);
         Timestamp timestamp = request.id().toTimestamp(request.micros());
@@ -158,10 +165,11 @@ public final class RowSource {
             Prefetch prefetch = prefetchesByToken.getOrDefault(token, Map.of()).get(request.id());
             if (!isSatisfied) {
                 consumer.accept(null);
-            } else if (prefetch != null && prefetch.isValid()) {
-                prefetch.readRows(rows -> checkedConsumer.accept(rows == null ? null : labelRows(range, token, rows)));
+            } else if (commandIndex == Program.ALL_COMMANDS && prefetch != null && prefetch.isValid()) {
+                prefetch.readRows(
+                        rows -> checkedConsumer.accept(rows == null ? null : labelRows(range, token, rows, false)));
             } else {
-                readRows(range, token, request.spans(), checkedConsumer);
+                readRows(range, token, request.spans(), commandIndex, checkedConsumer);
             }
         });
     }
@@ -174,16 +182,19 @@ public final class RowSource {
                         || !pending.getTxn().getId().equals(id));
     }
 
-    /** Labels the rows with the frontier at the end of the read. */
-    private void readRows(RangeState range, long token, List<Span> spans, Consumer<@Nullable TokenRows> consumer) {
+    /** Labels the rows with the frontier at the end of the read. The submitter bounds the rows of a single command. */
+    private void readRows(
+            RangeState range, long token, List<Span> spans, int commandIndex, Consumer<@Nullable TokenRows> consumer) {
         state.readRows(
                 range,
                 spans,
-                pages -> consumer.accept(pages == null ? null : labelRows(range, token, joinPages(pages))));
+                commandIndex == Program.ALL_COMMANDS ? context.getSettings().maxInputBytes() : Long.MAX_VALUE,
+                pages -> consumer.accept(
+                        pages == null ? null : labelRows(range, token, joinPages(pages), pages.size() < spans.size())));
     }
 
-    private TokenRows labelRows(RangeState range, long token, List<Row> rows) {
-        return new TokenRows(token, state.getFrontier(range, token), rows);
+    private TokenRows labelRows(RangeState range, long token, List<Row> rows, boolean isTooLarge) {
+        return new TokenRows(token, state.getFrontier(range, token), rows, isTooLarge);
     }
 
     private static List<Row> joinPages(List<Page> pages) {
@@ -195,7 +206,15 @@ public final class RowSource {
         return rows;
     }
 
-    private void sendRows(Address receiver, TxnId id, TokenRows rows, boolean isExact) {
-        context.getOutbox().send(receiver, new Rows(id, rows.token(), rows.label(), rows.rows(), isExact));
+    private void sendRows(Address receiver, TxnId id, int commandIndex, TokenRows rows, boolean isExact) {
+        Rows message = new Rows(id, rows.token(), rows.label(), rows.rows(), isExact);
+        if (commandIndex != Program.ALL_COMMANDS) {
+            context.getOutbox().send(receiver, new CommandRows(commandIndex, message));
+        } else if (rows.isTooLarge()
+                || Row.countBytes(rows.rows()) > context.getSettings().maxInputBytes()) {
+            context.getOutbox().send(receiver, new RowsTooLarge(id));
+        } else {
+            context.getOutbox().send(receiver, message);
+        }
     }
 }

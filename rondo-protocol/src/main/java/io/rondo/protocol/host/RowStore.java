@@ -18,7 +18,12 @@ public interface RowStore {
      * Reads one page for each span, all at one instant between this call and the callback. Never blocks on the disk.
      * The callback may run before the call returns.
      */
-    void read(List<Span> spans, Consumer<List<Page>> callback);
+    default void read(List<Span> spans, Consumer<List<Page>> callback) {
+        read(spans, Long.MAX_VALUE, callback);
+    }
+
+    /** Like {@link #read(List, Consumer)}, but passes no pages once it has loaded more than {@code maxBytes} from the disk. */
+    void read(List<Span> spans, long maxBytes, Consumer<List<Page>> callback);
 
     /**
      * Calls {@code onFlushed} later, once the writes up to {@code writePosition} are durable and a replay would skip them.

@@ -48,7 +48,10 @@ public final class MessageCodec {
             new Type(Pong.class, Pong::readFrom),
             new Type(Scrub.class, Scrub::readFrom),
             new Type(OutcomeQuery.class, OutcomeQuery::readFrom),
-            new Type(NoOutcome.class, NoOutcome::readFrom));
+            new Type(NoOutcome.class, NoOutcome::readFrom),
+            new Type(RowsTooLarge.class, RowsTooLarge::readFrom),
+            new Type(ReadCommandRows.class, ReadCommandRows::readFrom),
+            new Type(CommandRows.class, CommandRows::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

@@ -114,6 +114,11 @@ public final class ReplicaState {
 
     /** Reads rows of {@code range}. The result is null unless the replica was current throughout. */
     public void readRows(RangeState range, List<Span> spans, Consumer<@Nullable List<Page>> callback) {
+        readRows(range, spans, Long.MAX_VALUE, callback);
+    }
+
+    /** The same, but may pass no pages if the rows hold more than {@code maxBytes}. */
+    public void readRows(RangeState range, List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
         if (!range.isCurrent() || spans.isEmpty()) {
             callback.accept(range.isCurrent() ? List.of() : null);
             return;
@@ -123,6 +128,7 @@ public final class ReplicaState {
                 .rowStore()
                 .read(
                         spans,
+                        maxBytes,
                         pages -> callback.accept(range.isCurrent() && range.copyCount == copyCount ? pages : null));
     }
 

@@ -133,6 +133,7 @@ public record NodeConfig(
                 defaults.chunkBytes(),
                 maxRequests,
                 maxBatchCommands,
+                defaults.maxInputBytes(),
                 streamingBytesPerSecond / loopCount);
     }
 

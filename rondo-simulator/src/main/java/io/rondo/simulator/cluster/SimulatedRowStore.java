@@ -3,6 +3,7 @@ package io.rondo.simulator.cluster;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Environment;
@@ -33,13 +34,13 @@ final class SimulatedRowStore implements RowStore {
     }
 
     @Override
-    public void read(List<Span> spans, Consumer<List<Page>> callback) {
+    public void read(List<Span> spans, long maxBytes, Consumer<List<Page>> callback) {
         if (!environment.random().nextChance(environment.parameters().delayedReadShare())) {
-            callback.accept(readPages(spans));
+            callback.accept(readPages(spans, maxBytes));
             return;
         }
         process.schedule(drawDelayMicros(), () -> {
-            List<Page> pages = readPages(spans);
+            List<Page> pages = readPages(spans, maxBytes);
             runLater(() -> callback.accept(pages));
         });
     }
@@ -93,8 +94,10 @@ final class SimulatedRowStore implements RowStore {
         return process.getMachine().isBacklogged();
     }
 
-    private List<Page> readPages(List<Span> spans) {
-        return spans.stream().map(span -> span.readFrom(table.getRows())).toList();
+    private List<Page> readPages(List<Span> spans, long maxBytes) {
+        List<Page> pages =
+                spans.stream().map(span -> span.readFrom(table.getRows())).toList();
+        return pages.stream().mapToLong(page -> Row.countBytes(page.rows())).sum() > maxBytes ? List.of() : pages;
     }
 
     private long drawDelayMicros() {

@@ -52,6 +52,8 @@ public record Parameters(
                 (int) random.nextLogUniform(100, 10_000),
                 random.choose(List.of(4, 1_000, 1_000, 1_000)),
                 random.choose(List.of(1, 3, 100, 100)),
+                // Small enough for some batches in every fourth run.
+                latencyMicros % 4 == 0 ? 100 : Integer.MAX_VALUE,
                 random.nextLogUniform(100_000_000, 10_000_000_000L) / roundMicros);
         return new Parameters(
                 nodeCount,

@@ -49,6 +49,8 @@ final class Scenario {
     /** Two tokens of range 0, and one of range 1. */
     static final long TOKEN_A = -1_000_000_007, TOKEN_A2 = -1_000_000_009, TOKEN_B = 1_000_000_007;
 
+    static final int MAX_INPUT_BYTES = 100_000;
+
     private static final long TIMEOUT_MICROS = 120 * SECOND;
     private static final Settings SETTINGS = new Settings(
             3 * SECOND,
@@ -60,6 +62,7 @@ final class Scenario {
             500,
             10_000,
             1_000,
+            MAX_INPUT_BYTES,
             1L << 30);
 
     private final Environment environment;

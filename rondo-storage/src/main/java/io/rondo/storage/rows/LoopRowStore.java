@@ -87,8 +87,8 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
-    public void read(List<Span> spans, Consumer<List<Page>> callback) {
-        reader.read(spans, callback);
+    public void read(List<Span> spans, long maxBytes, Consumer<List<Page>> callback) {
+        reader.read(spans, maxBytes, callback);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.rondo.storage.rows;
 
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -49,10 +50,14 @@ final class RowReader {
         /** The spans that need the database next. */
         final List<SpanRead> incompleteReads = new ArrayList<>();
 
+        /** The bytes that the read may still load. Once negative, it ends without pages. */
+        long remainingBytes;
+
         boolean isFinished;
 
-        PendingRead(List<SpanRead> spanReads, Consumer<List<Page>> callback, long writtenSequence) {
+        PendingRead(List<SpanRead> spanReads, long maxBytes, Consumer<List<Page>> callback, long writtenSequence) {
             this.spanReads = spanReads;
+            this.remainingBytes = maxBytes;
             this.callback = callback;
             this.writtenSequence = writtenSequence;
         }
@@ -75,11 +80,11 @@ final class RowReader {
         this.completionListener = completionListener;
     }
 
-    void read(List<Span> spans, Consumer<List<Page>> callback) {
-        read(spans, callback, true);
+    void read(List<Span> spans, long maxBytes, Consumer<List<Page>> callback) {
+        read(spans, maxBytes, callback, true);
     }
 
-    private void read(List<Span> spans, Consumer<List<Page>> callback, boolean isFirstAttempt) {
+    private void read(List<Span> spans, long maxBytes, Consumer<List<Page>> callback, boolean isFirstAttempt) {
         // Read before the database is, so that it does not cover a batch that the reads below have missed.
         long writtenSequence = queue.getWrittenSequence();
         List<Page> pages = new ArrayList<>(spans.size());
@@ -104,9 +109,9 @@ final class RowReader {
         if (spanReads == null) {
             callback.accept(pages);
         } else if (isFirstAttempt && shouldPrefetch(spans)) {
-            prefetchToken(spans, callback, writtenSequence);
+            prefetchToken(spans, maxBytes, callback, writtenSequence);
         } else {
-            startRead(new PendingRead(spanReads, callback, writtenSequence));
+            startRead(new PendingRead(spanReads, maxBytes, callback, writtenSequence));
         }
     }
 
@@ -121,7 +126,7 @@ final class RowReader {
     }
 
     /** Caches all rows of the token of {@code spans}, which costs about two lookups, and then reads them again. */
-    private void prefetchToken(List<Span> spans, Consumer<List<Page>> callback, long writtenSequence) {
+    private void prefetchToken(List<Span> spans, long maxBytes, Consumer<List<Page>> callback, long writtenSequence) {
         long token = spans.getFirst().getFirstToken();
         Span tokenSpan = new Span(
                 Keys.getTokenStart(token), Keys.getTokenEnd(token), false, MAX_PREFETCH_ROWS, MAX_PREFETCH_BYTES);
@@ -129,9 +134,9 @@ final class RowReader {
             if (pages.getFirst().isTruncated()) {
                 cache.markLarge(token);
             }
-            read(spans, callback, false);
+            read(spans, maxBytes, callback, false);
         };
-        startRead(new PendingRead(List.of(new SpanRead(tokenSpan)), continuation, writtenSequence));
+        startRead(new PendingRead(List.of(new SpanRead(tokenSpan)), Long.MAX_VALUE, continuation, writtenSequence));
     }
 
     private void startRead(PendingRead read) {
@@ -189,6 +194,10 @@ final class RowReader {
 
     private void continueRead(PendingRead read) {
         read.incompleteReads.clear();
+        if (read.remainingBytes < 0) {
+            finishRead(read, List.of());
+            return;
+        }
         List<Page> pages = new ArrayList<>(read.spanReads.size());
         for (SpanRead spanRead : read.spanReads) {
             Page page = spanRead.merge(overlay, read.writtenSequence);
@@ -209,6 +218,10 @@ final class RowReader {
                 cache.fill(spanRead.getSpan(), pages.get(i));
             }
         }
+        finishRead(read, pages);
+    }
+
+    private void finishRead(PendingRead read, List<Page> pages) {
         read.isFinished = true;
         while (!pendingReads.isEmpty() && pendingReads.getFirst().isFinished) {
             pendingReads.removeFirst();
@@ -243,8 +256,11 @@ final class RowReader {
     private void readDatabase(List<PendingRead> reads) {
         try {
             for (PendingRead read : reads) {
-                for (SpanRead spanRead : read.incompleteReads) {
-                    spanRead.addPage(database.readPage(spanRead.createRequest()));
+                for (int i = 0; i < read.incompleteReads.size() && read.remainingBytes >= 0; i++) {
+                    SpanRead spanRead = read.incompleteReads.get(i);
+                    Page page = database.readPage(spanRead.createRequest());
+                    spanRead.addPage(page);
+                    read.remainingBytes -= Row.countBytes(page.rows());
                 }
             }
         } catch (IOException e) {

@@ -10,6 +10,7 @@ import io.rondo.protocol.row.Write;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +96,23 @@ class RowStoreTest {
         assertThat(fixture.getLoop().isBacklogged()).isTrue();
         fixture.drainWrites();
         assertThat(fixture.getLoop().isBacklogged()).isFalse();
+    }
+
+    @Test
+    void readAboveMaxBytesEndsWithoutPages() throws IOException {
+        IntStream.range(0, 40).forEach(index -> write(new Write.Put(createKey(7, index), new byte[10_000])));
+        fixture.drainWrites();
+        fixture.store.flush();
+        fixture.crash();
+        List<Span> spans = IntStream.range(0, 40)
+                .mapToObj(index -> Span.ofKey(createKey(7, index)))
+                .toList();
+        List<Integer> pageCounts = new ArrayList<>();
+        for (long maxBytes : List.of(100_000L, 500_000L)) {
+            fixture.getLoop().read(spans, maxBytes, pages -> pageCounts.add(pages.size()));
+            fixture.runTasks();
+        }
+        assertThat(pageCounts).containsExactly(0, 40);
     }
 
     @Test

@@ -1,0 +1,77 @@
+package io.rondo.protocol.execution;
+
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Effect;
+import io.rondo.protocol.txn.TokenRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Runs the commands of a transaction in order. The outcome is the same whether they get their rows together or one by one. */
+final class Evaluation {
+    /** Bounds an outcome, which travels as one message. The coordinator proposes the commands after this point again. */
+    private static final int MAX_RESULT_BYTES = 4 << 20;
+
+    /** The same for the written rows: a short command that changes one column rewrites the whole row. */
+    private static final int MAX_WRITTEN_BYTES = 32 << 20;
+
+    private final Program program;
+    private final Commit commit;
+    private final Ring ring;
+    private final boolean isDropping;
+    private final BatchWorkspace workspace;
+    private final List<byte[]> results;
+    private long resultBytes;
+    private int nextIndex;
+
+    /** @param isDropping whether the commands only record their loss, on the tokens that have not lost data, without results */
+    Evaluation(Program program, Commit commit, Ring ring, boolean isDropping) {
+        this.program = program;
+        this.commit = commit;
+        this.ring = ring;
+        this.isDropping = isDropping;
+        workspace = new BatchWorkspace(ring);
+        results = new ArrayList<>(program.getCommands().size());
+    }
+
+    /** Runs up to {@code commandCount} further commands on {@code inputs}, which hold at least the rows of those. */
+    void runCommands(List<TokenRows> inputs, int commandCount) {
+        workspace.setInput(inputs);
+        for (int count = 0; count < commandCount && !isComplete(); count++) {
+            Command command = program.getCommands().get(nextIndex++);
+            if (isDropping) {
+                for (long token : ring.getRetainedTokens(commit.id(), command.getTokens())) {
+                    command.recordLoss(workspace, token, commit.micros());
+                }
+            } else {
+                results.add(command.execute(workspace, commit.micros()));
+                resultBytes += results.getLast().length;
+            }
+        }
+    }
+
+    boolean isComplete() {
+        return nextIndex == program.getCommands().size()
+                || resultBytes >= MAX_RESULT_BYTES
+                || workspace.getWrittenBytes() >= MAX_WRITTEN_BYTES;
+    }
+
+    /** @param inputs an element for each token, of which only the label is used */
+    Apply createOutcome(List<TokenRows> inputs) {
+        long[] tokens = program.getTokens();
+        List<List<Write>> writesByToken = Program.createLists(tokens.length);
+        workspace.forEachWrite(write -> writesByToken
+                .get(Arrays.binarySearch(tokens, Keys.getToken(write.key())))
+                .add(write));
+        List<Effect> effects = new ArrayList<>(tokens.length);
+        for (int index = 0; index < tokens.length; index++) {
+            effects.add(new Effect(tokens[index], inputs.get(index).label(), writesByToken.get(index)));
+        }
+        return new Apply(commit.id(), commit.micros(), tokens, effects, results, tokens.length == 1);
+    }
+}

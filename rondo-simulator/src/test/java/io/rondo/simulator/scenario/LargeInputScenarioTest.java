@@ -1,0 +1,64 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Scenario.MAX_INPUT_BYTES;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.message.CommandRows;
+import io.rondo.protocol.message.Rows;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.row.Row;
+import io.rondo.simulator.workload.Operation;
+import io.rondo.simulator.workload.Statement;
+import io.rondo.simulator.workload.Statement.Kind;
+import io.rondo.simulator.workload.TestRows;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each row of token B, on nodes 4 to 6, holds half of {@code maxInputBytes}. Node 1 coordinates a batch that reads all. */
+class LargeInputScenarioTest {
+    private final Scenario scenario = new Scenario(6, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+
+    @BeforeEach
+    void writeLargeRows() {
+        for (int rowIndex = 1; rowIndex < TestRows.ROW_COUNT; rowIndex++) {
+            scenario.awaitSuccess(scenario.submit(4, new Statement(Kind.PUT, TOKEN_B, rowIndex, MAX_INPUT_BYTES / 2)));
+        }
+    }
+
+    @Test
+    void batchAboveLimitGetsRowsOfOneCommandAtATime() {
+        Interception replies = scenario.observe(ofType(Rows.class, CommandRows.class));
+        submitBatch().forEach(scenario::awaitSuccess);
+        assertThat(replies.getPayloads())
+                .isNotEmpty()
+                .map(message -> message instanceof CommandRows reply ? reply.rows() : (Rows) message)
+                .allMatch(message -> Row.countBytes(message.rows()) <= MAX_INPUT_BYTES);
+        scenario.finish();
+    }
+
+    @Test
+    void substituteFinishesBatchOfCrashedCoordinator() {
+        Interception replies = scenario.block(ofType(CommandRows.class));
+        Operation last = submitBatch().getLast();
+        scenario.runUntil(replies::hasPackets);
+        scenario.crash(1);
+        replies.remove();
+        assertThat(scenario.readVersion(2, TOKEN_A)).isEqualTo(last.getId());
+        scenario.finish();
+    }
+
+    private List<Operation> submitBatch() {
+        return IntStream.range(1, TestRows.ROW_COUNT)
+                .mapToObj(rowIndex -> scenario.submit(
+                        1,
+                        Statement.createAppend(TOKEN_A),
+                        new Statement(Kind.GET, TOKEN_B, rowIndex, 0),
+                        new Statement(Kind.DELETE_INTERVAL, TOKEN_B, rowIndex + 1, 0)))
+                .toList();
+    }
+}
