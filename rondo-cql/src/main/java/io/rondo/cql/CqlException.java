@@ -58,6 +58,10 @@ public class CqlException extends RuntimeException {
     }
 
     /** A defect in this node. Some drivers resend after it, so the request must not have been applied. */
+    public static CqlException overloaded(String message) {
+        return new CqlException(ErrorCode.OVERLOADED, message);
+    }
+
     public static CqlException serverError(String message) {
         return new CqlException(ErrorCode.SERVER_ERROR, message);
     }
@@ -77,7 +81,7 @@ public class CqlException extends RuntimeException {
         return switch (failure) {
             case UNAVAILABLE ->
                 new CqlException(ErrorCode.UNAVAILABLE, "No majority of replicas is reachable; nothing was applied");
-            case OVERLOADED -> new CqlException(ErrorCode.OVERLOADED, "The node is overloaded; nothing was applied");
+            case OVERLOADED -> overloaded("The node is overloaded; nothing was applied");
             case TIMEOUT -> writeTimeout("The write timed out and may still be applied");
             case STALE_SCHEMA -> new StaleSchemaException();
         };

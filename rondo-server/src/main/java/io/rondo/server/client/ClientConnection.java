@@ -75,7 +75,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         announcementDelayNanos =
                 ThreadLocalRandom.current().nextLong(limits.announcementWindow().toNanos() + 1);
         handshake = new Handshake(processor.requiresLogin(), session);
-        reader = new FrameReader(this, largeFrameBytes);
+        reader = new FrameReader(this, largeFrameBytes, channel.eventLoop(), limits.frameTimeout());
         pendingRequests = new PendingRequests(pendingRequestBytes);
         this.responseBacklog = responseBacklog;
         handshakeTimer = channel.eventLoop()

@@ -11,6 +11,7 @@ import java.time.Duration;
  *     4 KiB
  * @param maxUnsentResponseBytes for the responses that clients have not read
  * @param maxRequestsPerConnection a connection with this many unanswered requests is not read
+ * @param frameTimeout a body above 64 KiB that takes longer to arrive is refused, which returns its memory
  * @param handshakeTimeout a connection that has not logged in by then is closed
  * @param announcementWindow each connection hears of new nodes and tokens after its own random delay below this, so
  *     that a joiner's load rises while its code is being compiled, not all at once
@@ -21,6 +22,7 @@ public record ClientLimits(
         int maxLargeRequestBytes,
         long maxUnsentResponseBytes,
         int maxRequestsPerConnection,
+        Duration frameTimeout,
         Duration handshakeTimeout,
         Duration announcementWindow) {
     /** Responses wait in direct memory, of which the JVM allows as much as of heap. */
@@ -31,6 +33,7 @@ public record ClientLimits(
                 128 << 20,
                 Runtime.getRuntime().maxMemory() / 4,
                 4096,
+                Duration.ofSeconds(10),
                 Duration.ofSeconds(30),
                 announcementWindow);
     }

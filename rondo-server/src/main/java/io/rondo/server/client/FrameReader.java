@@ -5,9 +5,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
 import io.rondo.cql.CqlException;
 import io.rondo.protocol.api.Failure;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts the bytes of one connection into frames. Unlike Netty's frame decoders, it leaves them buffered until the
@@ -27,15 +32,23 @@ final class FrameReader {
         void onUnsupportedVersion(int streamId, int version);
     }
 
+    /** The share of the node's budget that the frame at the start of the input holds, and the timer that ends it. */
+    private record Reservation(int bodyLength, Future<?> timer) {}
+
     private final Listener listener;
     private final Semaphore largeFrameBytes;
+    private final EventExecutor executor;
+    private final Duration frameTimeout;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private long bytesToSkip;
-    private int reservedBytes;
+    private @Nullable Reservation reservation;
 
-    FrameReader(Listener listener, Semaphore largeFrameBytes) {
+    /** @param executor the connection's thread */
+    FrameReader(Listener listener, Semaphore largeFrameBytes, EventExecutor executor, Duration frameTimeout) {
         this.listener = listener;
         this.largeFrameBytes = largeFrameBytes;
+        this.executor = executor;
+        this.frameTimeout = frameTimeout;
     }
 
     /** Takes ownership of {@code bytes}. */
@@ -45,11 +58,7 @@ final class FrameReader {
 
     /** Passes the next frame to the listener, and returns whether there may be another. */
     boolean readFrame(int maxBodyLength) {
-        if (bytesToSkip > 0) {
-            int skipped = (int) Math.min(bytesToSkip, input.readableBytes());
-            input.skipBytes(skipped);
-            bytesToSkip -= skipped;
-        }
+        skipRefusedBytes();
         if (input.readableBytes() < Frames.HEADER_LENGTH) {
             return false;
         }
@@ -62,7 +71,7 @@ final class FrameReader {
             return false;
         }
         long bodyLength = input.getUnsignedInt(start + Frames.BODY_LENGTH_OFFSET);
-        if (bodyLength > maxBodyLength || !reserve((int) bodyLength)) {
+        if (bodyLength > maxBodyLength || !reserve(streamId, (int) bodyLength)) {
             bytesToSkip = Frames.HEADER_LENGTH + bodyLength;
             listener.onRefusedFrame(
                     streamId,
@@ -96,18 +105,45 @@ final class FrameReader {
         releaseReservation();
     }
 
-    private boolean reserve(int bodyLength) {
-        if (bodyLength <= SMALL_BODY_LENGTH || reservedBytes > 0) {
+    private void skipRefusedBytes() {
+        if (bytesToSkip > 0) {
+            int skipped = (int) Math.min(bytesToSkip, input.readableBytes());
+            input.skipBytes(skipped);
+            bytesToSkip -= skipped;
+        }
+    }
+
+    private boolean reserve(int streamId, int bodyLength) {
+        if (bodyLength <= SMALL_BODY_LENGTH || reservation != null) {
             return true;
         }
-        reservedBytes = largeFrameBytes.tryAcquire(bodyLength) ? bodyLength : 0;
-        return reservedBytes > 0;
+        if (!largeFrameBytes.tryAcquire(bodyLength)) {
+            return false;
+        }
+        reservation = new Reservation(
+                bodyLength,
+                executor.schedule(
+                        () -> refuseLateFrame(streamId, bodyLength), frameTimeout.toNanos(), TimeUnit.NANOSECONDS));
+        return true;
+    }
+
+    /** The connection stays usable, since its client may only have been paused. */
+    private void refuseLateFrame(int streamId, long bodyLength) {
+        releaseReservation();
+        bytesToSkip = Frames.HEADER_LENGTH + bodyLength;
+        skipRefusedBytes();
+        compact();
+        listener.onRefusedFrame(
+                streamId,
+                CqlException.overloaded("The request of %d bytes did not arrive within %d ms; nothing was applied"
+                        .formatted(bodyLength, frameTimeout.toMillis())));
     }
 
     private void releaseReservation() {
-        if (reservedBytes > 0) {
-            largeFrameBytes.release(reservedBytes);
-            reservedBytes = 0;
+        if (reservation != null) {
+            reservation.timer().cancel(false);
+            largeFrameBytes.release(reservation.bodyLength());
+            reservation = null;
         }
     }
 }

@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ class ClientMemoryTest {
     private static final int MAX_FRAME_BYTES = 1 << 20;
     private static final int MAX_UNSENT_BYTES = 16 << 20;
     private static final int VALUE_BYTES = 600_000;
+    private static final Duration FRAME_TIMEOUT = Duration.ofSeconds(3);
     private static final String INSERT = "INSERT INTO ks.t (k, v) VALUES (1, '" + "x".repeat(VALUE_BYTES) + "')";
     private static final String SELECT = "SELECT * FROM ks.t WHERE k = 1";
 
@@ -45,6 +47,7 @@ class ClientMemoryTest {
                         5 * VALUE_BYTES / 2,
                         MAX_UNSENT_BYTES,
                         4096,
+                        FRAME_TIMEOUT,
                         Duration.ofMinutes(1),
                         Duration.ZERO));
         node = cluster.nodes.getFirst();
@@ -78,6 +81,25 @@ class ClientMemoryTest {
         writes.forEach(Runnable::run);
         assertThat(receiveResponses(3)).allMatch(response -> response.opcode == Opcode.RESULT);
         assertThat(otherClient.query(INSERT).opcode).isEqualTo(Opcode.RESULT);
+    }
+
+    @Test
+    void stalledFramesReturnTheirMemoryAndKeepTheirConnections() throws IOException {
+        cluster.interceptor = (operation, _) -> operation.run();
+        byte[] frame = RawClient.encode(1, new Query(INSERT));
+        List<RawClient> stalledClients = List.of(client, otherClient);
+        for (RawClient stalled : stalledClients) {
+            stalled.send(Arrays.copyOf(frame, frame.length / 2));
+        }
+        for (RawClient stalled : stalledClients) {
+            assertError(stalled.receive().message, ErrorCode.OVERLOADED, "did not arrive within 3000 ms");
+        }
+
+        try (RawClient thirdClient = RawClient.start(node.address)) {
+            assertThat(thirdClient.query(INSERT).opcode).isEqualTo(Opcode.RESULT);
+        }
+        client.send(Arrays.copyOfRange(frame, frame.length / 2, frame.length));
+        assertThat(client.query(SELECT)).isInstanceOf(Rows.class);
     }
 
     @Test

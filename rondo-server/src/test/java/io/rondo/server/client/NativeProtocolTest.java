@@ -41,8 +41,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class NativeProtocolTest {
-    private static final ClientLimits LIMITS =
-            new ClientLimits(8, 1 << 20, 1 << 20, 1 << 30, 16, Duration.ofMinutes(1), Duration.ZERO);
+    private static final ClientLimits LIMITS = new ClientLimits(
+            8, 1 << 20, 1 << 20, 1 << 30, 16, Duration.ofMinutes(1), Duration.ofMinutes(1), Duration.ZERO);
     private static final String SELECT = "SELECT * FROM ks.t WHERE k = 1";
 
     private TestCluster cluster;
@@ -170,7 +170,16 @@ class NativeProtocolTest {
     @Test
     void closesAConnectionThatNeverStarts() throws Exception {
         try (TestCluster strict = new TestCluster(
-                        1, new ClientLimits(8, 1 << 20, 1 << 20, 1 << 30, 16, Duration.ofMillis(50), Duration.ZERO));
+                        1,
+                        new ClientLimits(
+                                8,
+                                1 << 20,
+                                1 << 20,
+                                1 << 30,
+                                16,
+                                Duration.ofMinutes(1),
+                                Duration.ofMillis(50),
+                                Duration.ZERO));
                 RawClient silent = new RawClient(strict.nodes.getFirst().address)) {
             assertThat(silent.isClosedByServer()).isTrue();
         }
