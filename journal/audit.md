@@ -61,8 +61,9 @@ without a block cache; which background errors reach the next write; and the lif
 - Netty unpacks its epoll library into the temporary directory. On a `noexec` mount, and on ARM, it would silently use NIO, which
   has no `TCP_USER_TIMEOUT`. The build now unpacks it for both architectures. Neither case was run.
 
-Left alone: a client that dies within a large frame keeps its share of the 128 MiB for partial frames until TCP keepalive ends
-the connection.
+A client that died within a large frame kept its share of the 128 MiB for partial frames until TCP keepalive ended the connection,
+and a paused one for ever. Such a frame is now refused after 10 s. Closing the connection would be simpler, but leaves its other
+writes in doubt, and a timeout since the last byte would not stop a slow sender.
 
 ## Design
 
@@ -75,8 +76,8 @@ recursive delete that Commons IO has. About 25 metaphors and vague words in name
 
 The demo, the local cluster, the tarball, and the guide's certificates, `init`, `superuser`, backup, join and decommission worked
 as written, the nodes under an unprivileged user. `useradd` and systemd were not run. A missing or unreadable TLS file was
-reported as an invalid certificate, and now by its cause. The guide lacked the `chown` and a way to check a new cluster. Left
-alone: a first start that fails still fixes `loop_count`, until the directory is erased.
+reported as an invalid certificate, and now by its cause. The guide lacked the `chown` and a way to check a new cluster. A first
+start that failed fixed `loop_count`. A directory that has never run as a member now starts anew if the count differs.
 
 ## Build time
 

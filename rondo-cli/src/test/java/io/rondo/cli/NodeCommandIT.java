@@ -3,7 +3,10 @@ package io.rondo.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.rondo.server.config.Addresses;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,26 +52,20 @@ class NodeCommandIT {
     }
 
     @Test
-    void startReportsOccupiedAddressAndChangedLoopCount(@TempDir Path directory) throws IOException {
-        try (TestCluster cluster = new TestCluster(directory.resolve("first"))) {
-            cluster.start("--nodes 1");
+    void loopCountIsFixedByJoiningButNotByFailedStart(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            try (ServerSocket _ = new ServerSocket(Addresses.PEER_PORT, 1, InetAddress.ofLiteral(cluster.getHost(1)))) {
+                String[] arguments =
+                        cluster.toArguments("start --nodes 1 --profile small --base-address " + cluster.getHost(1));
+                assertThat(TestCluster.runRondo(arguments).output()).contains("cannot listen on " + cluster.getHost(1));
+            }
 
-            TestCluster.CommandResult occupied = TestCluster.runRondo(
-                    "cluster",
-                    "start",
-                    "--nodes",
-                    "1",
-                    "--profile",
-                    "small",
-                    "--base-address",
-                    cluster.getHost(1),
-                    "--dir",
-                    directory.resolve("second").toString());
+            assertThat(cluster.run("start --loops 2")).contains("serve");
             cluster.run("stop");
-            TestCluster.CommandResult changed = TestCluster.runRondo(cluster.toArguments("start --loops 3"));
 
-            assertThat(occupied.output()).contains("cannot listen on " + cluster.getHost(1));
-            assertThat(changed.output()).contains("loop_count is 3");
+            assertThat(TestCluster.runRondo(cluster.toArguments("start --loops 3"))
+                            .output())
+                    .contains("loop_count is 3", "joined its cluster with 2");
         }
     }
 

@@ -86,9 +86,17 @@ public final class Server {
     private Identity loadIdentity(DataDirectory directory) throws IOException {
         Integer loopCount = config.loopCount();
         int processorCount = Math.min(Runtime.getRuntime().availableProcessors(), NodeConfig.MAX_LOOP_COUNT);
-        Identity identity = directory.loadIdentity(Objects.requireNonNullElse(loopCount, processorCount));
+        int newLoopCount = Objects.requireNonNullElse(loopCount, processorCount);
+        Identity identity = directory.loadIdentity(newLoopCount);
+        if (identity.runs().isEmpty() && identity.loopCount() != newLoopCount) {
+            LOGGER.info(
+                    "Moved the files of an earlier start with {} event loops, which joined no cluster, to {}",
+                    identity.loopCount(),
+                    directory.quarantine());
+            return directory.loadIdentity(newLoopCount);
+        }
         if (loopCount != null && loopCount != identity.loopCount()) {
-            throw new ConfigException("loop_count is %d, but %s was created with %d, which cannot change"
+            throw new ConfigException("loop_count is %d, but %s joined its cluster with %d, which cannot change"
                     .formatted(loopCount, directory.getPath(), identity.loopCount()));
         }
         return identity;
