@@ -34,7 +34,7 @@ final class Measurements {
     private final Map<OperationType, TypeTotals> totalsByType = new HashMap<>();
     private final Map<String, Long> errorCounts = new HashMap<>();
     private final Histogram sendLagMicros = newHistogram();
-    private final SingleWriterRecorder recentMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
+    private final SingleWriterRecorder recentSuccessfulMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
     private final SingleWriterRecorder recentConditionalMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
     private final SingleWriterRecorder recentFailedMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
 
@@ -51,6 +51,7 @@ final class Measurements {
 
     void recordSuccess(OperationType type, long dueNanos, long nowNanos, boolean applied) {
         TypeTotals totals = recordLatency(type, dueNanos, nowNanos);
+        recentSuccessfulMicros.recordValue(toMicros(nowNanos - dueNanos));
         if (schedule.isMeasured(nowNanos)) {
             totals.successCount++;
             totals.appliedCount += applied ? 1 : 0;
@@ -69,7 +70,6 @@ final class Measurements {
 
     private TypeTotals recordLatency(OperationType type, long dueNanos, long nowNanos) {
         long micros = toMicros(nowNanos - dueNanos);
-        recentMicros.recordValue(micros);
         if (type.access() == OperationType.Access.CONDITIONAL_WRITE) {
             recentConditionalMicros.recordValue(micros);
         }
@@ -85,9 +85,11 @@ final class Measurements {
         LatencyHistograms sum = LatencyHistograms.createEmpty(SIGNIFICANT_DIGITS);
         for (Measurements worker : workers) {
             sum.failed().add(worker.recentFailedMicros.getIntervalHistogram());
-            sum.all().add(worker.recentMicros.getIntervalHistogram());
+            sum.all().add(worker.recentSuccessfulMicros.getIntervalHistogram());
             sum.conditional().add(worker.recentConditionalMicros.getIntervalHistogram());
         }
+        // The recorders end their intervals at different instants, so a failure is recorded in only one of these two.
+        sum.all().add(sum.failed());
         return sum;
     }
 
