@@ -14,16 +14,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Passes each request to the engine that owns its home token. The callback runs on the event loop that made the
  * request, or else on the engine's, and never inside the engine. Thread-safe.
  */
 public final class RoutingDatabase implements Database {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RoutingDatabase.class);
-
     private final List<LoopMetrics> metrics;
     private final HomeTokenSelector homeTokenSelector = new HomeTokenSelector();
     private volatile @Nullable EngineGroup engines;
@@ -66,42 +62,10 @@ public final class RoutingDatabase implements Database {
         int loopIndex = group.getLoopIndex(token);
         EventLoop engineLoop = group.getLoop(loopIndex);
         EventLoop callbackLoop = Objects.requireNonNullElse(EventLoop.findCurrent(), engineLoop);
-        Answer<T> answer = new Answer<>(
+        Callback<T> answer = new LoopCallback<>(
                 callback, callbackLoop, metrics.get(loopIndex), kind, token, EventLoop.getMonotonicMicros());
         if (!engineLoop.offer(() -> call.accept(group.getEngine(loopIndex), answer))) {
             callback.onFailure(Failure.OVERLOADED);
-        }
-    }
-
-    /** Called on the engine's loop. A defect in {@code callback} is not fatal, since it cannot affect the engine. */
-    private record Answer<T>(
-            Callback<T> callback,
-            EventLoop callbackLoop,
-            LoopMetrics metrics,
-            RequestKind kind,
-            long token,
-            long startMicros)
-            implements Callback<T> {
-
-        @Override
-        public void onSuccess(T result) {
-            finish(null, () -> callback.onSuccess(result));
-        }
-
-        @Override
-        public void onFailure(Failure failure) {
-            finish(failure, () -> callback.onFailure(failure));
-        }
-
-        private void finish(@Nullable Failure failure, Runnable delivery) {
-            metrics.recordRequest(kind, token, startMicros, failure);
-            callbackLoop.execute(() -> {
-                try {
-                    delivery.run();
-                } catch (RuntimeException e) {
-                    LOGGER.error("The callback of a {} of token {} failed", kind, token, e);
-                }
-            });
         }
     }
 }

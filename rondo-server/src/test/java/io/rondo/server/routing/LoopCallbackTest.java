@@ -1,0 +1,46 @@
+package io.rondo.server.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.server.loop.EventLoop;
+import io.rondo.server.metrics.LoopMetrics;
+import io.rondo.server.metrics.RequestKind;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LoopCallbackTest {
+    @Test
+    void exceptionOnResultEndsRequestWithTimeout() throws InterruptedException {
+        CompletableFuture<Failure> reportedFailure = new CompletableFuture<>();
+        Callback<String> callback = new Callback<>() {
+            @Override
+            public void onSuccess(String result) {
+                throw new IllegalStateException("Injected defect on " + result);
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                reportedFailure.complete(failure);
+            }
+        };
+        EventLoop loop = new EventLoop("test-loop", reportedFailure::completeExceptionally);
+        loop.start();
+        try {
+            new LoopCallback<>(
+                            callback,
+                            loop,
+                            new LoopMetrics(Long.MAX_VALUE),
+                            RequestKind.READ,
+                            1,
+                            EventLoop.getMonotonicMicros())
+                    .onSuccess("result");
+
+            assertThat(reportedFailure).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(Failure.TIMEOUT);
+        } finally {
+            loop.stop();
+        }
+    }
+}
