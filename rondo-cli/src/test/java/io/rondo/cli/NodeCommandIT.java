@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator sees when starting nodes. */
 class NodeCommandIT {
@@ -51,10 +53,11 @@ class NodeCommandIT {
         }
     }
 
-    @Test
-    void loopCountIsFixedByJoiningButNotByFailedStart(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {Addresses.PEER_PORT, Addresses.CLIENT_PORT})
+    void loopCountIsFixedByJoiningButNotByFailedStart(int occupiedPort, @TempDir Path directory) throws IOException {
         try (TestCluster cluster = new TestCluster(directory)) {
-            try (ServerSocket _ = new ServerSocket(Addresses.PEER_PORT, 1, InetAddress.ofLiteral(cluster.getHost(1)))) {
+            try (ServerSocket _ = new ServerSocket(occupiedPort, 1, InetAddress.ofLiteral(cluster.getHost(1)))) {
                 String[] arguments =
                         cluster.toArguments("start --nodes 1 --profile small --base-address " + cluster.getHost(1));
                 assertThat(TestCluster.runRondo(arguments).output()).contains("cannot listen on " + cluster.getHost(1));

@@ -6,6 +6,7 @@ import io.rondo.server.config.NodeConfig;
 import io.rondo.server.disk.DataDirectory;
 import io.rondo.server.disk.Identity;
 import io.rondo.server.disk.InvalidDiskException;
+import io.rondo.server.loop.Sockets;
 import io.rondo.storage.CorruptStorageException;
 import io.rondo.storage.Storage;
 import io.rondo.storage.StorageOptions;
@@ -37,6 +38,9 @@ public final class Server {
     public void run() throws IOException, InterruptedException {
         try {
             DataDirectory directory = DataDirectory.lock(config.dataDirectory());
+            // This port opens last. A new node would otherwise become a replica, and then exit.
+            Sockets.checkCanListen(
+                    config.getSocketAddress(config.getDescriptor().clientPort()));
             try {
                 runNode(directory);
             } catch (IOException | RuntimeException e) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The validated configuration of a node. {@code docs/configuration.md} describes each key.
  *
- * @param loopCount null to use the data directory's, or one for each processor in a new directory
+ * @param loopCount null to use the data directory's, or one for each processor until the node has joined a cluster
  * @param engineSettings from the loop count
  * @param tlsDirectory null for plain text
  * @param faultFile null for a node without fault injection

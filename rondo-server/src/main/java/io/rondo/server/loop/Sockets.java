@@ -19,6 +19,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -52,15 +53,25 @@ public final class Sockets {
                 .bind(address)
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
-            throw new IOException(
-                    "cannot listen on %s:%d: %s"
-                            .formatted(
-                                    address.getHostString(),
-                                    address.getPort(),
-                                    binding.cause().getMessage()),
-                    binding.cause());
+            throw createListenError(address, binding.cause());
         }
         return binding.channel();
+    }
+
+    /** Throws what {@link #listen} would, without accepting a connection. */
+    public static void checkCanListen(InetSocketAddress address) throws IOException {
+        try (Socket socket = new Socket()) {
+            socket.setReuseAddress(true);
+            socket.bind(address);
+        } catch (IOException e) {
+            throw createListenError(address, e);
+        }
+    }
+
+    private static IOException createListenError(InetSocketAddress address, Throwable cause) {
+        return new IOException(
+                "cannot listen on %s:%d: %s".formatted(address.getHostString(), address.getPort(), cause.getMessage()),
+                cause);
     }
 
     /**
