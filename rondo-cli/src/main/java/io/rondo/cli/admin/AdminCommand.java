@@ -40,7 +40,7 @@ public final class AdminCommand {
 
     /** The node to ask, and the form of the answer. */
     static final class Target {
-        @Option(names = "--host", description = "Any node of the cluster.")
+        @Option(names = "--host", paramLabel = "HOST[:ADMIN_PORT]", description = "Any node of the cluster.")
         private String host = "127.0.0.1";
 
         @Option(names = "--json", description = "Print JSON.")
@@ -85,7 +85,7 @@ public final class AdminCommand {
             @Mixin AdminOptions options)
             throws IOException, InterruptedException {
         AdminClient client = options.createClient();
-        Address first = options.getAddress(hosts.getFirst());
+        Address first = options.getAddressOfPeer(hosts.getFirst());
         InitRequest request = ring.createRequest(hosts);
         Poller.waitUntil(
                 () -> client.findNodeStatus(first).isPresent()

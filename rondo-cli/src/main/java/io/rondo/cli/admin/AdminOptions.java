@@ -23,14 +23,24 @@ final class AdminOptions {
         return new AdminClient(tlsDirectory);
     }
 
-    /** The HTTP address of {@code host}. A port in {@code host} is ignored. */
+    /** The HTTP address of {@code HOST} or {@code HOST:PORT}. */
     Address getAddress(String host) {
-        return new Address(resolveHost(host), adminPort);
+        return parseAddress(host, adminPort);
     }
 
+    /** The IP address of {@code host}, without its port. */
     static String resolveHost(String host) {
+        return parseAddress(host, Addresses.PEER_PORT).host();
+    }
+
+    /** The HTTP address of the node whose peer address is {@code peer}. */
+    Address getAddressOfPeer(String peer) {
+        return new Address(resolveHost(peer), adminPort);
+    }
+
+    private static Address parseAddress(String host, int defaultPort) {
         try {
-            return Addresses.parse(host, Addresses.PEER_PORT).host();
+            return Addresses.parse(host, defaultPort);
         } catch (IllegalArgumentException e) {
             throw new CommandException("invalid host '" + host + "': " + e.getMessage(), e);
         }

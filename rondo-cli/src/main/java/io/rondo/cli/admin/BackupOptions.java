@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 final class BackupOptions {
     private static final int MAX_PARALLELISM = 32;
 
-    @Option(names = "--host", description = "Any node of the cluster.")
+    @Option(names = "--host", paramLabel = "HOST[:ADMIN_PORT]", description = "Any node of the cluster.")
     private String host = "127.0.0.1";
 
     @Option(

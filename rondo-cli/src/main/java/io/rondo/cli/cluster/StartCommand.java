@@ -135,7 +135,8 @@ final class StartCommand implements Callable<Integer> {
         }
         if (baseAddress != null && !baseAddress.equals(base.baseAddress())) {
             throw new CommandException(
-                    "--base-address is " + baseAddress + ", but the existing cluster has " + base.baseAddress());
+                    "--base-address is %s, but the existing cluster has %s; use another --dir, or delete %s with its data"
+                            .formatted(baseAddress, base.baseAddress(), directory.getPath()));
         }
         int count = base.nodeNumbers().size();
         int cpuCount = Objects.requireNonNullElse(cpusPerNode, base.cpusPerNode());
