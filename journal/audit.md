@@ -77,7 +77,9 @@ recursive delete that Commons IO has. About 25 metaphors and vague words in name
 The demo, the local cluster, the tarball, and the guide's certificates, `init`, `superuser`, backup, join and decommission worked
 as written, the nodes under an unprivileged user. `useradd` and systemd were not run. A missing or unreadable TLS file was
 reported as an invalid certificate, and now by its cause. The guide lacked the `chown` and a way to check a new cluster. A first
-start that failed fixed `loop_count`. A directory that has never run as a member now starts anew if the count differs.
+start that failed fixed `loop_count`. A directory that has never run as a member now starts anew if the count differs. A second pass, as a user
+of scripts, found that the ASCII locale corrupted the text of `shell -e`, that output to a full disk ended with status 0, and that
+`admin --host` ignored its port, and so could reach another node.
 
 ## Build time
 

@@ -8,7 +8,9 @@ import io.rondo.cli.shell.ShellCommand;
 import io.rondo.cli.verify.VerifyCommand;
 import io.rondo.server.config.ConfigException;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -42,7 +44,14 @@ public final class RondoCommand {
     private RondoCommand() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // Unlike picocli's default writer, this one reports the errors of System.out.
+        PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+        int exitCode = createCommandLine().setOut(output).execute(arguments);
+        if (exitCode == CommandLine.ExitCode.OK && output.checkError()) {
+            System.err.println("rondo: cannot write to standard output");
+            exitCode = CommandLine.ExitCode.SOFTWARE;
+        }
+        System.exit(exitCode);
     }
 
     /** A parser for one invocation. Tests and commands use it to run another command in this process. */

@@ -64,6 +64,27 @@ class ShellIT {
     }
 
     @Test
+    void launcherKeepsNonAsciiArgumentsWithoutLocale() throws Exception {
+        Path statement = write("INSERT INTO people (id, name) VALUES (1, 'é日本')");
+
+        assertThat(runLauncher("-e \"$(cat " + statement + ")\"").exitCode()).isZero();
+
+        assertThat(run("SELECT name FROM people")).contains("é日本");
+        assertThat(runShell("-e", "INSERT INTO people (id, name) VALUES (1, '\uFFFD')")
+                        .output())
+                .contains("locale's encoding");
+    }
+
+    @Test
+    void scriptStopsWhenItsOutputCannotBeWritten() throws Exception {
+        CommandResult result = runLauncher("-e 'SELECT * FROM people; INSERT INTO people (id) VALUES (1)' >/dev/full");
+
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.output()).contains("cannot write to standard output");
+        assertThat(run("SELECT id FROM people")).contains("(0 rows)");
+    }
+
+    @Test
     void scriptStopsAtTheFirstError() throws IOException {
         Path script = write(
                 "\uFEFFINSERT INTO people (id) VALUES (1);\r\nSELECT nothing FROM people;\r\nINSERT INTO people (id) VALUES (2);\r\n");
@@ -178,5 +199,15 @@ class ShellIT {
         CommandResult result = runShell("-e", statements);
         assertThat(result.exitCode()).as(result.output()).isZero();
         return result.output();
+    }
+
+    /** Runs {@code bin/rondo shell} in the ASCII locale, with {@code arguments} as a line of sh. */
+    private static CommandResult runLauncher(String arguments) throws IOException, InterruptedException {
+        String command = "LC_ALL=C \"$0/bin/rondo\" shell -k shop --host " + cluster.getHost(1) + " " + arguments;
+        Process process = new ProcessBuilder("sh", "-c", command, System.getProperty("rondo.home"))
+                .redirectErrorStream(true)
+                .start();
+        String output = process.inputReader().readAllAsString();
+        return new CommandResult(process.waitFor(), output, "");
     }
 }

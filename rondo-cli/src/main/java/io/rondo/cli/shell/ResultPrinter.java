@@ -7,6 +7,7 @@ import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.rondo.cli.CommandException;
 import io.rondo.cli.Table;
 import java.io.PrintWriter;
 import java.util.Iterator;
@@ -46,7 +47,10 @@ final class ResultPrinter {
                 .mapToObj(index -> columns.get(index).getName().asInternal())
                 .toArray(String[]::new);
         if (printsJson) {
-            result.forEach(row -> output.println(toJson(row, names, cells)));
+            for (Row row : result) {
+                output.println(toJson(row, names, cells));
+                checkOutput();
+            }
         } else if (isDescription && columns.contains("create_statement")) {
             for (Row row : result) {
                 requireNonNull(row.getString("create_statement"))
@@ -60,6 +64,14 @@ final class ResultPrinter {
                     result.iterator(),
                     Stream.of(names).map(ResultPrinter::escapeControls).toArray(String[]::new),
                     cells);
+        }
+        checkOutput();
+    }
+
+    /** Ends a long result whose reader has exited, and a script before its next statement. */
+    private void checkOutput() {
+        if (output.checkError()) {
+            throw new CommandException("cannot write to standard output");
         }
     }
 
@@ -76,6 +88,7 @@ final class ResultPrinter {
             }
             table.print(output);
             output.println();
+            checkOutput();
         } while (rows.hasNext());
         output.println("(" + rowCount + (rowCount == 1 ? " row)" : " rows)"));
     }

@@ -39,6 +39,9 @@ import picocli.CommandLine.Spec;
         footer = "%n" + Shell.HELP)
 public final class ShellCommand implements Callable<Integer> {
 
+    /** What the JVM puts in place of the bytes of an argument that it cannot decode. */
+    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+
     @Spec
     private CommandSpec spec;
 
@@ -98,6 +101,9 @@ public final class ShellCommand implements Callable<Integer> {
 
     /** The statements to run, or null if the user is to type them. */
     private @Nullable String readScript() throws IOException {
+        if (source.text != null && source.text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            throw new CommandException("--execute is not text in the locale's encoding; pass a UTF-8 file with --file");
+        }
         if (source.text != null || (source.file == null && LoginOptions.findTerminal() != null)) {
             return source.text;
         }
