@@ -13,7 +13,6 @@ import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.client.ClientLimits;
 import io.rondo.server.loop.DeferredFlushHandler;
 import io.rondo.server.loop.Sockets;
-import io.rondo.storage.CpuAffinity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -131,8 +130,7 @@ final class ClientService {
                 THREAD_KEEP_ALIVE_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                CpuAffinity.createUnpinnedFactory(
-                        Thread.ofPlatform().name(namePrefix, 0).daemon()));
+                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }

@@ -1,7 +1,6 @@
 package io.rondo.server;
 
 import io.rondo.server.loop.EventLoop;
-import io.rondo.storage.CpuAffinity;
 import io.rondo.storage.StorageHost;
 import java.util.List;
 import java.util.function.Consumer;
@@ -32,19 +31,6 @@ final class LoopGroup implements StorageHost {
     void start() {
         engineLoops.forEach(EventLoop::start);
         controlLoop.start();
-        pinEngineLoops();
-    }
-
-    /** If there is a loop for each CPU, gives each its own. The kernel otherwise queues two on one while another idles. */
-    private void pinEngineLoops() {
-        List<Integer> cpus = CpuAffinity.getProcessCpus();
-        if (cpus.size() == engineLoops.size()) {
-            for (int index = 0; index < cpus.size(); index++) {
-                int cpu = cpus.get(index);
-                engineLoops.get(index).execute(() -> CpuAffinity.pinThread(cpu));
-            }
-            ThreadPriorities.adjustThreads();
-        }
     }
 
     void stop() throws InterruptedException {

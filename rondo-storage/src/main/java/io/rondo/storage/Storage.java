@@ -143,7 +143,7 @@ public final class Storage implements Closeable {
                 THREAD_IDLE_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                CpuAffinity.createUnpinnedFactory(createThreadBuilder().name(namePrefix, 0)));
+                createThreadBuilder().name(namePrefix, 0).factory());
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }

@@ -1,4 +1,4 @@
-package io.rondo.storage;
+package io.rondo.storage.rows;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -6,19 +6,20 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /** A function of the C library, for calls that are too rare for their cost to matter. */
-public final class NativeFunction {
-    public static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+final class NativeFunction {
+    static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
 
     private final String name;
     private final MethodHandle handle;
 
-    public NativeFunction(String name, FunctionDescriptor descriptor) {
+    NativeFunction(String name, FunctionDescriptor descriptor) {
         Linker linker = Linker.nativeLinker();
         this.name = name;
         this.handle = linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
     }
 
-    public @Nullable Object call(Object... arguments) {
+    @Nullable
+    Object call(Object... arguments) {
         try {
             return handle.invokeWithArguments(arguments);
         } catch (Throwable e) {
