@@ -90,10 +90,9 @@ public final class AdminClient {
         Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             cluster.nodes()
-                    .forEach(member ->
-                            executor.execute(() -> findNodeStatus(new Address(member.address(), member.adminPort()))
-                                    .filter(status -> status.nodeId() == member.id())
-                                    .ifPresent(status -> statuses.put(member.id(), status))));
+                    .forEach(member -> executor.execute(() -> findNodeStatus(member.getAdminAddress())
+                            .filter(status -> status.nodeId() == member.id())
+                            .ifPresent(status -> statuses.put(member.id(), status))));
         }
         return statuses;
     }

@@ -49,7 +49,7 @@ public final class RingWatcher {
             }
             minEpoch = Math.max(minEpoch, status.epoch());
             candidates = status.nodes().stream()
-                    .map(member -> new Address(member.address(), member.adminPort()))
+                    .map(ClusterStatus.Member::getAdminAddress)
                     .filter(address -> !address.equals(node))
                     .collect(Collectors.toCollection(ArrayDeque::new));
             candidates.addFirst(node);

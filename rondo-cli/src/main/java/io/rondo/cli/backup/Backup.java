@@ -170,9 +170,7 @@ public final class Backup {
                 .filter(member -> run.targetReplicas().contains(member.id()))
                 .toList();
         return (remaining.isEmpty() ? replicas : remaining)
-                .stream()
-                        .map(member -> new Address(member.address(), member.adminPort()))
-                        .collect(Collectors.toCollection(ArrayList::new));
+                .stream().map(ClusterStatus.Member::getAdminAddress).collect(Collectors.toCollection(ArrayList::new));
     }
 
     private void copyRows(int range, List<Address> sources) throws IOException {

@@ -47,7 +47,7 @@ public final class Restore {
         Manifest manifest = verifyBackup(directory, runner);
         List<Address> nodes = client.getClusterStatus(contact).nodes().stream()
                 .filter(ClusterStatus.Member::isUp)
-                .map(member -> new Address(member.address(), member.adminPort()))
+                .map(ClusterStatus.Member::getAdminAddress)
                 .toList();
         client.runOperation(contact, "restore/metadata", manifest.metadata());
         try {

@@ -1,6 +1,8 @@
 package io.rondo.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.rondo.membership.ClusterReport;
+import io.rondo.membership.state.Address;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeState;
 import java.util.List;
@@ -32,7 +34,12 @@ public record ClusterStatus(
             NodeState state,
             boolean isUp,
             int rangeCount,
-            int goalRangeCount) {}
+            int goalRangeCount) {
+        @JsonIgnore
+        public Address getAdminAddress() {
+            return new Address(address, adminPort);
+        }
+    }
 
     static ClusterStatus fromReport(ClusterReport report) {
         return new ClusterStatus(
