@@ -1,0 +1,329 @@
+package io.rondo.protocol.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.ReadCommandRows;
+import io.rondo.protocol.message.ReadRows;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TokenRows;
+import io.rondo.protocol.txn.TxnId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers the input of one transaction from this engine and others, evaluates it, and sends the outcome. */
+final class Execution {
+    enum Role {
+        COORDINATOR,
+        SUBSTITUTE,
+        /** A substitute that drops the commands, because one of their ranges has lost its data. */
+        DROPPER,
+        /** A replica that executes on its own rows, and sends nothing if the coordinator is a replica too. */
+        REPLICA
+    }
+
+    private final Executor executor;
+    private final Context context;
+    private final RowSource rowSource;
+    private final TxnId id;
+    private final Program program;
+    private final Role role;
+    /** Before the commit, early rows that may prove outdated; after it, exact rows. */
+    private final @Nullable TokenRows[] inputs;
+
+    private final boolean[] isReadingLocally;
+    private final int[] triedMasks;
+
+    private @Nullable Commit commit;
+
+    private Scheduler.Timer retry = Scheduler.Timer.NONE;
+
+    private @Nullable Evaluation evaluation;
+
+    /** The command whose rows {@link #inputs} holds, once those of all commands have proved too large. */
+    private int commandIndex = Program.ALL_COMMANDS;
+
+    private long inputBytes;
+    private int missingCount;
+    private int retryCount;
+    private boolean hasPrefetch;
+    private boolean isFinished;
+
+    Execution(Executor executor, TxnId id, Program program, Role role) {
+        this.executor = executor;
+        this.context = executor.context;
+        this.rowSource = executor.rowSource;
+        this.id = id;
+        this.program = program;
+        this.role = role;
+        this.inputs = new TokenRows[program.getTokens().length];
+        this.isReadingLocally = new boolean[inputs.length];
+        this.triedMasks = new int[inputs.length];
+    }
+
+    Role getRole() {
+        return role;
+    }
+
+    /** Implements {@link Executor#prepare}. */
+    long[] readEarly(Shards[] shards) {
+        long[] tokens = program.getTokens();
+        long[] readerNodeIds = new long[tokens.length];
+        for (int index = 0; index < tokens.length; index++) {
+            if (rowSource.startPrefetch(id, tokens[index], program.getSpans(index))) {
+                hasPrefetch = true;
+            } else if (rowSource.findReadableRange(tokens[index]) != null) {
+                rowSource.readEarly(
+                        id,
+                        tokens[index],
+                        program.getSpans(index),
+                        rows -> offerRows(rows, Program.ALL_COMMANDS, false));
+            } else {
+                int nodeId = selectReader(tokens[index], shards[index], 0);
+                readerNodeIds[index] = nodeId;
+                // If its rows do not come, it is probably catching up, and another replica is the better second choice.
+                triedMasks[index] = shards[index].getBit(nodeId);
+            }
+        }
+        return readerNodeIds;
+    }
+
+    /** Called once, when the execution has finished or is cancelled. */
+    void stop() {
+        isFinished = true;
+        retry.cancel();
+        if (hasPrefetch) {
+            for (long token : program.getTokens()) {
+                rowSource.cancelPrefetch(id, token);
+            }
+        }
+    }
+
+    void onRowsTooLarge() {
+        if (commandIndex == Program.ALL_COMMANDS) {
+            gatherRowsOfCommand(0);
+        }
+    }
+
+    void start(Commit decision) {
+        if (commit != null) {
+            return;
+        }
+        commit = decision;
+        for (int index = 0; index < inputs.length; index++) {
+            TokenRows early = inputs[index];
+            long token = program.getTokens()[index];
+            if (isDropped(token)) {
+                inputs[index] = new TokenRows(token, Timestamp.ZERO, List.of());
+            } else if (early == null || !isUpToDate(early.label(), decision, index)) {
+                inputs[index] = null;
+                missingCount++;
+            }
+        }
+        if (missingCount == 0) {
+            context.count(Event.ROWS_READ_EARLY);
+            evaluate(decision);
+        } else {
+            requestMissingRows();
+        }
+    }
+
+    void offerRows(TokenRows rows, int rowsCommandIndex, boolean isExact) {
+        int index = Arrays.binarySearch(program.getTokens(), rows.token());
+        if (isFinished
+                || rowsCommandIndex != commandIndex
+                || (commit != null
+                        && (inputs[index] != null || !(isExact || isUpToDate(rows.label(), commit, index))))) {
+            return;
+        }
+        inputs[index] = rows;
+        inputBytes += Row.countBytes(rows.rows());
+        if (commandIndex == Program.ALL_COMMANDS
+                && (rows.isTooLarge() || inputBytes > context.getSettings().maxInputBytes())) {
+            gatherRowsOfCommand(0);
+        } else if (commit != null && --missingCount == 0) {
+            evaluate(commit);
+        }
+    }
+
+    /** Discards the input. The first command also reads the tokens that it has no rows of, for their labels. */
+    private void gatherRowsOfCommand(int nextIndex) {
+        commandIndex = nextIndex;
+        retry.cancel();
+        retryCount = 0;
+        Arrays.fill(isReadingLocally, false);
+        Arrays.fill(triedMasks, 0);
+        Commit decision = commit;
+        if (decision == null) {
+            Arrays.fill(inputs, null);
+            return;
+        }
+        missingCount = 0;
+        for (int index = 0; index < inputs.length; index++) {
+            TokenRows previous = inputs[index];
+            if (previous != null
+                    && (isDropped(previous.token())
+                            || (nextIndex > 0
+                                    && program.getSpans(index, nextIndex).isEmpty()))) {
+                inputs[index] = new TokenRows(previous.token(), previous.label(), List.of());
+            } else {
+                inputs[index] = null;
+                missingCount++;
+            }
+        }
+        context.getScheduler().defer(() -> {
+            if (isFinished || commandIndex != nextIndex) {
+                return;
+            }
+            if (missingCount == 0) {
+                evaluate(decision);
+            } else {
+                requestMissingRows();
+            }
+        });
+    }
+
+    private boolean isDropped(long token) {
+        return role == Role.DROPPER && context.getRing().predatesLoss(id, token);
+    }
+
+    /** Whether each dependency is the label, or is known to be invalid, below the label or above the transaction. */
+    private boolean isUpToDate(Timestamp label, Commit decision, int tokenIndex) {
+        Dependencies dependencies = decision.dependencies().get(tokenIndex);
+        Timestamp timestamp = decision.getTimestamp();
+        if (dependencies.frontier().isAfter(label) || !timestamp.isAfter(label)) {
+            return false;
+        }
+        for (TxnId dependency : dependencies.pending()) {
+            TxnState txn = executor.state.findTxn(dependency);
+            boolean isIrrelevant = txn != null
+                    && txn.isDecided()
+                    && (txn.isInvalid()
+                            || label.isAfter(txn.getTimestamp())
+                            || txn.getTimestamp().isAfter(timestamp));
+            if (!isIrrelevant && !label.belongsTo(dependency)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The proposal cancels a coordinator's execution. Any other ends a request timeout after its last request. */
+    void requestMissingRows() {
+        int requestedIndex = commandIndex;
+        for (int index = 0; index < inputs.length && !isFinished; index++) {
+            if (inputs[index] == null) {
+                requestRows(requireNonNull(commit), index);
+            }
+            if (commandIndex != requestedIndex) {
+                return;
+            }
+        }
+        retry.cancel();
+        if (!isFinished && role != Role.COORDINATOR) {
+            retry = context.getScheduler()
+                    .schedule(context.getSettings().requestTimeoutMicros(), () -> executor.cancel(id));
+        } else if (!isFinished) {
+            long timeoutMicros = context.getPeers()
+                    .getTimeoutMicros(context.getRing().getShards(program.getTokens(), id.getEpoch()));
+            retry = context.getScheduler()
+                    .schedule(
+                            context.getPeers().getBackoffMicros(timeoutMicros, retryCount / 2),
+                            this::requestMissingRows);
+        }
+        retryCount++;
+    }
+
+    /** Reads locally if possible. Once that has taken a timeout, other replicas are asked too, in turn. */
+    private void requestRows(Commit decision, int index) {
+        long token = program.getTokens()[index];
+        int requestedIndex = commandIndex;
+        ReadRows request = new ReadRows(
+                id,
+                decision.micros(),
+                token,
+                decision.dependencies().get(index),
+                program.getSpans(index, requestedIndex));
+        boolean isReadable = rowSource.findReadableRange(token) != null;
+        if (isReadable && !isReadingLocally[index]) {
+            isReadingLocally[index] = true;
+            rowSource.readExactly(request, requestedIndex, rows -> {
+                isReadingLocally[index] &= commandIndex != requestedIndex;
+                if (rows != null) {
+                    offerRows(rows, requestedIndex, true);
+                }
+            });
+        }
+        if (role != Role.REPLICA
+                && inputs[index] == null
+                && (!isReadable || (retryCount > 0 && !rowSource.isAdvancing(token)))) {
+            Shards shards = context.getRing().getShards(context.getRing().getRange(token));
+            if (selectReader(token, shards, triedMasks[index]) == 0) {
+                triedMasks[index] = 0;
+            }
+            int nodeId = selectReader(token, shards, triedMasks[index]);
+            triedMasks[index] |= shards.getBit(nodeId);
+            if (nodeId != 0) {
+                context.count(Event.ROWS_REQUESTED);
+                context.getOutbox()
+                        .send(
+                                nodeId,
+                                requestedIndex == Program.ALL_COMMANDS
+                                        ? request
+                                        : new ReadCommandRows(requestedIndex, request));
+            }
+        }
+    }
+
+    /** Another event loop of this node if it has the token, or else the nearest replica not in {@code triedMask}. */
+    private int selectReader(long token, Shards shards, int triedMask) {
+        boolean isOwnLoop = context.ownsRange(context.getRing().getRange(token));
+        int untried = shards.getFullMask() & ~triedMask & ~(isOwnLoop ? shards.getBit(context.getNodeId()) : 0);
+        int live = untried & context.getPeers().getLiveMask(shards);
+        return live == 0 ? 0 : context.getPeers().selectNearest(shards, live);
+    }
+
+    private void evaluate(Commit decision) {
+        if (role != Role.DROPPER && context.getRing().predatesLoss(id, decision.tokens())) {
+            executor.cancel(id);
+            return; // This engine may have answered an OutcomeQuery since it read the rows.
+        }
+        List<TokenRows> rows = new ArrayList<>(inputs.length);
+        for (TokenRows input : inputs) {
+            rows.add(requireNonNull(input));
+        }
+        if (evaluation == null) {
+            evaluation = new Evaluation(program, decision, context.getRing(), role == Role.DROPPER);
+        }
+        evaluation.runCommands(rows, commandIndex == Program.ALL_COMMANDS ? Integer.MAX_VALUE : 1);
+        if (evaluation.isComplete()) {
+            finish(decision, evaluation.createOutcome(rows));
+        } else {
+            gatherRowsOfCommand(commandIndex + 1);
+        }
+    }
+
+    private void finish(Commit decision, Apply outcome) {
+        executor.cancel(id);
+        context.getObserver().onExecuted(id, outcome.effects(), outcome.results());
+        if (!outcome.isReplicated()) {
+            executor.replicator.replicate(outcome);
+            return;
+        }
+        context.deliverLocally(outcome);
+        // A coordinator without the rows cannot get them any more, and the outcome may be evicted before it asks.
+        if (role != Role.REPLICA || !decision.definition().isMember()[0]) {
+            context.broadcast(outcome);
+        }
+    }
+}
