@@ -28,6 +28,14 @@ public record Settings(
         int maxInputBytes,
         long snapshotBytesPerSecond) {
 
+    /**
+     * How long a coordinator drives a transaction. It still counts as in flight after its clients have timed out, or a slow
+     * token would receive new transactions faster than it executes them.
+     */
+    public long getProposalLifetimeMicros() {
+        return 4 * requestTimeoutMicros;
+    }
+
     /** Production values for one of {@code loopCount} engines. The deadline is below the drivers' default of 2 s. */
     public static Settings createDefault(int loopCount) {
         return new Settings(

@@ -9,6 +9,7 @@ import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.recovery.Resolver;
 import io.rondo.protocol.replica.RestartHandshake;
+import io.rondo.protocol.replica.StallDetector;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.RangeState;
@@ -32,18 +33,25 @@ public final class Coordinator {
     final Executor executor;
     final Resolver resolver;
     private final RestartHandshake handshake;
+    private final StallDetector stalls;
     private final Map<TxnId, Proposal> proposals = new HashMap<>();
     /** The highest fence or watermark that a replica has reported, by range. It matters when this node's clock is behind. */
     private final Int2LongMap knownFencesMicros = new Int2LongOpenHashMap();
 
-    /** The tokens that a replica has recently reported as blocked. */
+    /** The tokens on which replicas have recently refused a transaction as blocked. */
     private final LongSet blockedTokens = new LongOpenHashSet();
 
     public Coordinator(
-            Context context, ReplicaState state, RestartHandshake handshake, Executor executor, Resolver resolver) {
+            Context context,
+            ReplicaState state,
+            RestartHandshake handshake,
+            StallDetector stalls,
+            Executor executor,
+            Resolver resolver) {
         this.context = context;
         this.state = state;
         this.handshake = handshake;
+        this.stalls = stalls;
         this.executor = executor;
         this.resolver = resolver;
     }
@@ -78,10 +86,22 @@ public final class Coordinator {
     }
 
     /** Whether replicas would refuse a transaction on {@code token}, and with it the other commands of its batch. */
-    boolean isBlocked(long token) {
+    boolean isBlocked(long token, boolean isMultiToken) {
+        if (!blockedTokens.isEmpty() && blockedTokens.contains(token)) {
+            return true;
+        }
         TokenState tokenState = state.findToken(token);
-        return (tokenState != null && tokenState.getRange().isCurrent() && tokenState.isBlocked())
-                || (!blockedTokens.isEmpty() && blockedTokens.contains(token));
+        return tokenState != null
+                && tokenState.getRange().isCurrent()
+                && (tokenState.isBlocked()
+                        || (isMultiToken && stalls.detectStall(tokenState, context.getClusterMicros())));
+    }
+
+    /** Keeps commands on {@code token} out of batches for {@code durationMicros}. */
+    void markBlocked(long token, long durationMicros) {
+        if (blockedTokens.add(token)) {
+            context.getScheduler().schedule(durationMicros, () -> blockedTokens.remove(token));
+        }
     }
 
     void remove(TxnId id) {
@@ -106,11 +126,6 @@ public final class Coordinator {
     public void onRefusal(Address sender, Refusal refusal) {
         if (refusal.reason() == Refusal.Reason.FENCED || refusal.reason() == Refusal.Reason.NO_RECORD) {
             knownFencesMicros.mergeLong(context.getRing().getRange(refusal.token()), refusal.value(), Math::max);
-        } else if (refusal.reason() == Refusal.Reason.BLOCKED && blockedTokens.add(refusal.token())) {
-            context.getScheduler()
-                    .schedule(
-                            context.getSettings().barrierIntervalMicros() / 4,
-                            () -> blockedTokens.remove(refusal.token()));
         }
         Proposal proposal = proposals.get(refusal.id());
         if (proposal != null) {

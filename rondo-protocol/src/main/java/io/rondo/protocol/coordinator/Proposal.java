@@ -36,22 +36,19 @@ import org.jspecify.annotations.Nullable;
 final class Proposal {
     /** Receives exactly one of the first three calls. */
     interface Listener {
-        /** The requests beyond the end of {@code results} did not run. */
-        void onExecuted(List<Request> batch, List<byte[]> results, Event path);
+        /** The requests beyond the end of {@code results} did not run. {@code waitMicros} have passed since the commit. */
+        void onExecuted(List<Request> batch, List<byte[]> results, Event path, long waitMicros);
 
         void onInvalidated(List<Request> batch);
 
-        /** The proposal continues without its clients, until {@link #onEndAfterTimeout}. */
-        void onTimeout(List<Request> batch);
-
+        /** Every request has timed out, and the transaction is left to recovery. */
         void onEndAfterTimeout(List<Request> batch);
+
+        /** The proposal continues without this request's client. */
+        void onTimeout(Request request);
     }
 
-    /**
-     * How long a proposal lasts. It still counts as in flight after its clients have timed out, or a slow token would
-     * receive new transactions faster than it executes them.
-     */
-    private static final int LIFETIME_IN_REQUEST_TIMEOUTS = 4;
+    private static final int TIMEOUTS_BEFORE_ABANDONING = 2;
 
     private enum Phase {
         VOTING,
@@ -71,7 +68,7 @@ final class Proposal {
     private final TxnId id;
     private final List<Request> batch;
     private final Listener listener;
-    private final long arrivalMicros;
+    private final long startMicros;
     private final Shards[] shards;
     private final Tally voted;
     private final Tally votedYes;
@@ -83,6 +80,12 @@ final class Proposal {
     private Event path = Event.COMMAND_RECOVERED;
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
     private long highestVoteMicros;
+    private long preAcceptMicros;
+    private long commitMicros;
+
+    /** When the next request times out or, once all have, when the proposal ends. */
+    private long deadlineMicros;
+
     private int timeoutCount;
     private boolean isRefusedPermanently;
     private boolean hasTimedOut;
@@ -98,13 +101,15 @@ final class Proposal {
         for (int index = 0; index < batch.size(); index++) {
             oldestMicros = Math.min(oldestMicros, batch.get(index).arrivalMicros);
         }
-        this.arrivalMicros = oldestMicros;
+        this.deadlineMicros = oldestMicros + context.getSettings().requestTimeoutMicros();
         this.shards = context.getRing().getShards(definition.tokens(), id.getEpoch());
         this.voted = new Tally(definition.tokens(), shards);
         this.votedYes = new Tally(definition.tokens(), shards);
         this.dependencies = new Dependencies[shards.length];
         Arrays.fill(dependencies, Dependencies.NONE);
         this.highestVoteMicros = id.micros();
+        this.startMicros = context.getNowMicros();
+        this.preAcceptMicros = startMicros;
     }
 
     /** Votes in the member shards and sends {@code PreAccept} without waiting for that vote's sync. */
@@ -122,7 +127,9 @@ final class Proposal {
             coordinator.state.saveVotes(txn, definition);
             context.getOutbox().runAfterSync(this::countOwnVotes);
         }
-        sendPreAccept(coordinator.executor.prepare(id, program, shards));
+        long[] readerNodeIds = coordinator.executor.prepare(id, program, shards);
+        context.getOutbox()
+                .sendToEach(getMissingVoters(), new PreAccept(definition, readerNodeIds, getSchemaVersion()));
         scheduleTimeout();
     }
 
@@ -141,8 +148,12 @@ final class Proposal {
 
     void onRefusal(int nodeId, Refusal refusal) {
         refused = refused != null ? refused : new Tally(definition.tokens(), shards);
-        if (refused.add(refusal.token(), nodeId) >= 0) {
+        int index = refused.add(refusal.token(), nodeId);
+        if (index >= 0) {
             isRefusedPermanently |= refusal.reason() != Refusal.Reason.NOT_READY;
+            if (refusal.reason() == Refusal.Reason.BLOCKED && !isMajorityPossible(index)) {
+                coordinator.markBlocked(refusal.token(), refusal.value());
+            }
             evaluateVotes();
         }
     }
@@ -158,19 +169,24 @@ final class Proposal {
 
     /** Stops counting votes for good. */
     void onDecision(Message.ForTransaction decision) {
+        if (isUndecided()) {
+            commitMicros = context.getNowMicros();
+        }
         phase = Phase.COMMITTED;
         if (decision instanceof Invalidate) {
             // A replica may have told only this coordinator, and the transaction blocks its other tokens until they
             // know.
             context.broadcast(new Invalidate(id, definition.tokens()));
-            finish(() -> listener.onInvalidated(batch));
+            finish();
+            listener.onInvalidated(batch);
         } else if (decision instanceof Apply apply
                 && (hasTimedOut || !apply.results().isEmpty())) {
-            finish(() -> listener.onExecuted(batch, apply.results(), path));
+            finish();
+            listener.onExecuted(batch, apply.results(), path, context.getNowMicros() - commitMicros);
         }
     }
 
-    private void sendPreAccept(long[] readerNodeIds) {
+    private IntSet getMissingVoters() {
         IntSet nodeIds = voted.getMissingNodes();
         boolean needsOwnVote = false;
         for (int index = 0; index < shards.length; index++) {
@@ -180,7 +196,15 @@ final class Proposal {
         if (!needsOwnVote) {
             nodeIds.remove(context.getNodeId());
         }
-        context.getOutbox().sendToEach(nodeIds, new PreAccept(definition, readerNodeIds, getSchemaVersion()));
+        return nodeIds;
+    }
+
+    private void resendPreAccept() {
+        PreAccept request = new PreAccept(definition, new long[0], getSchemaVersion());
+        if (context.getOutbox().resendToEach(getMissingVoters(), request, preAcceptMicros)) {
+            preAcceptMicros = context.getNowMicros();
+            refused = null;
+        }
     }
 
     private long getSchemaVersion() {
@@ -227,9 +251,7 @@ final class Proposal {
             if (timeoutCount > 0 || !holdsOnEveryToken(index -> isFastPathPossible(index, mayUseQuorumPath))) {
                 sendAccept(Phase.ACCEPTING, highestVoteMicros);
             }
-        } else if ((isRefusedPermanently || shards.length > 1)
-                && !holdsOnEveryToken(
-                        index -> shards[index].hasMajority(voted.getMask(index) | getAwaitedMask(index)))) {
+        } else if ((isRefusedPermanently || blocksLiveToken()) && !holdsOnEveryToken(this::isMajorityPossible)) {
             // Waiting would block the transaction's other tokens, or could never succeed.
             context.count(Event.PROPOSAL_ABANDONED);
             sendAccept(Phase.INVALIDATING, Acceptance.INVALID);
@@ -268,19 +290,21 @@ final class Proposal {
     }
 
     private void onTimeout() {
-        if (!hasTimedOut && context.getNowMicros() >= getDeadlineMicros()) {
-            hasTimedOut = true;
-            listener.onTimeout(batch);
+        if (!hasTimedOut && context.getNowMicros() >= deadlineMicros) {
+            expireRequests();
         }
-        boolean hasLiveMajority = holdsOnEveryToken(
-                index -> shards[index].hasMajority(context.getPeers().getLiveMask(shards[index])));
-        if (hasTimedOut && (!hasLiveMajority || context.getNowMicros() >= getDeadlineMicros())) {
-            finish(() -> {});
+        boolean hasLiveMajority = holdsOnEveryToken(this::hasLiveMajority);
+        if (hasTimedOut
+                && (context.getNowMicros() >= deadlineMicros
+                        || !holdsOnEveryToken(
+                                index -> !context.getPeers().isMajorityLost(shards[index], startMicros)))) {
+            finish();
+            listener.onEndAfterTimeout(batch);
             return;
         }
         timeoutCount++;
         scheduleTimeout();
-        if (shards.length > 1 && !hasLiveMajority && (phase == Phase.ACCEPTING || phase == Phase.INVALIDATING)) {
+        if (!hasLiveMajority && blocksLiveToken() && (phase == Phase.ACCEPTING || phase == Phase.INVALIDATING)) {
             // Ballot zero is spent or preempted, and waiting would block the tokens that are still available.
             phase = Phase.INVALIDATING;
             acceptRound = null;
@@ -292,13 +316,14 @@ final class Proposal {
             return;
         }
         if (acceptRound != null && isUndecided()) {
-            acceptRound.send();
+            acceptRound.resend();
         }
         evaluateVotes();
         if (phase == Phase.VOTING) {
-            refused = null;
-            sendPreAccept(new long[0]);
-        } else if (phase != Phase.FINISHED && (isRefusedPermanently || phase == Phase.COMMITTED) && timeoutCount > 1) {
+            resendPreAccept();
+        } else if (phase != Phase.FINISHED
+                && (phase == Phase.COMMITTED ? !coordinator.executor.isExecuting(id) : isRefusedPermanently)
+                && timeoutCount > 1) {
             coordinator.resolver.resolveOwn(definition, phase == Phase.COMMITTED);
         }
     }
@@ -307,23 +332,29 @@ final class Proposal {
         long delayMicros =
                 context.getPeers().getBackoffMicros(context.getPeers().getTimeoutMicros(shards), timeoutCount);
         timer = context.getScheduler()
-                .schedule(Math.min(delayMicros, getDeadlineMicros() - context.getNowMicros()), this::onTimeout);
+                .schedule(Math.min(delayMicros, deadlineMicros - context.getNowMicros()), this::onTimeout);
     }
 
-    private void finish(Runnable answer) {
-        phase = Phase.FINISHED;
-        timer.cancel();
-        coordinator.remove(id);
-        if (hasTimedOut) {
-            listener.onEndAfterTimeout(batch);
-        } else {
-            answer.run();
+    /** Requests that are within a tenth of their timeout expire too, which bounds the number of these calls. */
+    private void expireRequests() {
+        long timeoutMicros = context.getSettings().requestTimeoutMicros();
+        long nowMicros = context.getNowMicros();
+        deadlineMicros = startMicros + context.getSettings().getProposalLifetimeMicros();
+        hasTimedOut = true;
+        for (Request request : batch) {
+            if (nowMicros - request.arrivalMicros < timeoutMicros * 9 / 10) {
+                deadlineMicros = Math.min(deadlineMicros, request.arrivalMicros + timeoutMicros);
+                hasTimedOut = false;
+            } else if (!request.isAnswered) {
+                listener.onTimeout(request);
+            }
         }
     }
 
-    private long getDeadlineMicros() {
-        return arrivalMicros
-                + context.getSettings().requestTimeoutMicros() * (hasTimedOut ? LIFETIME_IN_REQUEST_TIMEOUTS : 1);
+    private void finish() {
+        phase = Phase.FINISHED;
+        timer.cancel();
+        coordinator.remove(id);
     }
 
     private boolean isUndecided() {
@@ -332,6 +363,21 @@ final class Proposal {
 
     private Commit createFastCommit() {
         return new Commit(definition, id.micros(), List.of(dependencies));
+    }
+
+    /** A short silence is usually a queue at the peers, which invalidations and retries would lengthen. */
+    private boolean blocksLiveToken() {
+        return shards.length > 1
+                && timeoutCount >= TIMEOUTS_BEFORE_ABANDONING
+                && !holdsOnEveryToken(index -> !hasLiveMajority(index));
+    }
+
+    private boolean hasLiveMajority(int index) {
+        return shards[index].hasMajority(context.getPeers().getLiveMask(shards[index]));
+    }
+
+    private boolean isMajorityPossible(int index) {
+        return shards[index].hasMajority(voted.getMask(index) | getAwaitedMask(index));
     }
 
     private boolean isFastPathPossible(int index, boolean mayUseQuorumPath) {

@@ -4,14 +4,15 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.row.Span;
 
-/** A client command that has not been answered. */
+/** A client command, from its admission until its transaction ends. */
 final class Request {
     final Command command;
     final byte[] encoded;
     final Callback<byte[]> callback;
     final long arrivalMicros;
-    long firstConflictMicros = Long.MAX_VALUE;
     boolean isRetry;
+    boolean hasMoved;
+    boolean isAnswered;
 
     Request(Command command, Callback<byte[]> callback, long arrivalMicros) {
         this.command = command;

@@ -20,7 +20,7 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason, long v
         STALE_SCHEMA,
         /** The transaction is below the watermark: applied and evicted, or invalid. The fence is {@code value}. */
         NO_RECORD,
-        /** The token waits for a transaction that is stuck on another range. */
+        /** The token waits for a transaction that is stuck on another range. A retry should wait {@code value} microseconds. */
         BLOCKED
     }
 

@@ -174,6 +174,7 @@ public final class Reader {
         RangeState range;
 
         Scheduler.Timer timer = Scheduler.Timer.NONE;
+        long probeMicros;
         long observedMicros;
         int askedMask;
         int repliedMask;
@@ -183,6 +184,7 @@ public final class Reader {
 
         Read(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
             this.startMicros = startMicros;
+            this.probeMicros = startMicros;
             this.spans = spans;
             this.mayForward = mayForward;
             this.callback = callback;
@@ -339,9 +341,20 @@ public final class Reader {
             if (range == null) {
                 askAnotherReplica();
             } else if (!hasQuorum && !context.getPeers().isCongested(shards)) {
+                sendFurtherProbes();
+            }
+        }
+
+        /** Asks the replicas that were not asked yet, and those that should have answered by now. */
+        private void sendFurtherProbes() {
+            int mask = shards.getFullMask()
+                    & ~repliedMask
+                    & (~askedMask | context.getPeers().getProcessedMask(shards, probeMicros));
+            if (mask != 0) {
                 context.count(Event.READ_HEDGED);
-                askedMask = shards.getFullMask();
-                context.getOutbox().sendToVoters(shards, askedMask & ~repliedMask, probe);
+                askedMask |= mask;
+                probeMicros = context.getNowMicros();
+                context.getOutbox().sendToVoters(shards, mask, probe);
             }
         }
 

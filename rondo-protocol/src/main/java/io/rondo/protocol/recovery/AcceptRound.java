@@ -23,6 +23,7 @@ public final class AcceptRound {
     private final Accept request;
     private final Tally accepted;
     private final Dependencies[] dependencies;
+    private long sentMicros;
 
     public AcceptRound(Context context, Accept request, Shards[] shards) {
         this.context = context;
@@ -32,9 +33,16 @@ public final class AcceptRound {
         Arrays.fill(dependencies, Dependencies.NONE);
     }
 
-    /** Sends the request to each replica that has not answered. */
     public void send() {
+        sentMicros = context.getNowMicros();
         context.getOutbox().sendToEach(accepted.getMissingNodes(), request);
+    }
+
+    /** Repeats the request to each replica that should have answered it by now. */
+    public void resend() {
+        if (context.getOutbox().resendToEach(accepted.getMissingNodes(), request, sentMicros)) {
+            sentMicros = context.getNowMicros();
+        }
     }
 
     /**

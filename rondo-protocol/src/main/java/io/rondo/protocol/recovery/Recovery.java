@@ -13,6 +13,7 @@ import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One ballot of recovery: collects promises, chooses the only safe value, and has it accepted. */
@@ -27,6 +28,7 @@ final class Recovery {
     private final Tally disowned;
     private @Nullable Acceptance highestAccepted;
     private @Nullable AcceptRound acceptRound;
+    private long sentMicros;
 
     /**
      * @param followsNoRecord whether a replica answered "no record" before {@code request} was made
@@ -45,7 +47,20 @@ final class Recovery {
 
     void start() {
         context.count(Event.RECOVERY_STARTED);
+        sentMicros = context.getNowMicros();
         context.getOutbox().sendToEach(promised.getMissingNodes(), request);
+    }
+
+    /** Whether a majority that this ballot needs may still answer its last request. A new ballot would discard that. */
+    boolean isAwaitingAnswers(boolean hasSeenNoRecord) {
+        // The next ballot may need fewer shards, if a range was forced.
+        if (context.getNowMicros() - sentMicros >= context.getSettings().requestTimeoutMicros() / 3) {
+            return false;
+        }
+        long processedCount = Stream.of(shards)
+                .filter(element -> element.hasMajority(context.getPeers().getProcessedMask(element, sentMicros)))
+                .count();
+        return processedCount < (isAbandoned || hasSeenNoRecord ? 1 : shards.length);
     }
 
     Ballot getBallot() {
@@ -97,6 +112,7 @@ final class Recovery {
         Acceptance value = new Acceptance(request.ballot(), micros);
         acceptRound = new AcceptRound(
                 context, new Accept(request.id(), request.tokens(), value, request.definition()), shards);
+        sentMicros = context.getNowMicros();
         acceptRound.send();
     }
 

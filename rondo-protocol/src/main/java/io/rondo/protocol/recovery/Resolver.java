@@ -27,6 +27,7 @@ import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
+import io.rondo.protocol.txn.TxnRef;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
@@ -50,6 +51,7 @@ public final class Resolver implements Waits.Unblocker {
     private static final int TIMEOUTS_BEFORE_PREEMPTING = 6;
     private static final int TIMEOUTS_BEFORE_PREEMPTING_LAGGING = 2;
     private static final int TIMEOUTS_PER_RECOVERY = 3;
+    private static final int ATTEMPTS_BEFORE_SUBSTITUTING = 2;
 
     private final class Resolution {
         final TxnId id;
@@ -68,6 +70,7 @@ public final class Resolver implements Waits.Unblocker {
         long highestRound;
         int fetchCount;
         int recoveryCount;
+        int executableCount;
         boolean hasSeenNoRecord;
         boolean isCoordinatorWaiting;
         boolean isAbandoned;
@@ -136,17 +139,7 @@ public final class Resolver implements Waits.Unblocker {
         }
         Resolution resolution = track(id, token);
         resolution.isCommitted |= txn != null && txn.isCommitted();
-        if (!isDue(resolution)) {
-            return;
-        }
-        Entry lowest =
-                entry != null && resolution.isCommitted ? entry.getTokenState().findLowestCommitted() : null;
-        if (lowest == null || lowest.equals(entry)) {
-            resolution.task.request();
-        } else {
-            postponeFetch(resolution);
-            resolveTransaction(lowest.getTxn().getId(), token);
-        }
+        requestIfDue(resolution);
     }
 
     /** Helps the coordinator of {@code definition}, whose own ballot can no longer succeed or whose outcome is overdue. */
@@ -164,6 +157,7 @@ public final class Resolver implements Waits.Unblocker {
         if (!resolution.isAbandoned) {
             resolution.isAbandoned = true;
             resolution.nextRecoveryMicros = 0;
+            resolution.recovery = null;
         }
         resolveOwn(definition, false);
     }
@@ -280,7 +274,11 @@ public final class Resolver implements Waits.Unblocker {
         for (long token : tokens) {
             TokenState tokenState = state.findToken(token);
             Entry lowest = tokenState == null ? null : tokenState.findLowestCommitted();
-            if (lowest != null && lowest.getOutcome() == null && isAwaited(lowest.getTokenState())) {
+            if (lowest != null
+                    && lowest.getOutcome() == null
+                    && !isCoordinatorExecuting(lowest.getTxn().getId())
+                    && isAwaited(lowest.getTokenState())
+                    && findBlockers(lowest.getTxn().getId()).isEmpty()) {
                 Resolution resolution = track(lowest.getTxn().getId(), token);
                 resolution.isCommitted = true;
                 if (resolution.advancedTokens.add(token)) {
@@ -291,6 +289,13 @@ public final class Resolver implements Waits.Unblocker {
                 }
             }
         }
+    }
+
+    /** A substitute for such a coordinator would repeat its messages, and be no faster. */
+    private boolean isCoordinatorExecuting(TxnId id) {
+        return !context.getPeers().isCoordinatorUnreachable(id)
+                && context.getClusterMicros() - id.micros()
+                        < context.getSettings().getProposalLifetimeMicros();
     }
 
     private boolean isAwaited(TokenState token) {
@@ -322,9 +327,39 @@ public final class Resolver implements Waits.Unblocker {
     }
 
     private void requestIfDue(Resolution resolution) {
-        if (isDue(resolution)) {
-            resolution.task.request();
+        if (!isDue(resolution)) {
+            return;
         }
+        List<TxnRef> blockers = findBlockers(resolution.id);
+        if (blockers.isEmpty()) {
+            resolution.task.request();
+            return;
+        }
+        postponeFetch(resolution);
+        context.getScheduler().defer(() -> blockers.forEach(ref -> resolveTransaction(ref.id(), ref.token())));
+    }
+
+    /** What this replica must apply or see decided before it can apply {@code id}, if that is committed. */
+    private List<TxnRef> findBlockers(TxnId id) {
+        TxnState txn = state.findTxn(id);
+        if (txn == null || !txn.isCommitted() || txn.getUnreplicatedOutcome() != null) {
+            return List.of();
+        }
+        List<TxnRef> blockers = new ArrayList<>(0);
+        Commit commit = txn.getCommit();
+        for (int index = 0; index < txn.getEntryCount(); index++) {
+            TokenState token = txn.getEntry(index).getTokenState();
+            Entry lowest = token.getRange().isCurrent() ? token.findLowestCommitted() : null;
+            if (lowest != null && txn.getTimestamp().isAfter(lowest.getTxn().getTimestamp())) {
+                blockers.add(lowest.toRef());
+            } else if (lowest != null && commit != null) {
+                commit.dependencies().get(commit.definition().indexOf(token.getToken())).pending().stream()
+                        .filter(other ->
+                                state.isBlocking(token.getRange(), token.getToken(), other, txn.getTimestamp()))
+                        .forEach(other -> blockers.add(new TxnRef(other, token.getToken())));
+            }
+        }
+        return blockers;
     }
 
     private boolean isDue(Resolution resolution) {
@@ -353,7 +388,9 @@ public final class Resolver implements Waits.Unblocker {
             sendFetch(shards, new Fetch(resolution.token, List.of(resolution.id), Timestamp.ZERO, Timestamp.ZERO));
         }
         if (txn != null && txn.getCommit() != null) {
-            executor.accept(txn.getCommit());
+            if (++resolution.executableCount > ATTEMPTS_BEFORE_SUBSTITUTING || !isCoordinatorExecuting(resolution.id)) {
+                executor.accept(txn.getCommit());
+            }
         } else if ((txn == null || !txn.isDecided()) && isRecoveryDue(resolution)) {
             recover(resolution, txn);
         }
@@ -379,10 +416,11 @@ public final class Resolver implements Waits.Unblocker {
     private long getRecoveryDelayMicros(TxnId id, Shards shards) {
         long timeoutMicros = context.getPeers().getTimeoutMicros(shards);
         // A lagging coordinator's transaction is often old before anything waits for it, so its age counts.
+        long ageMicros = context.getClusterMicros() - id.micros();
         boolean isOverdue = context.getPeers().isCoordinatorUnreachable(id)
+                || ageMicros >= context.getSettings().requestTimeoutMicros()
                 || (context.getPeers().isLagging(id.getNodeId(), shards)
-                        && context.getClusterMicros() - id.micros()
-                                >= TIMEOUTS_BEFORE_PREEMPTING_LAGGING * timeoutMicros);
+                        && ageMicros >= TIMEOUTS_BEFORE_PREEMPTING_LAGGING * timeoutMicros);
         int candidates = context.getPeers().getLiveMask(shards) & ~shards.getBit(id.getNodeId());
         int rank = Integer.bitCount(candidates & (shards.getBit(context.getNodeId()) - 1));
         return timeoutMicros * (rank + (isOverdue ? 0 : TIMEOUTS_BEFORE_PREEMPTING));
@@ -392,6 +430,9 @@ public final class Resolver implements Waits.Unblocker {
         TxnId id = resolution.id;
         if (id.getEpoch() > context.getRing().getEpoch()) {
             resolution.getShards().voters().stream().forEach(nodeId -> context.requestEpoch(nodeId, id.getEpoch()));
+            return;
+        }
+        if (resolution.recovery != null && resolution.recovery.isAwaitingAnswers(resolution.hasSeenNoRecord)) {
             return;
         }
         if (txn != null) {

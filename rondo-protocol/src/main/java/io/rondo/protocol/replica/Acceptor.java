@@ -35,12 +35,19 @@ public final class Acceptor {
     private final ReplicaState state;
     private final RestartHandshake handshake;
     private final DecisionSource decisions;
+    private final StallDetector stalls;
 
-    public Acceptor(Context context, ReplicaState state, RestartHandshake handshake, DecisionSource decisions) {
+    public Acceptor(
+            Context context,
+            ReplicaState state,
+            RestartHandshake handshake,
+            DecisionSource decisions,
+            StallDetector stalls) {
         this.context = context;
         this.state = state;
         this.handshake = handshake;
         this.decisions = decisions;
+        this.stalls = stalls;
     }
 
     public void onPreAccept(Address sender, PreAccept request) {
@@ -183,10 +190,15 @@ public final class Acceptor {
             refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.STALE_SCHEMA, 0);
             return null;
         }
-        TokenState tokenState = range.getComplete().hasExceptions() ? state.findToken(token) : null;
-        if (tokenState != null && tokenState.isBlocked()) {
+        boolean isMultiToken = request.tokens().length > 1;
+        TokenState tokenState = isMultiToken || range.getComplete().hasExceptions() ? state.findToken(token) : null;
+        if (tokenState != null
+                && (tokenState.isBlocked() || (isMultiToken && stalls.detectStall(tokenState, id.micros())))) {
             context.count(Event.VOTE_BLOCKED);
-            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.BLOCKED, 0);
+            long retryMicros = tokenState.isBlocked()
+                    ? context.getSettings().barrierIntervalMicros() / 4
+                    : stalls.getTimeoutMicros(tokenState);
+            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.BLOCKED, retryMicros);
             return null;
         }
         return state.castVote(range, id, token);

@@ -2,7 +2,6 @@ package io.rondo.protocol.replica;
 
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
-import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TxnState;
@@ -52,7 +51,7 @@ public final class Waits {
             return false;
         }
         for (int index = 0; index < dependencies.pending().size(); index++) {
-            if (isBlocking(range, token, dependencies.pending().get(index), bound)) {
+            if (state.isBlocking(range, token, dependencies.pending().get(index), bound)) {
                 return false;
             }
         }
@@ -83,6 +82,10 @@ public final class Waits {
                         Math.clamp(MAX_AGE_IN_TIMEOUTS * timeoutMicros - ageMicros, 0, timeoutMicros), wait::onTimeout);
     }
 
+    boolean isAwaited(long token) {
+        return waitsByToken.containsKey(token);
+    }
+
     /** Whether something waits on {@code token}, and has seen its frontier rise within the last timeout. */
     public boolean isAdvancing(long token) {
         List<Wait> waits = waitsByToken.get(token);
@@ -98,20 +101,6 @@ public final class Waits {
                 waitsByToken.remove(token);
             }
         }
-    }
-
-    private boolean isBlocking(RangeState range, long token, TxnId id, @Nullable Timestamp bound) {
-        if (range.isSettled(id, token)) {
-            return false;
-        }
-        TxnState txn = state.findTxn(id);
-        if (txn == null || !txn.isDecided()) {
-            return true;
-        }
-        Entry entry = txn.findEntry(token);
-        return !txn.isInvalid()
-                && (entry == null || !entry.isApplied())
-                && (bound == null || bound.isAfter(txn.getTimestamp()));
     }
 
     private final class Wait {
@@ -173,7 +162,7 @@ public final class Waits {
             timer = context.getScheduler().schedule(delayMicros, this::onTimeout);
             for (TxnId id : dependencies.pending()) {
                 TxnState txn = state.findTxn(id);
-                if (isBlocking(range, token, id, bound) && !(isAdvancing && txn != null && txn.isCommitted())) {
+                if (state.isBlocking(range, token, id, bound) && !(isAdvancing && txn != null && txn.isCommitted())) {
                     unblocker.resolveTransaction(id, token);
                 }
             }
@@ -191,7 +180,7 @@ public final class Waits {
                     ? Long.MAX_VALUE / 2
                     : dependencies.frontier().micros();
             for (TxnId id : dependencies.pending()) {
-                micros = isBlocking(range, token, id, bound) ? Math.min(micros, id.micros()) : micros;
+                micros = state.isBlocking(range, token, id, bound) ? Math.min(micros, id.micros()) : micros;
             }
             return micros;
         }

@@ -46,6 +46,13 @@ public final class Outbox {
         }
     }
 
+    /** Repeats a request of {@code sentMicros} to the nodes that {@link Peers#hasProcessed} it, and returns whether any has. */
+    public boolean resendToEach(IntSet nodeIds, Message message, long sentMicros) {
+        nodeIds.removeIf(nodeId -> !peers.hasProcessed(nodeId, sentMicros));
+        sendToEach(nodeIds, message);
+        return !nodeIds.isEmpty();
+    }
+
     /** Sends {@code message} to the voters of {@code shards} in {@code mask}. */
     public void sendToVoters(Shards shards, int mask, Message message) {
         for (int index = 0; index < shards.voters().size(); index++) {

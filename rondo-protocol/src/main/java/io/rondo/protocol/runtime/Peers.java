@@ -27,6 +27,7 @@ public final class Peers {
         long unansweredSinceMicros = NEVER;
         long nextPingMicros;
         long lastPongMicros;
+        long lastAnsweredPingMicros = Long.MIN_VALUE;
         long roundTripMicros;
         /** The round trip without queueing: it falls to a lower sample at once, and rises slowly. */
         long baseRoundTripMicros;
@@ -114,6 +115,7 @@ public final class Peers {
         long increaseMicros = Math.min(baseMicros / 8 + 1, (nowMicros - peer.lastPongMicros) / 64);
         peer.baseRoundTripMicros = Math.min(sampleMicros, baseMicros + increaseMicros);
         peer.lastPongMicros = nowMicros;
+        peer.lastAnsweredPingMicros = Math.max(peer.lastAnsweredPingMicros, pong.sentMicros());
         peer.updateMinimum(sampleMicros, nowMicros);
         peer.deviationMicros += (Math.abs(sampleMicros - peer.roundTripMicros) - peer.deviationMicros) / 4;
         peer.roundTripMicros += (sampleMicros - peer.roundTripMicros) / 8;
@@ -133,6 +135,27 @@ public final class Peers {
     /** Whether {@code nodeId} has been silent for longer than its timeout. */
     public boolean isSuspected(int nodeId) {
         return isSilent(nodeId, 0);
+    }
+
+    /**
+     * Whether {@code nodeId} has answered a ping that travelled behind the requests of {@code sentMicros}. Until then such a
+     * request is probably queued, not lost, and a repetition would lengthen the queue. See journal/overload.md.
+     */
+    public boolean hasProcessed(int nodeId, long sentMicros) {
+        if (nodeId == self.nodeId() || getPeer(nodeId).lastAnsweredPingMicros >= sentMicros) {
+            return true;
+        }
+        check(nodeId);
+        return false;
+    }
+
+    /** The voters for which {@link #hasProcessed} holds. */
+    public int getProcessedMask(Shards shards, long sentMicros) {
+        int mask = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            mask |= hasProcessed(shards.voters().get(index), sentMicros) ? 1 << index : 0;
+        }
+        return mask;
     }
 
     /** The voters that are not suspected. */

@@ -90,6 +90,21 @@ public final class ReplicaState {
                 || !frontier.isAfter(getFrontier(range, token));
     }
 
+    /** Whether the dependency {@code id} is undecided, or unapplied and committed below {@code bound}, if there is one. */
+    public boolean isBlocking(RangeState range, long token, TxnId id, @Nullable Timestamp bound) {
+        if (range.isSettled(id, token)) {
+            return false;
+        }
+        TxnState txn = findTxn(id);
+        if (txn == null || !txn.isDecided()) {
+            return true;
+        }
+        Entry entry = txn.findEntry(token);
+        return !txn.isInvalid()
+                && (entry == null || !entry.isApplied())
+                && (bound == null || bound.isAfter(txn.getTimestamp()));
+    }
+
     /** "No record, below my watermark": {@code id} is either applied and evicted, or invalid. */
     public boolean hasNoRecord(RangeState range, TxnId id, long token) {
         return id.micros() < range.watermark.getMicros(token) && tables.findEntry(id, token) == null;
@@ -227,6 +242,9 @@ public final class ReplicaState {
     public void applyOutcome(Entry entry, Apply apply) {
         checkState(apply.getTimestamp().isAfter(entry.token.getFrontier()), apply.id(), "is applied out of order");
         tables.markApplied(entry, apply, records.appendApplied(apply));
+        if (entry.token.firstPending != null) {
+            entry.token.lastAdvanceMicros = context.getClusterMicros();
+        }
         List<LongConsumer> listeners = entry.token.range.applyListeners;
         for (int index = 0; index < listeners.size(); index++) {
             listeners.get(index).accept(entry.appliedPosition);

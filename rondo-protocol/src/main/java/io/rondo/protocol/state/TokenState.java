@@ -15,6 +15,7 @@ public final class TokenState {
     final long token;
     final RangeState range;
     long highestMicros;
+    long lastAdvanceMicros;
 
     @Nullable
     Entry firstPending;
@@ -42,6 +43,11 @@ public final class TokenState {
     /** The highest timestamp witnessed. */
     public long getHighestMicros() {
         return highestMicros;
+    }
+
+    /** The cluster time at which a transaction was last applied while others were pending, or 0. */
+    public long getLastAdvanceMicros() {
+        return lastAdvanceMicros;
     }
 
     /** The head of the list of entries that are neither applied nor invalid. */

@@ -10,12 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.cluster.Packet;
-import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
 import java.util.ArrayList;
@@ -49,6 +49,17 @@ class OverloadScenarioTest {
     @Test
     void backlogOnManyTokensDrainsWithLinearMessageCount() {
         checkDrain(ofType(Vote.class, Promise.class), index -> TOKEN_A - 2L * index);
+    }
+
+    /** Its peers have received the requests, and are only slow to answer. */
+    @Test
+    void requestsAreNotRepeatedIntoAQueue() {
+        IntStream.of(2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(500 * MILLISECOND));
+        Interception preAccepts = scenario.observe(ofType(PreAccept.class));
+
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+
+        assertThat(preAccepts.getPayloads()).hasSize(2);
     }
 
     @Test
@@ -104,39 +115,6 @@ class OverloadScenarioTest {
                 .filteredOn(Operation::isAnswered)
                 .extracting(Operation::getAnswer)
                 .contains(new Operation.Answer.Failed(Failure.OVERLOADED));
-    }
-
-    /** Each write extends the chains of three tokens, and the offered rate is far above what those can execute. */
-    @Test
-    void contendedTransactionsKeepSucceedingUnderSustainedLoad() {
-        IntStream.rangeClosed(1, NODE_COUNT)
-                .forEach(nodeId -> scenario.getMachine(nodeId).setTaskMicros(500));
-        List<Operation> lastWrites = runContendedWrites();
-        assertThat(lastWrites).filteredOn(Operation::isSuccessful).hasSizeGreaterThan(lastWrites.size() / 10);
-    }
-
-    /** A chain advances far more slowly than writes arrive, so only batches across queues can serve them. */
-    @Test
-    void contendedTransactionsAllSucceedWithSlowDisks() {
-        IntStream.rangeClosed(1, NODE_COUNT)
-                .forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(50 * MILLISECOND));
-        assertThat(runContendedWrites()).allMatch(Operation::isSuccessful);
-    }
-
-    /** Returns the last third of the writes, with their answers. */
-    private List<Operation> runContendedWrites() {
-        SeededRandom random = new SeededRandom(1);
-        List<Operation> writes = new ArrayList<>();
-        for (int index = 0; index < 6_000; index++) {
-            long[] tokens = random.longs(3, 0, 30)
-                    .map(offset -> offset + (offset % 2 == 0 ? TOKEN_A : TOKEN_B))
-                    .toArray();
-            writes.add(scenario.append(1 + index % NODE_COUNT, tokens));
-            scenario.runFor(index < 400 ? 0 : 3 * MILLISECOND);
-        }
-        List<Operation> lastWrites = writes.subList(4_000, 6_000);
-        lastWrites.forEach(scenario::awaitAnswer);
-        return lastWrites;
     }
 
     @ParameterizedTest

@@ -13,12 +13,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction on the tokens A and B is stuck, because the replicas of B are down. Nodes 7 and 8 replicate nothing. */
 class StuckTransactionScenarioTest {
@@ -49,6 +52,37 @@ class StuckTransactionScenarioTest {
             assertThat(scenario.awaitAnswer(write)).isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
         }
         assertThat(scenario.getEventCount(Event.VOTE_BLOCKED)).isPositive();
+        scenario.finish();
+    }
+
+    /** No barrier has passed the transaction yet. Node 1 is a replica and sees the stall itself, and node 8 is refused. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void stalledTokenDoesNotSpreadBeforeTheNextBarrier(int nodeId) {
+        scenario.block(ofType(Barrier.class));
+        leaveUndecidedTransaction();
+        scenario.runFor(250 * MILLISECOND);
+
+        Operation write = scenario.append(nodeId, TOKEN_A2, TOKEN_A);
+        scenario.runFor(100 * MILLISECOND);
+
+        scenario.awaitSuccess(scenario.append(2, TOKEN_A2));
+        assertThat(scenario.awaitAnswer(write)).isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
+        scenario.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void stallOfAFailedCoordinatorEndsWithoutABarrier(int nodeId) {
+        scenario.block(ofType(Barrier.class));
+        Interception decisions = scenario.block(decisions());
+        scenario.append(7, TOKEN_A, TOKEN_B);
+        scenario.runFor(2 * MILLISECOND);
+        scenario.crash(7);
+        decisions.remove();
+        scenario.runFor(250 * MILLISECOND);
+
+        scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A2, TOKEN_A));
         scenario.finish();
     }
 

@@ -1,0 +1,214 @@
+package io.rondo.protocol.coordinator;
+
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps one or two transactions in flight. Commands that arrive meanwhile form the next batch, so more clients mean larger
+ * batches, not more dependencies.
+ *
+ * <p>Transactions that share a token execute one after another, a round trip or more each. So a multi-token command moves to
+ * the oldest queue that has one of its tokens in flight, and an engine's contended commands converge in one queue. See
+ * journal/contention.md.
+ */
+final class CommandQueue implements Proposal.Listener {
+    /** A batch occupies an event loop without interruption, so it gets one round trip of processor time, or this. */
+    private static final long MIN_BATCH_MICROS = 1000;
+
+    /** A batch may also take the last transaction's wait for its dependencies, divided by this. */
+    private static final int WAIT_PER_BATCH_TIME = 32;
+
+    /** A wait for dependencies is long from the request timeout divided by this. */
+    private static final int LONG_WAIT_DIVISOR = 30;
+
+    final long token;
+    final boolean isMultiToken;
+    private final Batcher batcher;
+    private final Context context;
+    private final long sequence;
+    private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
+    private Scheduler.Timer timer = Scheduler.Timer.NONE;
+    private int inFlightCount;
+    private long lastWaitMicros;
+    private boolean isFlushScheduled;
+
+    CommandQueue(Batcher batcher, long token, boolean isMultiToken, long sequence) {
+        this.batcher = batcher;
+        this.context = batcher.context;
+        this.token = token;
+        this.isMultiToken = isMultiToken;
+        this.sequence = sequence;
+    }
+
+    int getWaitingCount() {
+        return waiting.size();
+    }
+
+    boolean isOlderThan(CommandQueue other) {
+        return sequence < other.sequence;
+    }
+
+    void add(Request request) {
+        if (!waiting.isEmpty() && request.arrivalMicros < waiting.element().arrivalMicros) {
+            waiting.addFirst(request);
+        } else {
+            waiting.addLast(request);
+        }
+        scheduleFlush();
+    }
+
+    @Override
+    public void onExecuted(List<Request> batch, List<byte[]> results, Event path, long waitMicros) {
+        lastWaitMicros = waitMicros;
+        finishTransaction(batch);
+        requeue(batch.subList(results.size(), batch.size()));
+        for (int index = 0; index < results.size(); index++) {
+            Request request = batch.get(index);
+            if (!request.isAnswered) {
+                context.count(request.isRetry && path == Event.COMMAND_FAST ? Event.COMMAND_SLOW : path);
+                batcher.succeed(request, results.get(index));
+            }
+        }
+    }
+
+    @Override
+    public void onInvalidated(List<Request> batch) {
+        if (batch.getFirst().isRetry) {
+            // Whatever invalidates attempts may do so at once, and retries must not spin on it.
+            context.getScheduler().schedule(context.getSettings().minRetryMicros() / 2, () -> finishTransaction(batch));
+        } else {
+            finishTransaction(batch);
+        }
+        for (Request request : batch) {
+            context.count(Event.COMMAND_RETRIED);
+            request.isRetry = true;
+        }
+        requeue(batch);
+    }
+
+    @Override
+    public void onTimeout(Request request) {
+        batcher.fail(request, Failure.TIMEOUT);
+    }
+
+    @Override
+    public void onEndAfterTimeout(List<Request> batch) {
+        lastWaitMicros = context.getSettings().requestTimeoutMicros();
+        finishTransaction(batch);
+    }
+
+    private void requeue(List<Request> requests) {
+        for (int index = requests.size() - 1; index >= 0; index--) {
+            if (!requests.get(index).isAnswered) {
+                waiting.addFirst(requests.get(index));
+            }
+        }
+    }
+
+    private void finishTransaction(List<Request> batch) {
+        if (isMultiToken && isWaitLong()) {
+            // The chain runs through other coordinators, so these tokens conflict with more than is in flight here.
+            context.getScheduler()
+                    .schedule(context.getSettings().requestTimeoutMicros(), () -> batcher.claims.remove(batch));
+        } else if (isMultiToken) {
+            batcher.claims.remove(batch);
+        }
+        inFlightCount--;
+        scheduleFlush();
+    }
+
+    private void scheduleFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            context.getScheduler().defer(this::flush);
+        }
+    }
+
+    private void flush() {
+        // Callbacks may submit to this queue. They must not schedule a flush for a queue that this one removes.
+        refuseExpiredRequests();
+        // A second transaction overlaps its commit with the first. Behind a long chain it would only lengthen that.
+        while (!waiting.isEmpty() && inFlightCount < (isWaitLong() ? 1 : 2)) {
+            List<Request> batch = takeBatch();
+            if (batch.isEmpty()) {
+                break;
+            }
+            inFlightCount++;
+            if (isMultiToken) {
+                batcher.claims.add(batch, this);
+            }
+            batcher.coordinator.propose(batch, this);
+        }
+        isFlushScheduled = false;
+        if (waiting.isEmpty()) {
+            timer.cancel();
+            if (inFlightCount == 0) {
+                batcher.removeQueue(this);
+            }
+        } else if (!timer.isScheduled()) {
+            long waitedMicros = context.getNowMicros() - waiting.element().arrivalMicros;
+            timer = context.getScheduler()
+                    .schedule(context.getPeers().getPollMicros(waitedMicros), this::scheduleFlush);
+        }
+    }
+
+    private boolean isWaitLong() {
+        return lastWaitMicros >= context.getSettings().requestTimeoutMicros() / LONG_WAIT_DIVISOR;
+    }
+
+    /** A request that starts late would end in an indefinite timeout, so it gets a definite error instead. */
+    private void refuseExpiredRequests() {
+        long oldestArrivalMicros =
+                context.getNowMicros() - context.getSettings().requestTimeoutMicros() * 2 / 3;
+        while (!waiting.isEmpty() && waiting.element().arrivalMicros < oldestArrivalMicros) {
+            Request request = waiting.remove();
+            boolean isSuspected = batcher.findSuspectedShards(request.command) != null;
+            batcher.fail(request, isSuspected ? Failure.UNAVAILABLE : Failure.OVERLOADED);
+        }
+    }
+
+    private long getBatchBudgetMicros() {
+        if (waiting.size() == 1) {
+            return MIN_BATCH_MICROS;
+        }
+        long roundTripMicros = context.getPeers().getMinRoundTripMicros(batcher.getShards(token));
+        return Math.max(Math.max(MIN_BATCH_MICROS, roundTripMicros), lastWaitMicros / WAIT_PER_BATCH_TIME);
+    }
+
+    /** Takes requests in arrival order. Those on a suspected range stay out, so that they cannot stall the others. */
+    private List<Request> takeBatch() {
+        BatchBuilder batch = new BatchBuilder(
+                Math.min(waiting.size(), context.getSettings().maxBatchCommands()), getBatchBudgetMicros());
+        List<Request> held = new ArrayList<>(0);
+        while (!waiting.isEmpty() && batch.hasRoomFor(waiting.element())) {
+            Request request = waiting.remove();
+            CommandQueue claimant = isMultiToken ? batcher.claims.findOldestQueue(request) : null;
+            if (context.isSchemaStale(request.command.getSchemaVersion())) {
+                batcher.fail(request, Failure.STALE_SCHEMA);
+            } else if (claimant != null
+                    && !claimant.equals(this)
+                    && (!request.hasMoved || claimant.isOlderThan(this))) {
+                // After its first move a request only moves to older queues, so it cannot starve between two.
+                request.hasMoved = true;
+                claimant.add(request);
+            } else {
+                Shards suspected = batcher.findSuspectedShards(request.command);
+                if (suspected == null && !batcher.hasStalledToken(request.command)) {
+                    batch.add(request);
+                } else if (suspected != null && context.getPeers().isMajorityLost(suspected, request.arrivalMicros)) {
+                    batcher.fail(request, Failure.UNAVAILABLE);
+                } else {
+                    held.add(request);
+                }
+            }
+        }
+        requeue(held);
+        return batch.getRequests();
+    }
+}

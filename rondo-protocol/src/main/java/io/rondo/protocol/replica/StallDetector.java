@@ -1,0 +1,75 @@
+package io.rondo.protocol.replica;
+
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.TokenState;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds tokens whose multi-token transaction may be stuck on another range, long before a barrier does. A further
+ * multi-token transaction that committed behind it would be stuck too, and block its other tokens. See
+ * journal/watermark-exceptions.md.
+ */
+public final class StallDetector {
+    private static final int STALL_IN_TIMEOUTS = 4;
+
+    /** A stall lasts at least the request timeout divided by this. */
+    private static final int MIN_STALL_DIVISOR = 15;
+
+    private final Context context;
+    private final Waits waits;
+
+    public StallDetector(Context context, Waits waits) {
+        this.context = context;
+        this.waits = waits;
+    }
+
+    /**
+     * Whether {@code token} has applied nothing for long before {@code clusterMicros}, while a multi-token transaction was
+     * pending. That transaction is then resolved, because its coordinator may merely have failed.
+     */
+    public boolean detectStall(TokenState token, long clusterMicros) {
+        TxnId oldest = findOldestMultiTokenTxn(token);
+        if (oldest == null || !token.getRange().isCurrent()) {
+            return false;
+        }
+        long stallMicros = clusterMicros - Math.max(oldest.micros(), token.getLastAdvanceMicros());
+        if (stallMicros < context.getSettings().requestTimeoutMicros() / MIN_STALL_DIVISOR
+                || stallMicros < STALL_IN_TIMEOUTS * getTimeoutMicros(token)) {
+            return false;
+        }
+        if (!waits.isAwaited(token.getToken())) {
+            waits.await(
+                    token.getRange(),
+                    token.getToken(),
+                    new Dependencies(Timestamp.ZERO, List.of(oldest)),
+                    null,
+                    _ -> {});
+        }
+        return true;
+    }
+
+    /** The time after which a stall on {@code token} is worth examining again. */
+    long getTimeoutMicros(TokenState token) {
+        return context.getPeers()
+                .getTimeoutMicros(context.getRing().getShards(token.getRange().getIndex()));
+    }
+
+    private static @Nullable TxnId findOldestMultiTokenTxn(TokenState token) {
+        TxnId oldest = null;
+        for (Entry entry = token.getFirstPending(); entry != null; entry = entry.getNextPending()) {
+            Definition definition = entry.getTxn().getDefinition();
+            if (definition != null
+                    && definition.tokens().length > 1
+                    && (oldest == null || definition.id().micros() < oldest.micros())) {
+                oldest = definition.id();
+            }
+        }
+        return oldest;
+    }
+}

@@ -1,0 +1,84 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.simulator.cluster.Machine;
+import io.rondo.simulator.core.SeededRandom;
+import io.rondo.simulator.workload.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Chains of multi-token transactions advance far more slowly than writes arrive, so only batches can serve them. */
+class ContentionScenarioTest {
+    @Test
+    void allWritesSucceedWithSlowProcessors() {
+        assertThat(runContendedWrites(6, 3, 30, machine -> machine.setTaskMicros(500)))
+                .allMatch(Operation::isSuccessful);
+    }
+
+    @Test
+    void allWritesSucceedWithSlowDisks() {
+        assertThat(runContendedWrites(6, 3, 30, machine -> machine.setExtraSyncMicros(50 * MILLISECOND)))
+                .allMatch(Operation::isSuccessful);
+    }
+
+    /** The transactions of one coordinator rarely share a token, but those of all form one chain. */
+    @Test
+    void allWritesSucceedThroughManyCoordinators() {
+        assertThat(runContendedWrites(24, 2, 40, machine -> machine.setTaskMicros(1000)))
+                .allMatch(Operation::isSuccessful);
+    }
+
+    @Test
+    void requestOutlivesAnOlderOneOfItsBatch() {
+        Scenario scenario = new Scenario(6, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+        Interception firstVotes = scenario.block(ofType(Vote.class, Promise.class));
+        for (int index = 0; index < 2; index++) {
+            scenario.append(4, TOKEN_A);
+            scenario.runFor(MILLISECOND);
+        }
+        Operation older = scenario.append(4, TOKEN_A);
+        scenario.runFor(SECOND);
+        Operation younger = scenario.append(4, TOKEN_A);
+        scenario.block(packet -> packet.payload() instanceof PreAccept request
+                && request.definition().commands().size() == 2);
+        firstVotes.remove();
+
+        assertThat(scenario.awaitAnswer(older)).isEqualTo(new Operation.Answer.Failed(Failure.TIMEOUT));
+        scenario.healNetwork();
+        scenario.awaitSuccess(younger);
+        scenario.finish();
+    }
+
+    /** Starts with a burst, and returns the last third of the writes with their answers. */
+    private static List<Operation> runContendedWrites(
+            int nodeCount, int tokensPerWrite, int tokenCount, Consumer<Machine> slowdown) {
+        Scenario scenario = new Scenario(nodeCount, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+        IntStream.rangeClosed(1, nodeCount).mapToObj(scenario::getMachine).forEach(slowdown);
+        SeededRandom random = new SeededRandom(1);
+        List<Operation> writes = new ArrayList<>();
+        for (int index = 0; index < 6_000; index++) {
+            long[] tokens = random.longs(tokensPerWrite, 0, tokenCount)
+                    .map(offset -> offset + (offset % 2 == 0 ? TOKEN_A : TOKEN_B))
+                    .toArray();
+            writes.add(scenario.append(1 + index % nodeCount, tokens));
+            scenario.runFor(index < 400 ? 0 : 3 * MILLISECOND);
+        }
+        List<Operation> lastWrites = writes.subList(4_000, 6_000);
+        lastWrites.forEach(scenario::awaitAnswer);
+        return lastWrites;
+    }
+}
