@@ -2,6 +2,7 @@ package io.rondo.simulator.cluster;
 
 import io.rondo.simulator.core.Environment;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -12,6 +13,7 @@ public final class SimulatedNetwork {
 
     private final Environment environment;
     private final Map<Integer, Long> lastArrivalMicrosByLink = new HashMap<>();
+    private final Map<Object, Runnable> delayedDeliveries = new LinkedHashMap<>();
     private List<NetworkRule> rules = List.of();
 
     SimulatedNetwork(Environment environment) {
@@ -42,6 +44,27 @@ public final class SimulatedNetwork {
         environment
                 .queue()
                 .schedule(arrivalMicros - environment.getNowMicros(), () -> applyRules(rules, 0, packet, delivery));
+    }
+
+    /** Runs {@code delivery} after {@code delayMicros}, or at {@link #deliverDelayedPackets} if that comes first. */
+    public void delay(long delayMicros, Runnable delivery) {
+        Object key = new Object();
+        delayedDeliveries.put(key, delivery);
+        environment.queue().schedule(delayMicros, () -> finishDelay(key));
+    }
+
+    /** A packet passes all rules that existed when it arrived, so its delays can add up to far beyond their removal. */
+    public void deliverDelayedPackets() {
+        while (!delayedDeliveries.isEmpty()) {
+            finishDelay(delayedDeliveries.keySet().iterator().next());
+        }
+    }
+
+    private void finishDelay(Object key) {
+        Runnable delivery = delayedDeliveries.remove(key);
+        if (delivery != null) {
+            delivery.run();
+        }
     }
 
     private static void applyRules(List<NetworkRule> rules, int index, Packet packet, Runnable delivery) {

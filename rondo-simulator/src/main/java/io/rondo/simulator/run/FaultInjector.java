@@ -237,7 +237,7 @@ public final class FaultInjector {
 
     private NetworkRule createDelay(long maxDelayMicros) {
         return (_, delivery) ->
-                environment.queue().schedule(random.nextLogUniform(roundMicros / 4, maxDelayMicros), delivery);
+                cluster.getNetwork().delay(random.nextLogUniform(roundMicros / 4, maxDelayMicros), delivery);
     }
 
     private void addOutage(Predicate<Packet> selector) {

@@ -143,6 +143,8 @@ public final class FinalChecks {
 
     private void checkQuiescence() {
         environment.trace().log("check", "quiescence");
+        // An engine answers every late request, which would count as activity of its own.
+        cluster.getNetwork().deliverDelayedPackets();
         long idleMicros = parameters.getProgressTimeoutMicros() / 10;
         environment.queue().runFor(idleMicros);
         Invariant.QUIESCENCE.require(

@@ -19,6 +19,7 @@ import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.cluster.EngineLoop;
 import io.rondo.simulator.cluster.Machine;
 import io.rondo.simulator.cluster.Packet;
+import io.rondo.simulator.cluster.SimulatedNetwork;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Parameters;
 import io.rondo.simulator.core.SeededRandom;
@@ -172,6 +173,10 @@ final class Scenario {
         return new Interception(cluster.getNetwork(), selector, false);
     }
 
+    SimulatedNetwork getNetwork() {
+        return cluster.getNetwork();
+    }
+
     void healNetwork() {
         cluster.getNetwork().removeAllRules();
     }
@@ -206,7 +211,7 @@ final class Scenario {
         publish(0, phase, target, informedNodeIds);
     }
 
-    private void publish(int range, Placement.Phase phase, NodeSet target, int... informedNodeIds) {
+    void publish(int range, Placement.Phase phase, NodeSet target, int... informedNodeIds) {
         Topology topology = ring.getTopology();
         Placement current = topology.getPlacement(range);
         boolean hasNewQuorums = phase == Placement.Phase.JOINT || current.phase() == Placement.Phase.JOINT;
