@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -17,8 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** Runs a fixed number of idempotent operations as fast as the cluster takes them, repeating those that fail. */
 final class BulkRun {
     private static final int CONCURRENCY = 256;
-    private static final long RETRY_DELAY_MILLIS = 200;
-    /** Longer than the driver's longest reconnection delay, so that a restarted cluster is found again. */
+    private static final long MIN_RETRY_DELAY_MILLIS = 200;
+    /** The clients of all generators gather on the slowest replicas, so their retries must leave those some capacity. */
+    private static final long MAX_RETRY_DELAY_MILLIS = 8000;
+    /**
+     * The run fails when no operation has succeeded for this long. It exceeds the driver's longest reconnection delay, so
+     * that a restarted cluster is found again.
+     */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(90);
 
     private final String step;
@@ -28,6 +34,7 @@ final class BulkRun {
     private final AtomicInteger completedCount = new AtomicInteger();
     private final AtomicInteger runningClientCount = new AtomicInteger();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    private volatile long lastSuccessNanos = System.nanoTime();
 
     BulkRun(String step, int count, BenchListener listener) {
         this.step = step;
@@ -65,7 +72,7 @@ final class BulkRun {
             for (int index = nextIndex.getAndIncrement(); index < count; index = nextIndex.getAndIncrement()) {
                 Operation operation = operations.apply(index);
                 if (operation != null) {
-                    send(operation, System.nanoTime());
+                    send(operation, MIN_RETRY_DELAY_MILLIS);
                     return;
                 }
                 completedCount.incrementAndGet();
@@ -75,33 +82,36 @@ final class BulkRun {
             }
         }
 
-        private void send(Operation operation, long firstAttemptNanos) {
+        private void send(Operation operation, long retryDelayMillis) {
             connection.send(operation).whenComplete((response, error) -> {
                 if (error == null) {
                     schedule(() -> handleResponse(operation, response), 0);
                 } else {
-                    handleError(operation, firstAttemptNanos, Errors.unwrap(error));
+                    handleError(operation, retryDelayMillis, Errors.unwrap(error));
                 }
             });
         }
 
         private void handleResponse(Operation operation, Response response) {
+            lastSuccessNanos = System.nanoTime();
             Operation followUp = operation.responseHandler().apply(response);
             if (followUp == null) {
                 completedCount.incrementAndGet();
                 sendNextIndex();
             } else {
-                send(followUp, System.nanoTime());
+                send(followUp, MIN_RETRY_DELAY_MILLIS);
             }
         }
 
-        private void handleError(Operation operation, long firstAttemptNanos, Throwable error) {
+        private void handleError(Operation operation, long retryDelayMillis, Throwable error) {
             operation.errorHandler().handleError(Errors.mayHaveApplied(error));
             boolean isTransient = Errors.isRetryable(error)
                     || error instanceof UnknownOutcomeException
                     || error instanceof TransactionAbortedException;
-            if (isTransient && System.nanoTime() - firstAttemptNanos < RETRY_TIMEOUT.toNanos()) {
-                schedule(() -> send(operation, firstAttemptNanos), RETRY_DELAY_MILLIS);
+            if (isTransient && System.nanoTime() - lastSuccessNanos < RETRY_TIMEOUT.toNanos()) {
+                schedule(
+                        () -> send(operation, Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS)),
+                        ThreadLocalRandom.current().nextLong(retryDelayMillis / 2, retryDelayMillis));
             } else {
                 completion.completeExceptionally(
                         new IllegalStateException("Step '" + step + "' failed: " + error.getMessage(), error));

@@ -2,6 +2,8 @@ package io.rondo.workload.load;
 
 /** The phases of a run as {@link System#nanoTime()} values: warm-up from the start, then the measured interval. */
 record Schedule(long startNanos, long measurementStartNanos, long endNanos) {
+    private static final double MIN_RATE_SHARE = 0.1;
+
     static Schedule startNow(LoadOptions options) {
         long startNanos = System.nanoTime();
         long measurementStartNanos = startNanos + options.warmUp().toNanos();
@@ -9,6 +11,14 @@ record Schedule(long startNanos, long measurementStartNanos, long endNanos) {
                 startNanos,
                 measurementStartNanos,
                 measurementStartNanos + options.duration().toNanos());
+    }
+
+    /** The share of an open loop's rate at {@code timeNanos}. It rises in the first half of the warm-up, while code is compiled. */
+    double getRateShare(long timeNanos) {
+        long rampNanos = (measurementStartNanos - startNanos) / 2;
+        return timeNanos - startNanos >= rampNanos
+                ? 1
+                : Math.max(MIN_RATE_SHARE, (double) (timeNanos - startNanos) / rampNanos);
     }
 
     boolean isMeasured(long timeNanos) {

@@ -59,7 +59,7 @@ final class Worker {
         this.listener = listener;
         this.concurrency = concurrency;
         this.meanIntervalNanos = ratePerSecond > 0 ? 1e9 / ratePerSecond : 0;
-        this.nextDueNanos = schedule.startNanos() + drawIntervalNanos();
+        this.nextDueNanos = drawNextDueNanos(schedule.startNanos());
     }
 
     /** Completes with true when the last request has been answered. */
@@ -100,7 +100,7 @@ final class Worker {
             long sendNanos = System.nanoTime();
             if (isOpenLoop) {
                 measurements.recordSendLag(dueNanos, sendNanos);
-                nextDueNanos = dueNanos + drawIntervalNanos();
+                nextDueNanos = drawNextDueNanos(dueNanos);
             }
             send(operation, Math.min(dueNanos, sendNanos));
         }
@@ -112,7 +112,7 @@ final class Worker {
     /** Counts the requests that the cluster was too slow to take as errors, so that they stay in the percentiles. */
     private void dropBacklog(long nowNanos) {
         long dueNanos = nextDueNanos;
-        for (; dueNanos < schedule.endNanos(); dueNanos += drawIntervalNanos()) {
+        for (; dueNanos < schedule.endNanos(); dueNanos = drawNextDueNanos(dueNanos)) {
             measurements.recordError(UNSENT, dueNanos, nowNanos, "Unsent");
         }
         nextDueNanos = dueNanos;
@@ -163,8 +163,8 @@ final class Worker {
         });
     }
 
-    private long drawIntervalNanos() {
-        return Math.round(random.nextExponential() * meanIntervalNanos);
+    private long drawNextDueNanos(long dueNanos) {
+        return dueNanos + Math.round(random.nextExponential() * meanIntervalNanos / schedule.getRateShare(dueNanos));
     }
 
     /** Names the error, or the last node's error if the driver tried several nodes. */
