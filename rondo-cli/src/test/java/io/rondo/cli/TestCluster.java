@@ -101,7 +101,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     /** A driver with default settings, except for timeouts that suit a loaded machine and hide no missing hedge. */
-    CqlSessionBuilder createSessionBuilder(int contactNodeNumber) {
+    public CqlSessionBuilder createSessionBuilder(int contactNodeNumber) {
         return CqlSession.builder()
                 .addContactPoint(new InetSocketAddress(getHost(contactNodeNumber), Addresses.CLIENT_PORT))
                 .withLocalDatacenter("dc1")

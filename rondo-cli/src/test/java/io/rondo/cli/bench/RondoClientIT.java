@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.config.DriverExecutionProfile;
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import io.rondo.cli.TestCluster;
 import io.rondo.client.ClientOptions;
+import io.rondo.client.ReplicaFirstPolicy;
 import io.rondo.client.RondoClient;
 import io.rondo.client.TransactionId;
 import io.rondo.client.TransactionStatus;
@@ -18,6 +23,7 @@ import io.rondo.client.WriteResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -71,6 +77,32 @@ class RondoClientIT {
     void closeClient() {
         client.close();
         session.close();
+    }
+
+    @Test
+    void replicaFirstPolicyPlansEachReplicaOnceAndSkipsADeadOne() {
+        setStock(7);
+        DriverConfigLoader config = DriverConfigLoader.programmaticBuilder()
+                .withClass(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, ReplicaFirstPolicy.class)
+                .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, Duration.ofSeconds(30))
+                .build();
+        try (CqlSession routed =
+                cluster.createSessionBuilder(1).withConfigLoader(config).build()) {
+            BoundStatement read = routed.prepare(select.getQuery()).bind(drop).setIdempotent(true);
+            assertThat(new ArrayList<>(routed.getContext()
+                            .getLoadBalancingPolicy(DriverExecutionProfile.DEFAULT_NAME)
+                            .newQueryPlan(read, routed)))
+                    .containsExactlyInAnyOrderElementsOf(
+                            routed.getMetadata().getNodes().values());
+            cluster.run("kill --node 3");
+            try {
+                for (int index = 0; index < 20; index++) {
+                    assertThat(routed.execute(read).one().getInt(0)).isEqualTo(7);
+                }
+            } finally {
+                cluster.run("restart --node 3");
+            }
+        }
     }
 
     @Test
