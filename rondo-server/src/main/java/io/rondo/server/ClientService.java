@@ -58,7 +58,7 @@ final class ClientService {
                 membership.getClock(),
                 executor,
                 accessControl);
-        initializer = new ClientInitializer(processor, limits);
+        initializer = new ClientInitializer(processor, limits, view::getJoinProgress);
         sweeper = new Sweeper(
                 database,
                 view.getRanges(),

@@ -37,7 +37,7 @@ final class DriverView implements ClusterView {
     /** Gossip needs far less to reach every live node, and the Java driver has 1 s left when it starts to wait. */
     private static final long SCHEMA_AGREEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private record Snapshot(ClusterState state, Map<Integer, List<Long>> tokens) {}
+    private record Snapshot(ClusterState state, Map<Integer, List<Long>> tokens, double joinProgress) {}
 
     private final Membership membership;
     private final EventLoop controlLoop;
@@ -59,7 +59,7 @@ final class DriverView implements ClusterView {
         this.controlLoop = controlLoop;
         this.schemaFence = schemaFence;
         localNode = state.getNode(localNodeId);
-        snapshot = new Snapshot(state, Map.of());
+        snapshot = new Snapshot(state, Map.of(), 1);
         setState(state);
         membership.getRegister(RegisterName.SCHEMA).addListener(_ -> schemaChangeNanos = System.nanoTime());
     }
@@ -67,21 +67,23 @@ final class DriverView implements ClusterView {
     /** Call on the control loop. */
     void setState(ClusterState state) {
         Map<Integer, List<Long>> tokens = RingTokens.compute(state);
-        snapshot = new Snapshot(state, tokens);
+        snapshot = new Snapshot(state, tokens, state.getJoinProgress());
         for (int nodeId : List.copyOf(announcedAddresses.keySet())) {
             if (!tokens.containsKey(nodeId)) {
                 announce(Change.REMOVED, requireNonNull(announcedAddresses.remove(nodeId)));
             }
         }
+        boolean hasNewNode = false;
         for (io.rondo.membership.state.Node node : state.nodes()) {
-            if (node.state() == NodeState.ACTIVE
+            if (node.state().isOwner()
                     && tokens.containsKey(node.id())
                     && announcedAddresses.putIfAbsent(node.id(), getClientAddress(node)) == null) {
+                hasNewNode = true;
                 announce(Change.ADDED, getClientAddress(node));
             }
         }
         boolean isStable = state.nodes().stream().allMatch(node -> node.state() == NodeState.ACTIVE);
-        if (isStable && !tokens.equals(announcedTokens)) {
+        if ((hasNewNode || isStable) && !tokens.equals(announcedTokens)) {
             announcedTokens = tokens;
             announce(Change.MOVED, getClientAddress(localNode));
         }
@@ -98,6 +100,10 @@ final class DriverView implements ClusterView {
             };
             var _ = controlLoop.getIo().schedule(announcement, delaySeconds, TimeUnit.SECONDS);
         }
+    }
+
+    double getJoinProgress() {
+        return snapshot.joinProgress();
     }
 
     /** Whether this node is the one replica that reclaims the expired rows of {@code range}. */

@@ -3,6 +3,7 @@ package io.rondo.membership.ring;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -38,9 +39,10 @@ public final class RingTokens {
         long zoneCount = state.nodes().stream().map(Node::getZone).distinct().count();
         Map<Integer, List<Long>> tokens = new TreeMap<>();
         for (int range = 0; range < ranges.dataRangeCount(); range++) {
-            NodeSet replicas = state.getReplicas(range);
-            NodeSet next =
-                    isFixedBoundary(range, ranges.dataRangeCount()) ? NodeSet.of() : state.getReplicas(range + 1);
+            NodeSet replicas = getAdvertisedReplicas(state, range);
+            NodeSet next = isFixedBoundary(range, ranges.dataRangeCount())
+                    ? NodeSet.of()
+                    : getAdvertisedReplicas(state, range + 1);
             if (replicas.equals(next)) {
                 continue;
             }
@@ -64,6 +66,23 @@ public final class RingTokens {
             }
         }
         return tokens;
+    }
+
+    /**
+     * Drivers get the ring as it will be after a join, since the Java driver rereads tokens only when the set of nodes changes.
+     * For the same reason a leaver keeps its ranges until it has lost them, unless a joiner takes them.
+     */
+    private static NodeSet getAdvertisedReplicas(ClusterState state, int range) {
+        NodeSet replicas = state.getReplicas(range);
+        NodeSet goal = state.plan().goals().get(range);
+        return replicas.equals(goal)
+                        || replicas.stream()
+                                .allMatch(
+                                        nodeId -> state.getNode(nodeId).state().isOwner())
+                        || goal.stream()
+                                .anyMatch(nodeId -> state.getNode(nodeId).state() == NodeState.JOINING)
+                ? goal
+                : replicas;
     }
 
     /** Whether every replica of {@code range} has a token at its end, whatever the next range's replicas are. */

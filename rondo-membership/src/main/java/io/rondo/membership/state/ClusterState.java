@@ -43,6 +43,15 @@ public record ClusterState(
                 && Move.countRemaining(topology.placements(), plan.goals()) == 0;
     }
 
+    /** The finished share of the plan's moves while any node is joining, and otherwise 1. */
+    public double getJoinProgress() {
+        if (nodes.stream().noneMatch(node -> node.state() == NodeState.JOINING)) {
+            return 1;
+        }
+        int remainingCount = Move.countRemaining(topology.placements(), plan.goals());
+        return Math.max(0, 1 - (double) remainingCount / Math.max(1, plan.moveCount()));
+    }
+
     public @Nullable Node findNode(int nodeId) {
         int low = 0;
         int high = nodes.size() - 1;

@@ -8,8 +8,10 @@ import com.datastax.oss.driver.internal.core.context.InternalDriverContext;
 import com.datastax.oss.driver.internal.core.metadata.token.DefaultReplicationStrategyFactory;
 import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Move;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeState;
+import io.rondo.membership.state.Plan;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import java.lang.reflect.Proxy;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -58,6 +61,27 @@ class RingTokensTest {
     }
 
     @Test
+    void driversGetTheFinalTokensDuringAJoin() {
+        PlannedRing before = PlannedRing.create(6, 3, 3);
+        PlannedRing after = before.addNodes(3, 3);
+        ClusterState joining =
+                createPlannedState(before, after, node -> node.id() > 6 ? node.withState(NodeState.JOINING) : node);
+
+        assertThat(RingTokens.compute(joining)).isEqualTo(RingTokens.compute(after.toState()));
+        assertThat(joining.getJoinProgress()).isZero();
+        assertThat(after.toState().getJoinProgress()).isOne();
+    }
+
+    @Test
+    void leaverKeepsItsTokensWhileItHoldsRanges() {
+        PlannedRing before = PlannedRing.create(6, 3, 3);
+        ClusterState leaving = createPlannedState(
+                before, before.removeNode(6), node -> node.id() == 6 ? node.withState(NodeState.LEAVING) : node);
+
+        assertThat(RingTokens.compute(leaving)).isEqualTo(RingTokens.compute(before.toState()));
+    }
+
+    @Test
     void oracleDetectsOutdatedTokens() {
         PlannedRing ring = PlannedRing.create(6, 3, 3);
 
@@ -81,6 +105,23 @@ class RingTokensTest {
 
         assertThat(RingTokens.compute(new PlannedRing(nodes, 3, ring.goals()).toState()))
                 .containsOnlyKeys(2, 3);
+    }
+
+    /** The state in which {@code after} is planned and no move has started. */
+    private static ClusterState createPlannedState(
+            PlannedRing before, PlannedRing after, UnaryOperator<Node> transition) {
+        ClusterState state = before.toState();
+        return new ClusterState(
+                state.clusterId(),
+                state.replicationFactor(),
+                after.toState().nextNodeId(),
+                Stream.concat(before.nodes().stream(), after.nodes().stream())
+                        .distinct()
+                        .map(transition)
+                        .toList(),
+                List.of(),
+                state.topology(),
+                new Plan(after.goals(), Move.countRemaining(state.topology().placements(), after.goals()), 0));
     }
 
     private static long countMisroutedRanges(PlannedRing ring, Map<Integer, List<Long>> tokens) {

@@ -36,12 +36,16 @@ public final class CatchUp {
     private final Long2ObjectMap<Session> sessions = new Long2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Attempts> attemptsByRange = new Int2ObjectOpenHashMap<>();
     private final Throttle throttle;
+    private final LoadMonitor loadMonitor;
+    private final SlowStart slowStart;
 
     public CatchUp(Context context, ReplicaState state, Learner learner, Watermarks watermarks) {
         this.context = context;
         this.state = state;
         this.learner = learner;
         this.watermarks = watermarks;
+        this.loadMonitor = new LoadMonitor(context, state);
+        this.slowStart = new SlowStart(context.getSettings().barrierIntervalMicros());
         this.throttle = new Throttle(context.getSettings().snapshotBytesPerSecond(), Long.MAX_VALUE);
     }
 
@@ -49,6 +53,8 @@ public final class CatchUp {
     public boolean startSessions() {
         boolean isNeeded = false;
         long nowMicros = context.getNowMicros();
+        int heldCount =
+                (int) state.getRanges().stream().filter(RangeState::hasRows).count();
         for (RangeState range : state.getRanges()) {
             if (sessions.size() >= MAX_SESSIONS) {
                 return true;
@@ -56,7 +62,7 @@ public final class CatchUp {
             if (!range.isCurrent() && !isLeaving(range)) {
                 isNeeded = true;
                 Attempts attempts = attemptsByRange.computeIfAbsent(range.getIndex(), _ -> new Attempts());
-                if (nowMicros >= attempts.nextMicros) {
+                if (nowMicros >= attempts.nextMicros && admit(range, attempts, heldCount)) {
                     startSession(range, attempts);
                 }
             }
@@ -76,6 +82,21 @@ public final class CatchUp {
         if (session != null) {
             session.abort();
         }
+    }
+
+    /** Only the first attempt on a range that adds load waits. A range on which this engine already votes never does. */
+    private boolean admit(RangeState range, Attempts attempts, int heldCount) {
+        if (attempts.count > 0
+                || range.hasRows()
+                || context.getRing().getShards(range.getIndex()).voters().contains(context.getNodeId())) {
+            return true;
+        }
+        long nowMicros = context.getNowMicros();
+        boolean isAdmitted = slowStart.mayStartCopy(heldCount, sessions.size(), loadMonitor.getLoad(), nowMicros);
+        if (isAdmitted) {
+            slowStart.recordStart(heldCount, nowMicros);
+        }
+        return isAdmitted;
     }
 
     private boolean isLeaving(RangeState range) {
@@ -163,7 +184,8 @@ public final class CatchUp {
             chunkIndex++;
             long byteCount = ChunkWriter.countBytes(chunk.rows());
             context.getObserver().onEvent(Event.SNAPSHOT_BYTES, Math.toIntExact(byteCount));
-            long dueMicros = context.getNowMicros() + throttle.reserve(byteCount, context.getNowMicros());
+            long dueMicros =
+                    context.getNowMicros() + throttle.reserve(byteCount, loadMonitor.getLoad(), context.getNowMicros());
             keepSourceAlive();
             writer.store(chunk, () -> {
                 if (chunk.isLast()) {

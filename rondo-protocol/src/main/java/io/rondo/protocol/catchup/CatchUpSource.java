@@ -41,12 +41,14 @@ public final class CatchUpSource {
     private final ReplicaState state;
     private final DecisionSource decisions;
     private final Throttle throttle;
+    private final LoadMonitor loadMonitor;
     private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
 
     public CatchUpSource(Context context, ReplicaState state, DecisionSource decisions) {
         this.context = context;
         this.state = state;
         this.decisions = decisions;
+        this.loadMonitor = new LoadMonitor(context, state);
         // A receiver gives up after a request timeout.
         this.throttle = new Throttle(
                 context.getSettings().snapshotBytesPerSecond(),
@@ -203,7 +205,8 @@ public final class CatchUpSource {
 
         /** Many receivers at once would otherwise multiply the load on this node. */
         private void sendChunk(CatchUpChunk chunk) {
-            long delayMicros = throttle.reserve(ChunkWriter.countBytes(chunk.rows()), context.getNowMicros());
+            long delayMicros = throttle.reserve(
+                    ChunkWriter.countBytes(chunk.rows()), loadMonitor.getLoad(), context.getNowMicros());
             context.getScheduler().schedule(delayMicros, () -> {
                 lastChunk = chunk;
                 context.getOutbox().send(key.receiver(), chunk);

@@ -1,7 +1,9 @@
 package io.rondo.protocol.catchup;
 
-/** Spaces the snapshot chunks of one engine in one direction evenly, at the configured rate. */
+/** Spaces the snapshot chunks of one engine in one direction evenly, at the configured rate, or a quarter of it while the engine is busy. */
 final class Throttle {
+    private static final int BUSY_SLOWDOWN = 4;
+
     private final long bytesPerSecond;
     private final long maxDelayMicros;
     private long freeMicros;
@@ -13,12 +15,12 @@ final class Throttle {
     }
 
     /** Counts a chunk of {@code byteCount} bytes, and returns the time from now until the rate allows it. */
-    long reserve(long byteCount, long nowMicros) {
+    long reserve(long byteCount, Load load, long nowMicros) {
         if (byteCount == 0) {
             return 0;
         }
-        long delayMicros =
-                Math.min(Math.max(0, freeMicros - nowMicros) + byteCount * 1_000_000L / bytesPerSecond, maxDelayMicros);
+        long durationMicros = byteCount * (load == Load.NORMAL ? 1 : BUSY_SLOWDOWN) * 1_000_000L / bytesPerSecond;
+        long delayMicros = Math.min(Math.max(0, freeMicros - nowMicros) + durationMicros, maxDelayMicros);
         freeMicros = nowMicros + delayMicros;
         return delayMicros;
     }

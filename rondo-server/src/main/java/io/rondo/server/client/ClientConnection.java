@@ -20,7 +20,6 @@ import io.rondo.server.loop.EventLoop;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +54,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final ResponseBacklog responseBacklog;
     private final Runnable flushTask = this::flush;
     private final ScheduledFuture<?> handshakeTimer;
-    private final long announcementDelayNanos;
+    private final AnnouncementDelay announcementDelay;
     private @Nullable ByteBuf output;
     private int outputCapacity = MIN_OUTPUT_CAPACITY;
     private boolean isFlushScheduled;
@@ -68,12 +67,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             ClientLimits limits,
             Semaphore largeFrameBytes,
             Semaphore pendingRequestBytes,
-            ResponseBacklog responseBacklog) {
+            ResponseBacklog responseBacklog,
+            AnnouncementDelay announcementDelay) {
         this.channel = channel;
         this.processor = processor;
         this.limits = limits;
-        announcementDelayNanos =
-                ThreadLocalRandom.current().nextLong(limits.announcementWindow().toNanos() + 1);
+        this.announcementDelay = announcementDelay;
         handshake = new Handshake(processor.requiresLogin(), session);
         reader = new FrameReader(this, largeFrameBytes, channel.eventLoop(), limits.frameTimeout());
         pendingRequests = new PendingRequests(pendingRequestBytes);
@@ -192,7 +191,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         // A node that has left is about to close its connections, so drivers must hear of that at once.
         if (event instanceof TopologyChangeEvent change
                 && !change.changeType.equals(ProtocolConstants.TopologyChangeType.REMOVED_NODE)) {
-            var _ = channel.eventLoop().schedule(delivery, announcementDelayNanos, TimeUnit.NANOSECONDS);
+            announcementDelay.schedule(delivery);
         } else {
             delivery.run();
         }

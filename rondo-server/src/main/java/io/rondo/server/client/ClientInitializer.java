@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.DoubleSupplier;
 
 /** Serves the native protocol on channels that run on an {@link io.rondo.server.loop.EventLoop}. One serves a node. */
 public final class ClientInitializer extends ChannelInitializer<Channel> {
@@ -15,6 +16,7 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
 
     private final RequestProcessor processor;
     private final ClientLimits limits;
+    private final DoubleSupplier joinProgress;
     private final Semaphore largeFrameBytes;
     private final Semaphore pendingRequestBytes;
     private final ResponseBacklog responseBacklog;
@@ -22,7 +24,9 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
     private boolean isDraining;
 
-    public ClientInitializer(RequestProcessor processor, ClientLimits limits) {
+    /** @param joinProgress the finished share of a join in progress, or 1 */
+    public ClientInitializer(RequestProcessor processor, ClientLimits limits, DoubleSupplier joinProgress) {
+        this.joinProgress = joinProgress;
         this.processor = processor;
         this.limits = limits;
         largeFrameBytes = new Semaphore(limits.maxLargeRequestBytes());
@@ -37,8 +41,14 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
             var _ = channel.close();
             return;
         }
-        ClientConnection connection =
-                new ClientConnection(channel, processor, limits, largeFrameBytes, pendingRequestBytes, responseBacklog);
+        ClientConnection connection = new ClientConnection(
+                channel,
+                processor,
+                limits,
+                largeFrameBytes,
+                pendingRequestBytes,
+                responseBacklog,
+                new AnnouncementDelay(channel, limits.announcementWindow(), joinProgress));
         connections.add(connection);
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.pipeline().addLast(connection);

@@ -13,8 +13,7 @@ import java.time.Duration;
  * @param maxRequestsPerConnection a connection with this many unanswered requests is not read
  * @param frameTimeout a body above 64 KiB that takes longer to arrive is refused, which returns its memory
  * @param handshakeTimeout a connection that has not logged in by then is closed
- * @param announcementWindow each connection hears of new nodes and tokens after its own random delay below this, so
- *     that a joiner's load rises while its code is being compiled, not all at once
+ * @param announcementWindow the shortest time over which connections hear of a join; see {@link AnnouncementDelay}
  */
 public record ClientLimits(
         int maxConnections,

@@ -12,7 +12,7 @@ import java.util.Set;
  * Keeps the Java driver's token map current. A ring change here alters the tokens of existing nodes, but that driver
  * ignores MOVED_NODE and reads only the new node's tokens on NEW_NODE. It rebuilds the map from all nodes' tokens in
  * one case: when its control connection reconnects and finds a different set of nodes. So that connection, which carries
- * no application requests, hears nothing of a ring change, and is closed when the change is complete or a node has left.
+ * no application requests, hears nothing of a ring change, and is closed when the new tokens are known or a node has left.
  */
 final class JavaDriverEventFilter {
     enum Action {

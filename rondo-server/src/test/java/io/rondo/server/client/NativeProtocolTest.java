@@ -132,6 +132,23 @@ class NativeProtocolTest {
     }
 
     @Test
+    void holdsAJoinUntilItsMovesProgress() throws Exception {
+        try (TestCluster joining = new TestCluster(2, TestCluster.DEFAULT_LIMITS);
+                RawClient listener = new RawClient(joining.nodes.getFirst().address)) {
+            listener.call(new Startup());
+            listener.call(new Register(List.of("TOPOLOGY_CHANGE", "STATUS_CHANGE")));
+            joining.joinProgress = 0;
+            joining.announce(ClusterView.Change.ADDED, joining.nodes.getLast());
+            for (int index = 0; index < 3; index++) {
+                joining.announce(ClusterView.Change.DOWN, joining.nodes.getLast());
+                assertThat(listener.receive().message.toString()).contains("DOWN");
+            }
+            joining.joinProgress = 1;
+            assertThat(listener.receive().message.toString()).contains("NEW_NODE");
+        }
+    }
+
+    @Test
     void skipsAnOversizedFrame() throws IOException {
         assertError(client.query(" ".repeat(2 << 20)), ErrorCode.INVALID, "the limit is 1048576");
         assertThat(client.query(" ".repeat(900_000) + SELECT)).isInstanceOf(Rows.class);

@@ -61,6 +61,8 @@ final class TestCluster implements AutoCloseable {
     /** Runs each database operation; a test may delay or fail it instead. */
     volatile BiConsumer<Runnable, Callback<?>> interceptor = (operation, _) -> operation.run();
 
+    volatile double joinProgress = 1;
+
     /** Whether a schema change reaches the other nodes without their asking. */
     volatile boolean spreadsSchema = true;
 
@@ -137,7 +139,7 @@ final class TestCluster implements AutoCloseable {
                     () -> nodes.stream().filter(_ -> spreadsSchema).forEach(node -> node.schemaRegister.catchUp())));
             processor = new RequestProcessor(
                     this, schemaRegister, this, clock, executor, requiresLogin ? accessControl : null);
-            initializer = new ClientInitializer(processor, limits);
+            initializer = new ClientInitializer(processor, limits, () -> joinProgress);
             loop.start();
             Channel listener = Sockets.listen(
                     loop, List.of(loop), new InetSocketAddress("127.0.12." + (index + 1), port), initializer);

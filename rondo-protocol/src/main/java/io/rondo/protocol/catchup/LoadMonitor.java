@@ -1,0 +1,64 @@
+package io.rondo.protocol.catchup;
+
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.ReplicaState;
+
+/**
+ * Tells whether clients are waiting for this engine's processor, from how late a timer fires. That covers every cause:
+ * the load itself, code that is not yet compiled, and other threads. The timer runs only while copies ask.
+ */
+final class LoadMonitor {
+    /** About 400 writes a second. With fewer, a slower copy would shorten no queue. */
+    private static final int MIN_TRANSACTION_COUNT = 1000;
+
+    private static final int SMOOTHING_SAMPLE_COUNT = 16;
+    private static final int TOLERATED_DELAYS_PER_RETRY = 5;
+
+    private final Context context;
+    private final ReplicaState state;
+    private Scheduler.Timer timer = Scheduler.Timer.NONE;
+    private long smoothedDelayMicros;
+    private long busyUntilMicros = Long.MIN_VALUE;
+    private long saturatedUntilMicros = Long.MIN_VALUE;
+    private long sampleUntilMicros;
+
+    LoadMonitor(Context context, ReplicaState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    /** The highest load of the last barrier interval. */
+    Load getLoad() {
+        if (state.getTxnCount() < MIN_TRANSACTION_COUNT) {
+            return Load.NORMAL;
+        }
+        long nowMicros = context.getNowMicros();
+        sampleUntilMicros = nowMicros + 2 * context.getSettings().requestTimeoutMicros();
+        if (!timer.isScheduled()) {
+            scheduleSample(nowMicros);
+        }
+        return nowMicros < saturatedUntilMicros
+                ? Load.SATURATED
+                : nowMicros < busyUntilMicros ? Load.BUSY : Load.NORMAL;
+    }
+
+    private void scheduleSample(long nowMicros) {
+        long intervalMicros = context.getSettings().minRetryMicros();
+        timer = context.getScheduler().schedule(intervalMicros, () -> takeSample(nowMicros + intervalMicros));
+    }
+
+    private void takeSample(long dueMicros) {
+        long nowMicros = context.getNowMicros();
+        smoothedDelayMicros += (nowMicros - dueMicros - smoothedDelayMicros) / SMOOTHING_SAMPLE_COUNT;
+        if (smoothedDelayMicros > context.getSettings().minRetryMicros() / TOLERATED_DELAYS_PER_RETRY) {
+            busyUntilMicros = nowMicros + context.getSettings().barrierIntervalMicros();
+        }
+        if (smoothedDelayMicros > context.getSettings().minRetryMicros()) {
+            saturatedUntilMicros = busyUntilMicros;
+        }
+        if (nowMicros < sampleUntilMicros) {
+            scheduleSample(nowMicros);
+        }
+    }
+}
