@@ -34,6 +34,7 @@ versions are measured against it.
 - [Schema changes, DROP and TRUNCATE](schema-changes.md)
 - [Runs on separate machines](separate-machines.md)
 - [The simulator](simulator.md)
+- [A joiner's load](slow-start.md)
 - [The rate of streaming to a joiner](streaming-rate.md)
 - [Watermark exceptions](watermark-exceptions.md)
 - [The journal's layout and its way to the disk](write-ahead-log.md)

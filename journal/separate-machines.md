@@ -29,8 +29,7 @@ connections then rose evenly over 30 s. The change was not measured alone, and i
 over its capacity for 20 s; in the second, beside the drop, several were. That one set spent 1.4 cores where it later needed 0.7, lost 0.2 to the hypervisor, and
 already served all of its reads as forwarded ones.
 
-Next: let a joiner run its CQL and coordinator code before it takes ranges, or start it with stored profiles. Moving one zone at a time would also leave every
-range two warm replicas; today equal joins give a range three cold ones within a minute.
+[Slow start](slow-start.md) followed from this.
 
 ## The run at 300 nodes
 
@@ -57,14 +56,15 @@ range two warm replicas; today equal joins give a range three cold ones within a
 
 ## The campaigns
 
-[Testing](../docs/testing.md#results) has the totals. Only the first of these failures is fixed.
+[Testing](../docs/testing.md#results) has the totals. 
 
 **Seeds 38713 and 737544** (`PROGRESS` with wrong clocks). A coordinator that holds no replica commits. The replicas execute and apply the write themselves, and its
 `ReadRows` and `Fetch` requests then get no rows and no outcome until the request times out. In both, timestamps are far from the clocks, so the likely cause is that a
 barrier passes the transaction at once and evicts it. The traces confirmed that the replicas executed silently. Since `7e1455a` they send the outcome if the coordinator is not a member of the shard, and both seeds pass.
 
-**Seed 43962** (`QUIESCENCE`). Node 8 coordinated a transaction over two ranges in epoch 13, which was applied. A minute and 20 epochs later it
-still sends requests for it every few seconds, and gets `STALE_EPOCH` and `NO_RECORD`.
+**Seed 43962** (`QUIESCENCE`). Our first reading was that a coordinator resent an applied transaction for ever. That was wrong: the trace has its requests
+arriving, but no matching sends. A packet passes all the duplication and delay rules that existed when it arrived, so copies of old requests came in
+until 70 s after the last fault, and each refusal counted as activity. The check now delivers the delayed packets first, and keeps its timeout.
 
 **`verify` with two clusters on 8 cores.** The same 328 runs were made at `75434fd` and at `014b6f0`, which stops lowering the collector's priority and fixes an
 endless loop in `Link`. Only `AVAILABILITY` failed:
