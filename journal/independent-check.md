@@ -54,10 +54,10 @@ On `014b6f0`, `verify --seed 88417` passed all 12 scenarios that were run: `trad
 2. **A stuck transaction can block most of a contended set.** While two of six nodes were paused, 17 of the 18 accounts that still had a
    majority were blocked, as [the guarantees](../docs/guarantees.md) allow. All 21,958 requests on unrelated tokens with a majority were
    answered, within 0.21 s. In one partition, 48 requests whose own ranges had a majority got `Unavailable`, where the guarantees name `Overloaded`.
-3. **Two reads through a healthy node reached the driver's 10 s timeout.** A later look points to the Python driver, 3.29.3. Both errors say
+3. **Two reads through a healthy node reached the driver's 10 s timeout.** The cause is a defect of the Python driver, 3.29.3. Both errors say
    that their stream was no longer registered. A request that times out unregisters the stream of its first attempt, even if that was
    answered with `Unprepared` and the stream has been reused. Two requests from the restart 10 s earlier timed out on the same host
-   within 40 ms after the two reads were sent, and each unregistered a stream. This is from the record and the driver's source, not a repeat.
+   within 40 ms after the two reads were sent, and each unregistered a stream. With the driver's worker threads blocked, one such timeout made 1 of 400 other reads fail with the same error.
    Reading the server found one way to get no answer, which no log shows: an exception while a result was formatted was only logged.
    It is now a timeout error.
 4. With 15% packet loss, 11 of 56,893 requests timed out. Five more timed out around a 3 s stall of the whole machine, which also stopped the clients.
