@@ -52,7 +52,7 @@ record LocalNode(int number, String host, Path directory) {
         command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
         command.add("@" + Path.of(System.getProperty("rondo.home"), "bin", "node.options"));
         command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
-        command.addAll(layout.profile().getJvmOptions(layout.nodeNumbers().size()));
+        command.addAll(layout.profile().getJvmOptions(layout.nodeNumbers().size(), layout.cpusPerNode()));
         command.addAll(layout.jvmOptions());
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), RondoCommand.class.getName(), "node"));
         command.addAll(List.of("--config", configFile.toString(), "--fault-file", faultFile.toString()));

@@ -2,6 +2,9 @@ package io.rondo.cli.cluster;
 
 import io.rondo.server.config.NodeConfig;
 import io.rondo.storage.StorageOptions;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -16,12 +19,13 @@ enum Profile {
     private static final long MAX_HEAP_MIB = 4096;
     private static final long MIN_HEAP_MIB = 256;
 
-    List<String> getJvmOptions(int nodeCount) {
+    /** The output of {@code bin/train}, beside the native libraries. */
+    private static final String AOT_CACHE_NAME = "node.aot";
+
+    /** @param cpusPerNode 0 if the nodes are not pinned */
+    List<String> getJvmOptions(int nodeCount, int cpusPerNode) {
         return switch (this) {
-            case DEFAULT ->
-                List.of(
-                        "-Xms" + Math.min(getShareMib(nodeCount), MAX_HEAP_MIB / 2) + "m",
-                        "-Xmx" + getShareMib(nodeCount) + "m");
+            case DEFAULT -> getDefaultJvmOptions(nodeCount, cpusPerNode);
             case SMALL ->
                 List.of(
                         "-Xms16m",
@@ -57,6 +61,19 @@ enum Profile {
                         Map.entry("announcement_window_ms", "1000"),
                         Map.entry("max_requests", "4096"));
         };
+    }
+
+    /** Pinned nodes are for measurements, and start with their whole heap, as in production. Others start sooner. */
+    private static List<String> getDefaultJvmOptions(int nodeCount, int cpusPerNode) {
+        long heapMib = getShareMib(nodeCount);
+        List<String> options = new ArrayList<>();
+        options.add("-Xms" + (cpusPerNode > 0 ? heapMib : Math.min(heapMib, MAX_HEAP_MIB / 2)) + "m");
+        options.add("-Xmx" + heapMib + "m");
+        Path cacheFile = Path.of(System.getProperty("java.library.path"), AOT_CACHE_NAME);
+        if (Files.exists(cacheFile)) {
+            options.add("-XX:AOTCache=" + cacheFile);
+        }
+        return options;
     }
 
     /** The heap of one node, and also its storage memory. */
