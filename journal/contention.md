@@ -48,3 +48,24 @@ transaction at a time. That adds as few links to the chain as the exemption did.
 |---|---|---|
 | One exempt command | 1,400; 194,656 | 1,863; 206,326 |
 | Overflow queue (chosen) | 2,000; 171,550 | 2,000; 108,966 |
+
+## Queues that converge
+
+Six cold nodes on 8 CPUs, with 40 accounts and 2,000 requests a second, still timed out a third of all requests. A trace of each
+proposal showed why. About 170 multi-token transactions were in flight, nearly all with one or two commands, and each took 2.5 s. Within
+one event loop they rarely shared a token, so the rule above seldom applied; across twelve loops they formed one chain. And a batch timed out
+with its oldest request, which under load had already waited 1 s.
+
+| Version | Timeouts in a run of 17 s |
+|---|---|
+| Overflow queue | 21,100; 22,000; 21,800; 3,800; 21,300; 21,100 |
+| A command moves to the oldest queue that has one of its tokens in flight; each request has its own deadline | 16,300 |
+| And tokens stay claimed for 1.5 s after a long wait (chosen) | 113; 13,700; 10,400; 4,000 |
+| And the changes in [flow control](overload.md#repetitions-and-futile-attempts) | 5,900; 12,500, alternating with 20,700; 20,500 |
+
+Other work shared the machine, hence the spread. The rest is a shortage of CPU: JIT compiler threads took 58% of it, and a single
+commit 300 to 900 ms.
+
+One queue for all contended commands of a loop would converge sooner. It was not built, because it would put a drop and an unrelated, stuck
+trade into one transaction. A second transaction for commands that do not conflict, once the first was 150 ms old, kept the queues from
+converging, and was removed.

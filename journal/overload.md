@@ -56,6 +56,34 @@ Wrong guess: that refusals were too expensive. A profile of the third version ha
 timers and deferred tasks, most of it polling held requests. An iteration reads its pongs first, so the window was open when new requests arrived, and all
 were admitted. Next: the queue below, in place of polling.
 
+## Repetitions and futile attempts
+
+A simulated burst of 400 writes on 2 of 40 tokens each, then 333 a second, through 12 nodes that need 2 ms for each message. The
+cluster served nothing for 13 s, although its round trips were back at 20 ms after 6 s. The trace showed four causes:
+
+- An undecided transaction whose coordinator had given up blocked the chain, and nobody recovered it for 7 to 10 s. Attempts for
+  committed transactions behind it, which could not succeed, filled the resolver's window, and each held its slot for a whole timeout.
+- Coordinators suspected replicas that were only queued, invalidated their transactions and started recoveries: 3,700 `Recover` messages for
+  180 transactions, each ballot discarding the answers to the last.
+- With those recoveries gone, `PreAccept` was repeated into the same queues: 5,600 for 1,000.
+- Every replica executed each link in place of its coordinator, who was alive.
+
+The table counts successes among the last 2,000 writes. Each row includes those above it.
+
+| Change | 12 nodes, 2 ms | 12 nodes, 3 ms | 24 nodes, 1 ms | 24 nodes, 1.5 ms |
+|---|---|---|---|---|
+| The release | 2,000 | 0 | 1,380 | 0 |
+| Converging queues, and refusals on a stalled token | 0 | 2 | 1 | 9 |
+| Resolve the blockers of a committed transaction; recover an expired one at once | 1,400 | 9 | 2,000 | 434 |
+| A coordinator that is executing fetches nothing | 1,615 | 9 | 2,000 | 447 |
+| Abandon only after three timeouts, and only if another token is live | 2,000 | 0 | 2,000 | 0 |
+| Repeat a request only after a later ping was answered | 2,000 | 0 | 2,000 | 0 |
+| Leave execution to a reachable coordinator for two attempts | 2,000 | 676 | 2,000 | 442 |
+
+The second row alone was a loss here, and a gain on real processes. The outcome near the limit is chaotic, so only the direction of the sum is
+established. The rule for repetitions cut `PreAccept` from 5,600 to 1,000 in the first second, with no gain in this measure. With 24 nodes and 200
+tokens no version serves anything: the burst alone is many seconds of work, and repeated row requests and fetches still outnumber the useful messages.
+
 ## Left
 
 Held requests are polled, at an eighth of their age. A queue that each pong wakes would cost less under sustained overload. Recovery of a hot token

@@ -37,3 +37,17 @@ refused on blocked tokens. A probe reply grows by one byte.
 On six processes with 16 ranges and 400 trades a second, a zone and one more node were killed with trades in flight. One of the survivors completed
 about five barriers with exceptions a second, and held 1,041, 420, 426 and 252 transactions after 8, 16, 24 and 32 s. About 100
 trades a second went on, none with a wrong answer. One run; the old code was not run for comparison.
+
+## Before the barrier
+
+A barrier passes a stuck transaction after 1 to 6 s. Until then each multi-token transaction on its token committed and got stuck too; with 18
+contended accounts that blocked 17. Replicas now refuse those once the token has stalled for 100 ms. They measure the stall against the new
+transaction's own timestamp, so a replica that reads a backlog does not refuse it all. A coordinator holds the token back only if a majority is out of reach.
+
+| Option | Why not |
+|---|---|
+| Refuse when the other range is suspected | In a large cluster the replica has never spoken to that range's nodes. |
+| Abort a committed transaction that waits | A replica that is now unreachable may have executed it. |
+| Keep a multi-token transaction revocable until its rows arrive | This would close the last 100 ms. But the slow path must then announce "this timestamp or invalid" in a new message, dependency sets lose their pruning, and any recovery commits it anyway. Not built. |
+
+Tokens with a transaction every few milliseconds still pass the block on within the 100 ms.

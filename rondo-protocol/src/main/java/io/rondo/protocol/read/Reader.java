@@ -174,7 +174,7 @@ public final class Reader {
         RangeState range;
 
         Scheduler.Timer timer = Scheduler.Timer.NONE;
-        long probeMicros;
+        long requestMicros;
         long observedMicros;
         int askedMask;
         int repliedMask;
@@ -184,7 +184,7 @@ public final class Reader {
 
         Read(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
             this.startMicros = startMicros;
-            this.probeMicros = startMicros;
+            this.requestMicros = startMicros;
             this.spans = spans;
             this.mayForward = mayForward;
             this.callback = callback;
@@ -212,9 +212,8 @@ public final class Reader {
         }
 
         private void startAttempt() {
-            RangeState local = state.findRange(rangeIndex);
-            range = local != null && local.isCurrent() && handshake.isVoter(local) ? local : null;
-            askedMask = context.ownsRange(rangeIndex) ? shards.getBit(context.getNodeId()) : 0;
+            range = findServingReplica();
+            askedMask = getOwnMask();
             if (range != null) {
                 while (!shards.hasMajority(askedMask)) {
                     askAnotherReplica();
@@ -226,6 +225,15 @@ public final class Reader {
                 finish();
                 callback.onFailure(Failure.UNAVAILABLE);
             }
+        }
+
+        private @Nullable RangeState findServingReplica() {
+            RangeState local = state.findRange(rangeIndex);
+            return local != null && local.isCurrent() && handshake.isVoter(local) ? local : null;
+        }
+
+        private int getOwnMask() {
+            return context.ownsRange(rangeIndex) ? shards.getBit(context.getNodeId()) : 0;
         }
 
         void askAnotherReplica() {
@@ -333,15 +341,26 @@ public final class Reader {
                 return;
             }
             timeoutCount++;
-            if (range == null ? askedMask == shards.getFullMask() && timeoutCount % 4 == 0 : !range.isCurrent()) {
+            if (range == null ? findServingReplica() != null : !range.isCurrent()) {
                 restart();
                 return;
             }
             scheduleTimeout();
             if (range == null) {
-                askAnotherReplica();
+                forwardAgain();
             } else if (!hasQuorum && !context.getPeers().isCongested(shards)) {
                 sendFurtherProbes();
+            }
+        }
+
+        /** Once every replica has been asked, asks again those that should have answered by now. */
+        private void forwardAgain() {
+            if (askedMask == shards.getFullMask()) {
+                askedMask &= getOwnMask() | ~context.getPeers().getProcessedMask(shards, requestMicros);
+            }
+            if (askedMask != shards.getFullMask()) {
+                requestMicros = context.getNowMicros();
+                askAnotherReplica();
             }
         }
 
@@ -349,11 +368,11 @@ public final class Reader {
         private void sendFurtherProbes() {
             int mask = shards.getFullMask()
                     & ~repliedMask
-                    & (~askedMask | context.getPeers().getProcessedMask(shards, probeMicros));
+                    & (~askedMask | context.getPeers().getProcessedMask(shards, requestMicros));
             if (mask != 0) {
                 context.count(Event.READ_HEDGED);
                 askedMask |= mask;
-                probeMicros = context.getNowMicros();
+                requestMicros = context.getNowMicros();
                 context.getOutbox().sendToVoters(shards, mask, probe);
             }
         }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Rows;
@@ -60,6 +61,17 @@ class OverloadScenarioTest {
         scenario.awaitSuccess(scenario.append(1, TOKEN_A));
 
         assertThat(preAccepts.getPayloads()).hasSize(2);
+    }
+
+    /** The timeouts have not adapted yet, so each answer comes long after the next attempt was due. */
+    @Test
+    void forwardedReadAcceptsALateAnswer() {
+        IntStream.of(1, 2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setTaskMicros(30 * MILLISECOND));
+        Interception requests = scenario.observe(ofType(ForwardedRead.class));
+
+        scenario.awaitSuccess(scenario.read(4, TOKEN_A));
+
+        assertThat(requests.getPayloads()).hasSizeLessThan(6);
     }
 
     @Test
