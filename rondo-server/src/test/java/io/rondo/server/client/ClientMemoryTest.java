@@ -53,8 +53,7 @@ class ClientMemoryTest {
         node = cluster.nodes.getFirst();
         client = RawClient.start(node.address);
         otherClient = RawClient.start(node.address);
-        client.query("CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy'}");
-        client.query("CREATE TABLE ks.t (k int PRIMARY KEY, v text)");
+        client.createTestTable();
         client.query(INSERT);
         cluster.interceptor = (operation, _) -> delayedOperations.add(operation);
     }

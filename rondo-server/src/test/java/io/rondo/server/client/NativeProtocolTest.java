@@ -54,8 +54,7 @@ class NativeProtocolTest {
         cluster = new TestCluster(2, LIMITS);
         node = cluster.nodes.getFirst();
         client = RawClient.start(node.address);
-        client.query("CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy'}");
-        client.query("CREATE TABLE ks.t (k int PRIMARY KEY, v text)");
+        client.createTestTable();
     }
 
     @AfterEach

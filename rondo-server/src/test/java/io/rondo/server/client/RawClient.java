@@ -60,6 +60,11 @@ final class RawClient implements AutoCloseable {
         return call(new Query(text));
     }
 
+    void createTestTable() throws IOException {
+        query("CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy'}");
+        query("CREATE TABLE ks.t (k int PRIMARY KEY, v text)");
+    }
+
     boolean isClosedByServer() throws IOException {
         return input.read() < 0;
     }

@@ -35,8 +35,7 @@ class SchemaChangeTest {
         cluster = new TestCluster(2, TestCluster.DEFAULT_LIMITS);
         node = cluster.nodes.getFirst();
         client = RawClient.start(node.address);
-        client.query("CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy'}");
-        client.query("CREATE TABLE ks.t (k int PRIMARY KEY, v text)");
+        client.createTestTable();
     }
 
     @AfterEach
