@@ -146,7 +146,7 @@ public final class AdminCommand {
                             required = true,
                             split = ",",
                             paramLabel = "ID|ADDRESS",
-                            description = "Every node that is lost for good.")
+                            description = "Every node that is permanently lost.")
                     List<String> lostNodes,
             @Option(names = "--accept-data-loss", description = "Without it, the command only lists what may be lost.")
                     boolean isLossAccepted)

@@ -8,6 +8,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class InputSizeCheck implements Callback<ReadResult> {
     /** So few rows fit the heap whatever their size, and are not measured. */
     private static final int MAX_UNMEASURED_SPANS = 64;
+
+    /** So many rows of one token fit a message between nodes, which has 256 MiB, whatever their size. */
+    private static final int MAX_ROWS_PER_MESSAGE = 15;
 
     /** Each round reads this many times the spans of the last, which bounds both the rounds and their memory. */
     private static final int GROWTH_FACTOR = 4;
@@ -44,15 +48,28 @@ public final class InputSizeCheck implements Callback<ReadResult> {
 
     /** Runs {@code continuation} if the rows of {@code spans} are within the limit, and fails {@code execution} if not. */
     public static void run(Execution execution, List<Span> spans, Runnable continuation) {
-        if (isNeeded(spans.size())) {
+        if (isNeeded(spans)) {
             new InputSizeCheck(execution, spans, continuation).startRound();
         } else {
             continuation.run();
         }
     }
 
-    public static boolean isNeeded(int spanCount) {
-        return spanCount > MAX_UNMEASURED_SPANS;
+    /** A replica can execute on one token whose rows fit no message, but no engine need hold two such tokens. */
+    public static boolean isNeeded(List<Span> spans) {
+        return spans.size() > MAX_UNMEASURED_SPANS
+                || (spans.size() > MAX_ROWS_PER_MESSAGE && countLargeTokens(spans) > 1);
+    }
+
+    /** A slice ends within one row after its limit, which is at most the size of a row, so it counts as two. */
+    private static int countLargeTokens(List<Span> spans) {
+        Long2IntOpenHashMap rowCounts = new Long2IntOpenHashMap();
+        spans.forEach(span -> rowCounts.addTo(span.getFirstToken(), span.end() == null ? 1 : 2));
+        return (int) rowCounts
+                .values()
+                .intStream()
+                .filter(rowCount -> rowCount > MAX_ROWS_PER_MESSAGE)
+                .count();
     }
 
     @Override

@@ -50,7 +50,7 @@ public final class SelectPlan implements Plan {
         List<Span> spans = PartitionSource.bindSpans(query, bindings, state);
         PartitionSource source = new PartitionSource(spans, query.isReversed());
         PageReader reader = new PageReader(execution, source, builder);
-        if (InputSizeCheck.isNeeded(spans.size())) {
+        if (InputSizeCheck.isNeeded(spans)) {
             InputSizeCheck.run(execution, source.getNextSpans(builder.getRowDemand()), reader::start);
         } else {
             reader.start();

@@ -11,13 +11,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class InputSizeCheckTest {
-    private static final String KEYS =
-            IntStream.range(0, 1000).mapToObj(String::valueOf).collect(Collectors.joining(", ", "(", ")"));
+    private static final String KEYS = formatKeys(1000);
     private static final String UPDATE = "UPDATE documents SET flag = 1 WHERE id IN " + KEYS;
     private static final String SELECT = "SELECT flag FROM documents WHERE id IN " + KEYS;
 
-    private final TestSession session =
-            new TestSession("CREATE TABLE documents (id int PRIMARY KEY, body blob, flag int)");
+    private final TestSession session = new TestSession(
+            "CREATE TABLE documents (id int PRIMARY KEY, body blob, flag int)",
+            "CREATE TABLE pages (id int, number int, flag int, PRIMARY KEY (id, number))");
 
     @Test
     void requestsOverTooManyBytesAreRefusedBeforeTheyAreSubmitted() {
@@ -30,6 +30,17 @@ final class InputSizeCheckTest {
         session.assertInvalid(SELECT, "that the request names");
         session.assertInvalid("BEGIN TRANSACTION " + SELECT + "; COMMIT TRANSACTION", "that the request names");
         assertThat(session.getDatabase().getCommands()).isEmpty();
+    }
+
+    @Test
+    void twoPartitionsThatMayEachExceedAMessageAreMeasured() {
+        String update = "UPDATE pages SET flag = 1 WHERE number IN " + formatKeys(16) + " AND id IN ";
+
+        session.run(update + "(1)");
+        assertThat(session.getDatabase().getReadCount()).isZero();
+
+        session.run(update + "(1, 2)");
+        assertThat(session.getDatabase().getReadCount()).isEqualTo(2);
     }
 
     @Test
@@ -48,5 +59,9 @@ final class InputSizeCheckTest {
     void timeoutOfTheMeasurementIsADefiniteError() {
         session.getDatabase().setFailure(Failure.TIMEOUT);
         assertThatThrownBy(() -> session.run(UPDATE)).hasMessageContaining("nothing was applied");
+    }
+
+    private static String formatKeys(int count) {
+        return IntStream.range(0, count).mapToObj(String::valueOf).collect(Collectors.joining(", ", "(", ")"));
     }
 }
