@@ -57,11 +57,11 @@ public class CqlException extends RuntimeException {
         return new CqlException(ErrorCode.WRITE_TIMEOUT, message);
     }
 
-    /** A defect in this node. Some drivers resend after it, so the request must not have been applied. */
     public static CqlException overloaded(String message) {
         return new CqlException(ErrorCode.OVERLOADED, message);
     }
 
+    /** A defect in this node. Some drivers resend after it, so the request must not have been applied. */
     public static CqlException serverError(String message) {
         return new CqlException(ErrorCode.SERVER_ERROR, message);
     }

@@ -184,8 +184,7 @@ public final class FinalChecks {
                     engine.getTransactionCount() == 0, "%s keeps %d transactions", loop, engine.getTransactionCount());
         }
         // An idle journal holds one checkpoint interval, in segments that are at least half full. Each engine's
-        // checkpoint
-        // prolongs the interval by a multiple of its own size.
+        // checkpoint prolongs the interval by a multiple of its own size.
         long intervalBytes = parameters.settings().checkpointBytes()
                 + 3L * MAX_RANGE_RECORD_BYTES * parameters.ranges().getCount();
         long maxFileCount = 2 * intervalBytes / parameters.segmentBytes() + FIXED_FILE_COUNT;
