@@ -361,7 +361,7 @@ public final class Engine implements Database {
         if (range != null) {
             decisions.onFetch(sender, range, fetch);
             resolver.onFetch(sender, fetch);
-            if (fetch.reachesBelow(range.getWatermark().getMicros(fetch.token()))) {
+            if (fetch.reachesBelow(range.getWatermarkMicros(fetch.token()))) {
                 watermarks.reportTo(sender.nodeId(), range, false);
             }
         }

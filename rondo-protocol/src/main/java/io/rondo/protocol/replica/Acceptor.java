@@ -179,10 +179,9 @@ public final class Acceptor {
         if (entry != null && entry.getVoteMicros() != Entry.NO_VOTE) {
             return entry;
         }
-        Notice notice = range.findNotice(id.getNodeId());
         if (id.getEpoch() < range.getFenceEpoch()
                 || id.micros() < range.getFenceMicros()
-                || (notice != null && notice.supersedes(id))) {
+                || state.isSuperseded(range, id)) {
             refuseFenced(sender, range, id, token);
             return null;
         }
@@ -191,7 +190,7 @@ public final class Acceptor {
             return null;
         }
         boolean isMultiToken = request.tokens().length > 1;
-        TokenState tokenState = isMultiToken || range.getComplete().hasExceptions() ? state.findToken(token) : null;
+        TokenState tokenState = isMultiToken || range.hasExceptions() ? state.findToken(token) : null;
         if (tokenState != null
                 && (tokenState.isBlocked() || (isMultiToken && stalls.detectStall(tokenState, id.micros())))) {
             context.count(Event.VOTE_BLOCKED);

@@ -39,7 +39,7 @@ public final class DecisionSource {
             // Above the watermark, a transaction that was applied here would still be in memory.
             isInvalid |= range != null
                     && range.isSettled(id, token)
-                    && id.micros() >= range.getWatermark().getMicros(token)
+                    && id.micros() >= range.getWatermarkMicros(token)
                     && !context.getRing().predatesLoss(id, token);
         }
         if (isInvalid) {

@@ -92,13 +92,14 @@ final class JournalRecords {
         return journal.append(buffer -> {
             buffer.writeByte(RANGE).writeInt(range.index);
             buffer.writeLong(range.fenceMicros).writeInt(range.fenceEpoch);
-            buffer.writeLong(range.complete.micros()).writeInt(range.drainedEpoch);
+            buffer.writeLong(range.getComplete().micros()).writeInt(range.drainedEpoch);
             buffer.writeBoolean(range.hasRows).writeLong(range.appliedBoundMicros);
-            buffer.writeLong(range.history.getFloorMicros()).writeLong(range.watermark.micros());
+            buffer.writeLong(range.history.getFloorMicros())
+                    .writeLong(range.getWatermark().micros());
             Wire.writeList(buffer, range.notices, TxnCodec::writeNotice);
-            if (range.exceptedMicros > 0 || range.watermark.hasExceptions()) {
-                TxnCodec.writeExceptions(buffer.writeLong(range.exceptedMicros), range.complete);
-                TxnCodec.writeExceptions(buffer, range.watermark);
+            if (range.exceptedMicros > 0 || range.getWatermark().hasExceptions()) {
+                TxnCodec.writeExceptions(buffer.writeLong(range.exceptedMicros), range.getComplete());
+                TxnCodec.writeExceptions(buffer, range.getWatermark());
             }
         });
     }
@@ -189,17 +190,18 @@ final class JournalRecords {
         RangeState range = tables.getOrCreateRange(buffer.readInt());
         range.fenceMicros = buffer.readLong();
         range.fenceEpoch = buffer.readInt();
-        range.complete = Bound.of(buffer.readLong());
+        range.setComplete(Bound.of(buffer.readLong()));
         range.drainedEpoch = buffer.readInt();
         range.hasRows = buffer.readBoolean();
         range.appliedBoundMicros = buffer.readLong();
         range.history.raiseFloor(buffer.readLong());
         Bound watermark = Bound.of(buffer.readLong());
         range.notices.clear();
-        range.notices.addAll(Wire.readList(buffer, TxnCodec::readNotice));
+        Wire.readList(buffer, TxnCodec::readNotice).forEach(notice -> tables.putNotice(range, notice));
         if (buffer.isReadable()) {
             range.exceptedMicros = buffer.readLong();
-            range.complete = TxnCodec.readExceptions(buffer, range.complete.micros());
+            range.setComplete(
+                    TxnCodec.readExceptions(buffer, range.getComplete().micros()));
             watermark = TxnCodec.readExceptions(buffer, watermark.micros());
         }
         tables.evictBelow(range, watermark);

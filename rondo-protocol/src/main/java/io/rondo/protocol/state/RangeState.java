@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +27,14 @@ public final class RangeState {
     final ArrayList<Entry> entries = new ArrayList<>(0);
     final History history = new History();
     final List<Notice> notices = new ArrayList<>(0);
-    final List<LongConsumer> applyListeners = new ArrayList<>(0);
+
+    /** Immutable, so that nearly all ranges share the empty list. */
+    List<LongConsumer> applyListeners = List.of();
+
     long fenceMicros;
     int fenceEpoch;
-    Bound complete = Bound.ZERO;
     long exceptedMicros;
     int drainedEpoch;
-    Bound watermark = Bound.ZERO;
     boolean hasRows;
     long appliedBoundMicros;
     long highestMicros;
@@ -43,6 +45,15 @@ public final class RangeState {
     boolean isDropped;
     /** Created by this process, and not copied into since. */
     boolean isNew;
+
+    private Bound complete = Bound.ZERO;
+    private Bound watermark = Bound.ZERO;
+
+    // Derived from the two bounds. Every request needs these values, and each bound would cost it a cache miss.
+    private long completeMicros;
+    private long watermarkMicros;
+    private boolean hasExceptions;
+    private boolean isCompleteToWatermark = true;
 
     RangeState(int index) {
         this.index = index;
@@ -67,11 +78,13 @@ public final class RangeState {
 
     /** Tells {@code listener} the journal position of each outcome that is applied from now on. */
     public void addApplyListener(LongConsumer listener) {
-        applyListeners.add(listener);
+        applyListeners =
+                Stream.concat(applyListeners.stream(), Stream.of(listener)).toList();
     }
 
     public void removeApplyListener(LongConsumer listener) {
-        applyListeners.remove(listener);
+        applyListeners = List.copyOf(
+                applyListeners.stream().filter(Predicate.not(listener::equals)).toList());
     }
 
     public History getHistory() {
@@ -90,6 +103,10 @@ public final class RangeState {
         return complete;
     }
 
+    public long getCompleteMicros(long token) {
+        return hasExceptions ? complete.getMicros(token) : completeMicros;
+    }
+
     /** The highest barrier that this replica has completed with exceptions. */
     public long getExceptedMicros() {
         return exceptedMicros;
@@ -103,13 +120,39 @@ public final class RangeState {
         return watermark;
     }
 
+    public long getWatermarkMicros(long token) {
+        return hasExceptions ? watermark.getMicros(token) : watermarkMicros;
+    }
+
+    /** Whether the completeness or the watermark has an exception. */
+    public boolean hasExceptions() {
+        return hasExceptions;
+    }
+
+    void setComplete(Bound bound) {
+        complete = bound;
+        updateDerivedBounds();
+    }
+
+    void setWatermark(Bound bound) {
+        watermark = bound;
+        updateDerivedBounds();
+    }
+
+    private void updateDerivedBounds() {
+        completeMicros = complete.micros();
+        watermarkMicros = watermark.micros();
+        hasExceptions = complete.hasExceptions() || watermark.hasExceptions();
+        isCompleteToWatermark = complete.covers(watermark);
+    }
+
     /** False from the creation of a learner, or the start of a snapshot, until the copy is finished. */
     public boolean hasRows() {
         return hasRows;
     }
 
     public boolean isCurrent() {
-        return hasRows && complete.covers(watermark) && !isDropped;
+        return hasRows && isCompleteToWatermark && !isDropped;
     }
 
     public boolean isDropped() {
@@ -138,7 +181,7 @@ public final class RangeState {
 
     /** Whether {@code id} is applied to {@code token} here or can never commit, judged by completeness alone. */
     public boolean isSettled(TxnId id, long token) {
-        return id.micros() < complete.getMicros(token) || id.getEpoch() < drainedEpoch;
+        return id.micros() < getCompleteMicros(token) || id.getEpoch() < drainedEpoch;
     }
 
     public @Nullable Notice findNotice(int nodeId) {

@@ -79,12 +79,12 @@ public final class ReplicaState {
 
     public Timestamp getFrontier(RangeState range, long token) {
         TokenState tokenState = tables.tokens.get(token);
-        return tokenState == null ? Timestamp.createBound(range.watermark.getMicros(token)) : tokenState.getFrontier();
+        return tokenState == null ? Timestamp.createBound(range.getWatermarkMicros(token)) : tokenState.getFrontier();
     }
 
     /** Whether the rows of {@code token} include every transaction at or below {@code frontier}. */
     public boolean hasReached(RangeState range, long token, Timestamp frontier) {
-        long completeMicros = range.complete.getMicros(token);
+        long completeMicros = range.getCompleteMicros(token);
         return frontier.micros() < completeMicros
                 || (frontier.isBound() && frontier.micros() == completeMicros)
                 || !frontier.isAfter(getFrontier(range, token));
@@ -107,7 +107,12 @@ public final class ReplicaState {
 
     /** "No record, below my watermark": {@code id} is either applied and evicted, or invalid. */
     public boolean hasNoRecord(RangeState range, TxnId id, long token) {
-        return id.micros() < range.watermark.getMicros(token) && tables.findEntry(id, token) == null;
+        return id.micros() < range.getWatermarkMicros(token) && tables.findEntry(id, token) == null;
+    }
+
+    /** Whether {@code range} holds a notice of a later incarnation of the coordinator of {@code id}. */
+    public boolean isSuperseded(RangeState range, TxnId id) {
+        return tables.isSuperseded(range, id);
     }
 
     /** False only if this engine has never promised or accepted a recovery ballot for {@code id}. */
@@ -122,7 +127,7 @@ public final class ReplicaState {
                         range.hasRows,
                         range.isCurrent(),
                         range.drainedEpoch,
-                        range.hasRows ? range.complete.getLowestMicros() : 0,
+                        range.hasRows ? range.getComplete().getLowestMicros() : 0,
                         range.pendingCount)
                 : new RangeStatus(range.index, false, false, 0, 0, range.pendingCount);
     }
@@ -177,7 +182,7 @@ public final class ReplicaState {
         for (long token : tokens) {
             RangeState range = findRangeOfToken(token);
             if (range != null
-                    && id.micros() >= range.watermark.getMicros(token)
+                    && id.micros() >= range.getWatermarkMicros(token)
                     && !context.getRing().predatesLoss(id, token)) {
                 txn = witness(range, id, token).txn;
             }
@@ -281,15 +286,14 @@ public final class ReplicaState {
         range.hasRows = true;
         range.fenceEpoch = lossEpoch;
         range.drainedEpoch = lossEpoch;
-        range.complete = Bound.of(micros);
+        range.setComplete(Bound.of(micros));
         range.history.raiseFloor(micros);
-        tables.evictBelow(range, range.complete);
+        tables.evictBelow(range, range.getComplete());
         range.statusPosition = records.appendRange(range);
     }
 
     public void saveNotice(RangeState range, Notice notice) {
-        range.notices.removeIf(other -> other.nodeId() == notice.nodeId());
-        range.notices.add(notice);
+        tables.putNotice(range, notice);
         records.appendRange(range);
     }
 
@@ -307,9 +311,9 @@ public final class ReplicaState {
     public void markComplete(RangeState range, Bound bound, int drainedEpoch) {
         boolean hasStatusChanged = !range.hasRows || drainedEpoch > range.drainedEpoch;
         range.hasRows = true;
-        range.complete = Bound.max(range.complete, bound);
-        if (range.complete.hasExceptions()) {
-            range.exceptedMicros = range.complete.micros();
+        range.setComplete(Bound.max(range.getComplete(), bound));
+        if (range.getComplete().hasExceptions()) {
+            range.exceptedMicros = range.getComplete().micros();
         }
         range.drainedEpoch = Math.max(range.drainedEpoch, drainedEpoch);
         if (hasStatusChanged) {
@@ -323,8 +327,8 @@ public final class ReplicaState {
      * {@code neededMicros}, unless this replica is itself behind.
      */
     public void raiseWatermark(RangeState range, Bound watermark, long neededMicros) {
-        if (!range.watermark.covers(watermark) && !range.isDropped) {
-            boolean isCurrent = range.hasRows && range.complete.covers(watermark);
+        if (!range.getWatermark().covers(watermark) && !range.isDropped) {
+            boolean isCurrent = range.hasRows && range.getComplete().covers(watermark);
             range.history.raiseFloor(
                     isCurrent ? Math.min(neededMicros, watermark.getLowestMicros()) : watermark.getHighestMicros());
             tables.evictBelow(range, watermark);

@@ -9,7 +9,10 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -29,6 +32,9 @@ final class Tables {
     final Long2ObjectMap<TokenState> tokens = new Long2ObjectOpenHashMap<>();
     final TxnIndex txns = new TxnIndex();
     final RecoveryBounds recoveryBounds = new RecoveryBounds();
+
+    /** By node ID, the highest incarnation of a notice in any range. Most votes then need no visit to the notices. */
+    private final Int2IntMap highestNoticeIncarnations = new Int2IntOpenHashMap();
 
     Tables(Ranges ranges) {
         this.ranges = ranges;
@@ -81,6 +87,20 @@ final class Tables {
         txn.witnessedMicros = Math.max(txn.witnessedMicros, id.micros());
         raiseHighest(tokenState, txn.witnessedMicros);
         return entry;
+    }
+
+    void putNotice(RangeState range, Notice notice) {
+        range.notices.removeIf(other -> other.nodeId() == notice.nodeId());
+        range.notices.add(notice);
+        highestNoticeIncarnations.mergeInt(notice.nodeId(), notice.incarnation(), Math::max);
+    }
+
+    boolean isSuperseded(RangeState range, TxnId id) {
+        if (id.getIncarnation() >= highestNoticeIncarnations.get(id.getNodeId())) {
+            return false;
+        }
+        Notice notice = range.findNotice(id.getNodeId());
+        return notice != null && notice.supersedes(id);
     }
 
     void witnessTimestamp(TxnState txn, long micros) {
@@ -140,7 +160,7 @@ final class Tables {
     /** Marks the single token of {@code apply} as applied. A transaction below the watermark leaves no entry. */
     void markApplied(RangeState range, Apply apply, long position) {
         range.appliedBoundMicros = Math.max(range.appliedBoundMicros, apply.micros() + 1);
-        if (apply.micros() >= range.watermark.getMicros(apply.tokens()[0])) {
+        if (apply.micros() >= range.getWatermarkMicros(apply.tokens()[0])) {
             markApplied(getOrCreateEntry(range, apply.id(), apply.tokens()[0]), apply, position);
         }
     }
@@ -165,10 +185,10 @@ final class Tables {
 
     /** Raises the watermark and evicts what is below it. An applied transaction stays until its commit timestamp is. */
     void evictBelow(RangeState range, Bound watermark) {
-        if (range.watermark.covers(watermark)) {
+        if (range.getWatermark().covers(watermark)) {
             return;
         }
-        range.watermark = Bound.max(range.watermark, watermark);
+        range.setWatermark(Bound.max(range.getWatermark(), watermark));
         range.fenceMicros = Math.max(range.fenceMicros, watermark.getHighestMicros());
         History history = range.history;
         if (history.getFloorMicros() < watermark.getHighestMicros()) {
@@ -247,7 +267,7 @@ final class Tables {
 
     private static boolean isBelowWatermark(Entry entry) {
         long micros = entry.isApplied() ? entry.txn.decidedMicros : entry.txn.id.micros();
-        return micros < entry.token.range.watermark.getMicros(entry.token.token);
+        return micros < entry.token.range.getWatermarkMicros(entry.token.token);
     }
 
     private static void raiseHighest(TokenState token, long micros) {

@@ -57,7 +57,7 @@ public final class TokenState {
 
     /** What this replica tells others that it has applied. */
     public Timestamp getFrontier() {
-        long watermarkMicros = range.watermark.getMicros(token);
+        long watermarkMicros = range.getWatermarkMicros(token);
         return lastAppliedMicros >= watermarkMicros ? getLastApplied() : Timestamp.createBound(watermarkMicros);
     }
 
@@ -112,8 +112,8 @@ public final class TokenState {
      * tokens too, or has kept too many from being evicted.
      */
     public boolean isBlocked() {
-        Bound complete = range.complete;
-        if (complete.getMicros(token) == complete.micros()) {
+        Bound complete = range.getComplete();
+        if (!range.hasExceptions() || complete.getMicros(token) == complete.micros()) {
             return false;
         }
         for (Entry entry = firstPending; entry != null; entry = entry.nextPending) {
