@@ -13,16 +13,16 @@ import java.util.List;
  * Keeps one or two transactions in flight. Commands that arrive meanwhile form the next batch, so more clients mean larger
  * batches, not more dependencies.
  *
- * <p>Transactions that share a token execute one after another, a round trip or more each. So a multi-token command moves to
- * the oldest queue that has one of its tokens in flight, and an engine's contended commands converge in one queue. See
- * journal/contention.md.
+ * <p>Transactions that share a token execute one after another, a round trip or more each. So a multi-token command waits while
+ * another queue has one of its tokens in flight. If that takes long it moves there, and an engine's contended commands
+ * converge in the oldest queue. See journal/contention.md.
  */
 final class CommandQueue implements Proposal.Listener {
     /** A batch occupies an event loop without interruption, so it gets one round trip of processor time, or this. */
     private static final long MIN_BATCH_MICROS = 1000;
 
     /** A batch may also take the last transaction's wait for its dependencies, divided by this. */
-    private static final int WAIT_PER_BATCH_TIME = 32;
+    private static final int WAIT_PER_BATCH_TIME = 25;
 
     /** A wait for dependencies is long from the request timeout divided by this. */
     private static final int LONG_WAIT_DIVISOR = 30;
@@ -35,6 +35,7 @@ final class CommandQueue implements Proposal.Listener {
     private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
     private int inFlightCount;
+    private int extendedClaimCount;
     private long lastWaitMicros;
     private boolean isFlushScheduled;
 
@@ -55,11 +56,7 @@ final class CommandQueue implements Proposal.Listener {
     }
 
     void add(Request request) {
-        if (!waiting.isEmpty() && request.arrivalMicros < waiting.element().arrivalMicros) {
-            waiting.addFirst(request);
-        } else {
-            waiting.addLast(request);
-        }
+        waiting.add(request);
         scheduleFlush();
     }
 
@@ -103,6 +100,17 @@ final class CommandQueue implements Proposal.Listener {
         finishTransaction(batch);
     }
 
+    /** Keeps the arrival order, on which {@link #refuseExpiredRequests} depends. */
+    private void addMoved(Request request) {
+        request.hasMoved = true;
+        List<Request> younger = new ArrayList<>(0);
+        while (!waiting.isEmpty() && waiting.getLast().arrivalMicros > request.arrivalMicros) {
+            younger.add(waiting.removeLast());
+        }
+        add(request);
+        waiting.addAll(younger.reversed());
+    }
+
     private void requeue(List<Request> requests) {
         for (int index = requests.size() - 1; index >= 0; index--) {
             if (!requests.get(index).isAnswered) {
@@ -114,8 +122,11 @@ final class CommandQueue implements Proposal.Listener {
     private void finishTransaction(List<Request> batch) {
         if (isMultiToken && isWaitLong()) {
             // The chain runs through other coordinators, so these tokens conflict with more than is in flight here.
-            context.getScheduler()
-                    .schedule(context.getSettings().requestTimeoutMicros(), () -> batcher.claims.remove(batch));
+            extendedClaimCount++;
+            context.getScheduler().schedule(context.getSettings().requestTimeoutMicros(), () -> {
+                extendedClaimCount--;
+                batcher.claims.remove(batch);
+            });
         } else if (isMultiToken) {
             batcher.claims.remove(batch);
         }
@@ -159,7 +170,11 @@ final class CommandQueue implements Proposal.Listener {
     }
 
     private boolean isWaitLong() {
-        return lastWaitMicros >= context.getSettings().requestTimeoutMicros() / LONG_WAIT_DIVISOR;
+        return lastWaitMicros >= getLongWaitMicros();
+    }
+
+    private long getLongWaitMicros() {
+        return context.getSettings().requestTimeoutMicros() / LONG_WAIT_DIVISOR;
     }
 
     /** A request that starts late would end in an indefinite timeout, so it gets a definite error instead. */
@@ -194,9 +209,13 @@ final class CommandQueue implements Proposal.Listener {
             } else if (claimant != null
                     && !claimant.equals(this)
                     && (!request.hasMoved || claimant.isOlderThan(this))) {
-                // After its first move a request only moves to older queues, so it cannot starve between two.
-                request.hasMoved = true;
-                claimant.add(request);
+                // After its first move a request only yields to older queues, so it cannot starve between two.
+                if (claimant.extendedClaimCount > 0
+                        || context.getNowMicros() - request.arrivalMicros >= getLongWaitMicros()) {
+                    claimant.addMoved(request);
+                } else {
+                    held.add(request);
+                }
             } else {
                 Shards suspected = batcher.findSuspectedShards(request.command);
                 if (suspected == null && !batcher.hasStalledToken(request.command)) {

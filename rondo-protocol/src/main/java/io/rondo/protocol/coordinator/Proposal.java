@@ -201,8 +201,9 @@ final class Proposal {
 
     private void resendPreAccept() {
         PreAccept request = new PreAccept(definition, new long[0], getSchemaVersion());
+        long nowMicros = context.getNowMicros();
         if (context.getOutbox().resendToEach(getMissingVoters(), request, preAcceptMicros)) {
-            preAcceptMicros = context.getNowMicros();
+            preAcceptMicros = nowMicros;
             refused = null;
         }
     }

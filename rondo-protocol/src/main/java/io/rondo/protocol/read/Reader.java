@@ -366,13 +366,14 @@ public final class Reader {
 
         /** Asks the replicas that were not asked yet, and those that should have answered by now. */
         private void sendFurtherProbes() {
+            long nowMicros = context.getNowMicros();
             int mask = shards.getFullMask()
                     & ~repliedMask
                     & (~askedMask | context.getPeers().getProcessedMask(shards, requestMicros));
             if (mask != 0) {
                 context.count(Event.READ_HEDGED);
                 askedMask |= mask;
-                requestMicros = context.getNowMicros();
+                requestMicros = nowMicros;
                 context.getOutbox().sendToVoters(shards, mask, probe);
             }
         }

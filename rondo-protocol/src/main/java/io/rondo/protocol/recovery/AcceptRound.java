@@ -40,8 +40,9 @@ public final class AcceptRound {
 
     /** Repeats the request to each replica that should have answered it by now. */
     public void resend() {
+        long nowMicros = context.getNowMicros();
         if (context.getOutbox().resendToEach(accepted.getMissingNodes(), request, sentMicros)) {
-            sentMicros = context.getNowMicros();
+            sentMicros = nowMicros;
         }
     }
 
