@@ -18,6 +18,7 @@ enum Profile {
     private static final int MAX_DEFAULT_LOOP_COUNT = 4;
     private static final long MAX_HEAP_MIB = 4096;
     private static final long MIN_HEAP_MIB = 256;
+    private static final long UNPINNED_INITIAL_HEAP_BYTES = 2L << 30;
 
     /** The output of {@code bin/train}, beside the native libraries. */
     private static final String AOT_CACHE_NAME = "node.aot";
@@ -65,10 +66,13 @@ enum Profile {
 
     /** Pinned nodes are for measurements, and start with their whole heap, as in production. Others start sooner. */
     private static List<String> getDefaultJvmOptions(int nodeCount, int cpusPerNode) {
-        long heapMib = getShareMib(nodeCount);
         List<String> options = new ArrayList<>();
-        options.add("-Xms" + (cpusPerNode > 0 ? heapMib : Math.min(heapMib, MAX_HEAP_MIB / 2)) + "m");
-        options.add("-Xmx" + heapMib + "m");
+        options.add("-Xmx" + getShareMib(nodeCount) + "m");
+        if (cpusPerNode == 0) {
+            // Unlike -Xms, this yields to a lower -Xmx of the user.
+            options.add("-XX:InitialRAMPercentage="
+                    + Math.min(100, 100.0 * UNPINNED_INITIAL_HEAP_BYTES / NodeConfig.getMachineMemoryBytes()));
+        }
         Path cacheFile = Path.of(System.getProperty("java.library.path"), AOT_CACHE_NAME);
         if (Files.exists(cacheFile)) {
             options.add("-XX:AOTCache=" + cacheFile);
