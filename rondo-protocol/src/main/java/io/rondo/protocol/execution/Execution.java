@@ -80,13 +80,14 @@ final class Execution {
         long[] tokens = program.getTokens();
         long[] readerNodeIds = new long[tokens.length];
         for (int index = 0; index < tokens.length; index++) {
-            if (rowSource.startPrefetch(id, tokens[index], program.getSpans(index))) {
+            if (rowSource.startPrefetch(id, tokens[index], program.getSpans(index), tokens.length)) {
                 hasPrefetch = true;
             } else if (rowSource.findReadableRange(tokens[index]) != null) {
                 rowSource.readEarly(
                         id,
                         tokens[index],
                         program.getSpans(index),
+                        tokens.length,
                         rows -> offerRows(rows, Program.ALL_COMMANDS, false));
             } else {
                 int nodeId = selectReader(tokens[index], shards[index], 0);

@@ -16,6 +16,8 @@ import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenRows;
@@ -76,6 +78,7 @@ public final class RowSource {
                         request.id(),
                         token,
                         program.getSpans(index),
+                        request.tokens().length,
                         rows -> sendRows(sender, request.id(), Program.ALL_COMMANDS, rows, false));
             }
         }
@@ -112,7 +115,7 @@ public final class RowSource {
      * Starts a {@link Prefetch} for {@link #readExactly} if other transactions are about to change the rows, and returns
      * whether it did. It lasts until {@link #cancelPrefetch}.
      */
-    boolean startPrefetch(TxnId id, long token, List<Span> spans) {
+    boolean startPrefetch(TxnId id, long token, List<Span> spans, int tokenCount) {
         RangeState range = findReadableRange(token);
         if (range == null || !hasOtherPending(id, token) || spans.stream().anyMatch(span -> span.end() != null)) {
             return false;
@@ -123,7 +126,7 @@ public final class RowSource {
                 range,
                 token,
                 spans,
-                Program.ALL_COMMANDS,
+                getMaxBytesPerToken(tokenCount),
                 rows -> prefetch.setStoredRows(rows == null || rows.isTooLarge() ? null : rows.rows()));
         return true;
     }
@@ -136,13 +139,13 @@ public final class RowSource {
     }
 
     /** Reads before the commit, unless another transaction is about to change the rows. {@code consumer} may not be called. */
-    void readEarly(TxnId id, long token, List<Span> spans, Consumer<TokenRows> consumer) {
+    void readEarly(TxnId id, long token, List<Span> spans, int tokenCount, Consumer<TokenRows> consumer) {
         RangeState range = findReadableRange(token);
         if (range == null || hasOtherPending(id, token)) {
             return;
         }
         Timestamp label = state.getFrontier(range, token);
-        readRows(range, token, spans, Program.ALL_COMMANDS, rows -> {
+        readRows(range, token, spans, getMaxBytesPerToken(tokenCount), rows -> {
             if (rows != null && rows.label().equals(label)) {
                 consumer.accept(rows);
             }
@@ -169,7 +172,7 @@ public final class RowSource {
                 prefetch.readRows(
                         rows -> checkedConsumer.accept(rows == null ? null : labelRows(range, token, rows, false)));
             } else {
-                readRows(range, token, request.spans(), commandIndex, checkedConsumer);
+                readRows(range, token, request.spans(), getMaxBytes(request.id(), commandIndex), checkedConsumer);
             }
         });
     }
@@ -182,13 +185,28 @@ public final class RowSource {
                         || !pending.getTxn().getId().equals(id));
     }
 
-    /** Labels the rows with the frontier at the end of the read. The submitter bounds the rows of a single command. */
+    /** The submitter bounds the rows of a single command. */
+    private long getMaxBytes(TxnId id, int commandIndex) {
+        if (commandIndex != Program.ALL_COMMANDS) {
+            return Long.MAX_VALUE;
+        }
+        TxnState txn = state.findTxn(id);
+        Definition definition = txn == null ? null : txn.getDefinition();
+        return getMaxBytesPerToken(definition == null ? 1 : definition.tokens().length);
+    }
+
+    /** The tokens of a transaction are read at the same time, so they share the limit. */
+    private long getMaxBytesPerToken(int tokenCount) {
+        return context.getSettings().maxInputBytes() / tokenCount;
+    }
+
+    /** Labels the rows with the frontier at the end of the read. */
     private void readRows(
-            RangeState range, long token, List<Span> spans, int commandIndex, Consumer<@Nullable TokenRows> consumer) {
+            RangeState range, long token, List<Span> spans, long maxBytes, Consumer<@Nullable TokenRows> consumer) {
         state.readRows(
                 range,
                 spans,
-                commandIndex == Program.ALL_COMMANDS ? context.getSettings().maxInputBytes() : Long.MAX_VALUE,
+                maxBytes,
                 pages -> consumer.accept(
                         pages == null ? null : labelRows(range, token, joinPages(pages), pages.size() < spans.size())));
     }

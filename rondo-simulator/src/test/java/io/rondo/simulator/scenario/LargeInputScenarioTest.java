@@ -16,6 +16,7 @@ import io.rondo.simulator.workload.Statement.Kind;
 import io.rondo.simulator.workload.TestRows;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,25 @@ class LargeInputScenarioTest {
                 .isNotEmpty()
                 .map(message -> message instanceof CommandRows reply ? reply.rows() : (Rows) message)
                 .allMatch(message -> Row.countBytes(message.rows()) <= MAX_INPUT_BYTES);
+        scenario.finish();
+    }
+
+    @Test
+    void tokensOfOneBatchShareTheLimit() {
+        List<Long> tokens =
+                LongStream.rangeClosed(TOKEN_B + 1, TOKEN_B + 4).boxed().toList();
+        for (long token : tokens) {
+            scenario.awaitSuccess(scenario.submit(4, new Statement(Kind.PUT, token, 1, MAX_INPUT_BYTES / 2)));
+        }
+        Interception replies = scenario.observe(ofType(Rows.class));
+        tokens.stream()
+                .map(token -> scenario.submit(1, Statement.createAppend(TOKEN_A), new Statement(Kind.GET, token, 1, 0)))
+                .toList()
+                .forEach(scenario::awaitSuccess);
+        assertThat(replies.getPayloads().stream()
+                        .mapToLong(message -> Row.countBytes(((Rows) message).rows()))
+                        .sum())
+                .isLessThanOrEqualTo(MAX_INPUT_BYTES);
         scenario.finish();
     }
 
