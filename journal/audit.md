@@ -38,8 +38,9 @@ stopped three nodes with heaps of 768 MiB, and again within seconds of their res
    load it stayed up, though most of those requests timed out. A quarter of the simulator's runs set the limit to 100 bytes.
 
 The first version gave each token the whole 64 MiB. An independent check stopped a node again, with 40 batches that shared one
-partition and each read 60 MB of another. The tokens now share the limit equally. The same 40 writes as separate transactions still
-exhaust a heap of 1 GiB, though not again at the restart. That needs a budget for the rows of a whole node, which is not built.
+partition and each read 60 MB of another. The tokens now share the limit equally. The same 40 writes as separate transactions
+also exhausted a heap of 1 GiB. A size is known only after the read, so a budget would have to block reader threads. Instead, a read stops at
+1 MiB, and is repeated after the commit, one at a time in each engine. Such a transaction reads its first large row up to three times.
 
 One request could also block two partitions permanently: an `UPDATE` of 18 rows of 16 MB in each, on disjoint replicas. It was too
 short to be measured, and neither partition's rows fitted the 256 MiB of a message. Such a request is now measured too. Measuring every

@@ -19,6 +19,7 @@ import io.rondo.protocol.txn.TxnId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the input of one transaction from this engine and others, evaluates it, and sends the outcome. */
@@ -233,7 +234,7 @@ final class Execution {
         retry.cancel();
         if (!isFinished && role != Role.COORDINATOR) {
             retry = context.getScheduler()
-                    .schedule(context.getSettings().requestTimeoutMicros(), () -> executor.cancel(id));
+                    .schedule(context.getSettings().requestTimeoutMicros(), this::cancelUnlessReading);
         } else if (!isFinished) {
             long timeoutMicros = context.getPeers()
                     .getTimeoutMicros(context.getRing().getShards(program.getTokens(), id.getEpoch()));
@@ -243,6 +244,16 @@ final class Execution {
                             this::requestMissingRows);
         }
         retryCount++;
+    }
+
+    /** A large read can queue for longer than a timeout, and the next execution would queue behind the others again. */
+    private void cancelUnlessReading() {
+        if (IntStream.range(0, inputs.length).anyMatch(index -> isReadingLocally[index])) {
+            retry = context.getScheduler()
+                    .schedule(context.getSettings().requestTimeoutMicros(), this::cancelUnlessReading);
+        } else {
+            executor.cancel(id);
+        }
     }
 
     /** Reads locally if possible. Once that has taken a timeout, other replicas are asked too, in turn. */

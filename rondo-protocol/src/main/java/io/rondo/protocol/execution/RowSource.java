@@ -24,6 +24,7 @@ import io.rondo.protocol.txn.TokenRows;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,12 +38,18 @@ import org.jspecify.annotations.Nullable;
 public final class RowSource {
     private record RemoteRead(Address sender, TxnId id, long token, int commandIndex) {}
 
+    /** An input is small up to {@code maxInputBytes} divided by this. Any number of those are read early and concurrently. */
+    private static final int SMALL_INPUT_DIVISOR = 64;
+
     private final Context context;
     private final ReplicaState state;
     private final Waits waits;
     private final DecisionSource decisions;
     private final Set<RemoteRead> remoteReads = new HashSet<>();
     private final Long2ObjectMap<Map<TxnId, Prefetch>> prefetchesByToken = new Long2ObjectOpenHashMap<>();
+
+    /** The reads of large inputs, at most one for each awaited {@link #readExactly}. Only the first has started. */
+    private final ArrayDeque<Runnable> largeReads = new ArrayDeque<>();
 
     public RowSource(Context context, ReplicaState state, Waits waits, DecisionSource decisions) {
         this.context = context;
@@ -126,8 +133,8 @@ public final class RowSource {
                 range,
                 token,
                 spans,
-                getMaxBytesPerToken(tokenCount),
-                rows -> prefetch.setStoredRows(rows == null || rows.isTooLarge() ? null : rows.rows()));
+                getMaxEarlyBytes(tokenCount),
+                rows -> prefetch.setStoredRows(rows != null && isSmall(rows) ? rows.rows() : null));
         return true;
     }
 
@@ -138,15 +145,15 @@ public final class RowSource {
         }
     }
 
-    /** Reads before the commit, unless another transaction is about to change the rows. {@code consumer} may not be called. */
+    /** Reads before the commit, unless the rows are large or about to change. {@code consumer} may not be called. */
     void readEarly(TxnId id, long token, List<Span> spans, int tokenCount, Consumer<TokenRows> consumer) {
         RangeState range = findReadableRange(token);
         if (range == null || hasOtherPending(id, token)) {
             return;
         }
         Timestamp label = state.getFrontier(range, token);
-        readRows(range, token, spans, getMaxBytesPerToken(tokenCount), rows -> {
-            if (rows != null && rows.label().equals(label)) {
+        readRows(range, token, spans, getMaxEarlyBytes(tokenCount), rows -> {
+            if (rows != null && rows.label().equals(label) && isSmall(rows)) {
                 consumer.accept(rows);
             }
         });
@@ -169,10 +176,15 @@ public final class RowSource {
             if (!isSatisfied) {
                 consumer.accept(null);
             } else if (commandIndex == Program.ALL_COMMANDS && prefetch != null && prefetch.isValid()) {
-                prefetch.readRows(
-                        rows -> checkedConsumer.accept(rows == null ? null : labelRows(range, token, rows, false)));
+                prefetch.readRows(rows -> {
+                    if (rows == null) {
+                        readInput(range, request, getMaxBytes(request.id(), commandIndex), checkedConsumer);
+                    } else {
+                        checkedConsumer.accept(labelRows(range, token, rows, false));
+                    }
+                });
             } else {
-                readRows(range, token, request.spans(), getMaxBytes(request.id(), commandIndex), checkedConsumer);
+                readInput(range, request, getMaxBytes(request.id(), commandIndex), checkedConsumer);
             }
         });
     }
@@ -183,6 +195,48 @@ public final class RowSource {
         return pending != null
                 && (pending.getNextPending() != null
                         || !pending.getTxn().getId().equals(id));
+    }
+
+    /** Large inputs are read one at a time, so that concurrent transactions do not hold them together. */
+    private void readInput(RangeState range, ReadRows request, long maxBytes, Consumer<@Nullable TokenRows> consumer) {
+        readRows(range, request.token(), request.spans(), Math.min(maxBytes, getMaxSmallBytes()), rows -> {
+            if (rows == null || !rows.isTooLarge() || maxBytes <= getMaxSmallBytes()) {
+                consumer.accept(rows);
+                return;
+            }
+            largeReads.add(() -> readLargeInput(range, request, maxBytes, consumer));
+            if (largeReads.size() == 1) {
+                largeReads.element().run();
+            }
+        });
+    }
+
+    private void readLargeInput(
+            RangeState range, ReadRows request, long maxBytes, Consumer<@Nullable TokenRows> consumer) {
+        Consumer<@Nullable TokenRows> continuation = rows -> {
+            consumer.accept(rows);
+            largeReads.remove();
+            if (!largeReads.isEmpty()) {
+                context.getScheduler().defer(largeReads.element());
+            }
+        };
+        if (request.id().toTimestamp(request.micros()).isAfter(state.getFrontier(range, request.token()))) {
+            readRows(range, request.token(), request.spans(), maxBytes, continuation);
+        } else {
+            continuation.accept(null); // Another engine has executed the transaction meanwhile.
+        }
+    }
+
+    private boolean isSmall(TokenRows rows) {
+        return !rows.isTooLarge() && Row.countBytes(rows.rows()) <= getMaxSmallBytes();
+    }
+
+    private long getMaxSmallBytes() {
+        return context.getSettings().maxInputBytes() / SMALL_INPUT_DIVISOR;
+    }
+
+    private long getMaxEarlyBytes(int tokenCount) {
+        return Math.min(getMaxSmallBytes(), getMaxBytesPerToken(tokenCount));
     }
 
     /** The submitter bounds the rows of a single command. */

@@ -62,6 +62,16 @@ class LargeInputScenarioTest {
     }
 
     @Test
+    void largeRowsAreNotHeldDuringTheVote() {
+        scenario.awaitSuccess(scenario.submit(4, new Statement(Kind.PUT, TOKEN_B, 1, MAX_INPUT_BYTES / 10)));
+        Interception replies = scenario.observe(ofType(Rows.class));
+        scenario.awaitSuccess(
+                scenario.submit(1, Statement.createAppend(TOKEN_A), new Statement(Kind.GET, TOKEN_B, 1, 0)));
+        assertThat(replies.getPayloads()).isNotEmpty().allMatch(message -> ((Rows) message).isExact());
+        scenario.finish();
+    }
+
+    @Test
     void substituteFinishesBatchOfCrashedCoordinator() {
         Interception replies = scenario.block(ofType(CommandRows.class));
         Operation last = submitBatch().getLast();

@@ -259,8 +259,10 @@ final class RowReader {
                 for (int i = 0; i < read.incompleteReads.size() && read.remainingBytes >= 0; i++) {
                     SpanRead spanRead = read.incompleteReads.get(i);
                     Page page = database.readPage(spanRead.createRequest());
-                    spanRead.addPage(page);
                     read.remainingBytes -= Row.countBytes(page.rows());
+                    if (read.remainingBytes >= 0) {
+                        spanRead.addPage(page);
+                    }
                 }
             }
         } catch (IOException e) {
