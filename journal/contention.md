@@ -62,6 +62,7 @@ with its oldest request, which under load had already waited 1 s.
 | A command moves to the oldest queue that has one of its tokens in flight; each request has its own deadline | 16,300 |
 | And tokens stay claimed for 1.5 s after a long wait (chosen) | 113; 13,700; 10,400; 4,000 |
 | And the changes in [flow control](overload.md#repetitions-and-futile-attempts) | 5,900; 12,500, alternating with 20,700; 20,500 |
+| And the JVM's [ahead-of-time cache](warm-up.md) and smaller inlining | 495; 588 |
 
 Other work shared the machine, hence the spread. The rest is a shortage of CPU: JIT compiler threads took 58% of it, and a single
 commit 300 to 900 ms.

@@ -80,6 +80,9 @@ The table counts successes among the last 2,000 writes. Each row includes those 
 | Repeat a request only after a later ping was answered | 2,000 | 0 | 2,000 | 0 |
 | Leave execution to a reachable coordinator for two attempts | 2,000 | 676 | 2,000 | 442 |
 
+Three adaptive timeouts before abandoning stalled a drop on six busy nodes for 258 and 274 ms when a buyer's range failed, so the delay is now three
+of the minimum timeout.
+
 The second row alone was a loss here, and a gain on real processes. The outcome near the limit is chaotic, so only the direction of the sum is
 established. The rule for repetitions cut `PreAccept` from 5,600 to 1,000 in the first second, with no gain in this measure. With 24 nodes and 200
 tokens no version serves anything: the burst alone is many seconds of work, and repeated row requests and fetches still outnumber the useful messages.

@@ -48,7 +48,7 @@ final class Proposal {
         void onTimeout(Request request);
     }
 
-    private static final int TIMEOUTS_BEFORE_ABANDONING = 2;
+    private static final int MIN_TIMEOUTS_BEFORE_ABANDONING = 3;
 
     private enum Phase {
         VOTING,
@@ -369,7 +369,9 @@ final class Proposal {
     /** A short silence is usually a queue at the peers, which invalidations and retries would lengthen. */
     private boolean blocksLiveToken() {
         return shards.length > 1
-                && timeoutCount >= TIMEOUTS_BEFORE_ABANDONING
+                && context.getNowMicros() - startMicros
+                        >= MIN_TIMEOUTS_BEFORE_ABANDONING
+                                * context.getSettings().minRetryMicros()
                 && !holdsOnEveryToken(index -> !hasLiveMajority(index));
     }
 
