@@ -69,7 +69,7 @@ commit 300 to 900 ms.
 
 One queue for all contended commands of a loop would converge sooner. It was not built, because it would put a drop and an unrelated, stuck
 trade into one transaction. A second transaction for commands that do not conflict, once the first was 150 ms old, kept the queues from
-converging, and was removed.
+converging. It now starts after 500 ms, since without it a stuck transaction refused commands on healthy tokens that shared its queue.
 
 Moving a command at its first conflict cost a third of the throughput with 200 traders on warm nodes (6,700 and 7,300 trades a second against
 10,300 and 10,900), because larger batches conflict more between coordinators. A command now waits for up to 50 ms first, which gave 10,600.

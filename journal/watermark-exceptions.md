@@ -41,8 +41,8 @@ trades a second went on, none with a wrong answer. One run; the old code was not
 ## Before the barrier
 
 A barrier passes a stuck transaction after 1 to 6 s. Until then each multi-token transaction on its token committed and got stuck too; with 18
-contended accounts that blocked 17. Replicas now refuse those once the token has stalled for 100 ms. They measure the stall against the new
-transaction's own timestamp, so a replica that reads a backlog does not refuse it all. A coordinator holds the token back only if a majority is out of reach.
+contended accounts that blocked 17. Replicas now refuse those once the token has stalled for 100 ms. They measure the stall on their monotonic clock. The first
+version compared the two transactions' timestamps, and one clock 300 ms ahead then failed a fifth of the writes on four contended tokens. A coordinator holds the token back only if a majority is out of reach.
 
 | Option | Why not |
 |---|---|

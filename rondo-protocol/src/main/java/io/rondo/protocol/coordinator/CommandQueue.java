@@ -5,9 +5,13 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Keeps one or two transactions in flight. Commands that arrive meanwhile form the next batch, so more clients mean larger
@@ -27,14 +31,19 @@ final class CommandQueue implements Proposal.Listener {
     /** A wait for dependencies is long from the request timeout divided by this. */
     private static final int LONG_WAIT_DIVISOR = 30;
 
+    /** A transaction may be stuck after this many long waits. */
+    private static final int LONG_WAITS_UNTIL_OVERDUE = 10;
+
+    private record Proposed(List<Request> batch, long startMicros) {}
+
     final long token;
     final boolean isMultiToken;
     private final Batcher batcher;
     private final Context context;
     private final long sequence;
     private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
+    private final List<Proposed> inFlight = new ArrayList<>(1);
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
-    private int inFlightCount;
     private int extendedClaimCount;
     private long lastWaitMicros;
     private boolean isFlushScheduled;
@@ -130,7 +139,7 @@ final class CommandQueue implements Proposal.Listener {
         } else if (isMultiToken) {
             batcher.claims.remove(batch);
         }
-        inFlightCount--;
+        inFlight.removeIf(proposed -> proposed.batch() == batch);
         scheduleFlush();
     }
 
@@ -144,13 +153,12 @@ final class CommandQueue implements Proposal.Listener {
     private void flush() {
         // Callbacks may submit to this queue. They must not schedule a flush for a queue that this one removes.
         refuseExpiredRequests();
-        // A second transaction overlaps its commit with the first. Behind a long chain it would only lengthen that.
-        while (!waiting.isEmpty() && inFlightCount < (isWaitLong() ? 1 : 2)) {
-            List<Request> batch = takeBatch();
+        while (!waiting.isEmpty() && (hasRoom() || isOverdue())) {
+            List<Request> batch = takeBatch(hasRoom() ? LongSets.emptySet() : collectTokensInFlight());
             if (batch.isEmpty()) {
                 break;
             }
-            inFlightCount++;
+            inFlight.add(new Proposed(batch, context.getNowMicros()));
             if (isMultiToken) {
                 batcher.claims.add(batch, this);
             }
@@ -159,7 +167,7 @@ final class CommandQueue implements Proposal.Listener {
         isFlushScheduled = false;
         if (waiting.isEmpty()) {
             timer.cancel();
-            if (inFlightCount == 0) {
+            if (inFlight.isEmpty()) {
                 batcher.removeQueue(this);
             }
         } else if (!timer.isScheduled()) {
@@ -167,6 +175,24 @@ final class CommandQueue implements Proposal.Listener {
             timer = context.getScheduler()
                     .schedule(context.getPeers().getPollMicros(waitedMicros), this::scheduleFlush);
         }
+    }
+
+    /** A second transaction overlaps its commit with the first. Behind a long chain it would only lengthen that. */
+    private boolean hasRoom() {
+        return inFlight.size() < (isWaitLong() ? 1 : 2);
+    }
+
+    /** Whether the transactions in flight may be stuck, and must not hold up commands on other tokens any longer. */
+    private boolean isOverdue() {
+        return isMultiToken
+                && context.getNowMicros() - inFlight.getLast().startMicros()
+                        >= LONG_WAITS_UNTIL_OVERDUE * getLongWaitMicros();
+    }
+
+    private LongSet collectTokensInFlight() {
+        return LongOpenHashSet.toSet(inFlight.stream()
+                .flatMap(proposed -> proposed.batch().stream())
+                .flatMapToLong(request -> LongStream.of(request.command.getTokens())));
     }
 
     private boolean isWaitLong() {
@@ -197,7 +223,7 @@ final class CommandQueue implements Proposal.Listener {
     }
 
     /** Takes requests in arrival order. Those on a suspected range stay out, so that they cannot stall the others. */
-    private List<Request> takeBatch() {
+    private List<Request> takeBatch(LongSet excludedTokens) {
         BatchBuilder batch = new BatchBuilder(
                 Math.min(waiting.size(), context.getSettings().maxBatchCommands()), getBatchBudgetMicros());
         List<Request> held = new ArrayList<>(0);
@@ -216,6 +242,10 @@ final class CommandQueue implements Proposal.Listener {
                 } else {
                     held.add(request);
                 }
+            } else if (!excludedTokens.isEmpty()
+                    && LongStream.of(request.command.getTokens()).anyMatch(excludedTokens::contains)
+                    && batcher.findSuspectedShards(request.command) == null) {
+                held.add(request);
             } else {
                 Shards suspected = batcher.findSuspectedShards(request.command);
                 if (suspected == null && !batcher.hasStalledToken(request.command)) {

@@ -93,8 +93,7 @@ public final class Coordinator {
         TokenState tokenState = state.findToken(token);
         return tokenState != null
                 && tokenState.getRange().isCurrent()
-                && (tokenState.isBlocked()
-                        || (isMultiToken && stalls.detectStall(tokenState, context.getClusterMicros())));
+                && (tokenState.isBlocked() || (isMultiToken && stalls.detectStall(tokenState)));
     }
 
     /** Keeps commands on {@code token} out of batches for {@code durationMicros}. */

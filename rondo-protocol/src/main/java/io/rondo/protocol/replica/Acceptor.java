@@ -191,8 +191,7 @@ public final class Acceptor {
         }
         boolean isMultiToken = request.tokens().length > 1;
         TokenState tokenState = isMultiToken || range.hasExceptions() ? state.findToken(token) : null;
-        if (tokenState != null
-                && (tokenState.isBlocked() || (isMultiToken && stalls.detectStall(tokenState, id.micros())))) {
+        if (tokenState != null && (tokenState.isBlocked() || (isMultiToken && stalls.detectStall(tokenState)))) {
             context.count(Event.VOTE_BLOCKED);
             long retryMicros = tokenState.isBlocked()
                     ? context.getSettings().barrierIntervalMicros() / 4

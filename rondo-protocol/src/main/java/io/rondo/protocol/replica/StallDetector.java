@@ -30,15 +30,15 @@ public final class StallDetector {
     }
 
     /**
-     * Whether {@code token} has applied nothing for long before {@code clusterMicros}, while a multi-token transaction was
+     * Whether {@code token} has applied nothing for long, while a multi-token transaction was
      * pending. That transaction is then resolved, because its coordinator may merely have failed.
      */
-    public boolean detectStall(TokenState token, long clusterMicros) {
+    public boolean detectStall(TokenState token) {
         TxnId oldest = findOldestMultiTokenTxn(token);
         if (oldest == null || !token.getRange().isCurrent()) {
             return false;
         }
-        long stallMicros = clusterMicros - Math.max(oldest.micros(), token.getLastAdvanceMicros());
+        long stallMicros = context.getNowMicros() - token.getLastAdvanceMicros();
         if (stallMicros < context.getSettings().requestTimeoutMicros() / MIN_STALL_DIVISOR
                 || stallMicros < STALL_IN_TIMEOUTS * getTimeoutMicros(token)) {
             return false;

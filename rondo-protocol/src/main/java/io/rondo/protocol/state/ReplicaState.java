@@ -173,7 +173,12 @@ public final class ReplicaState {
 
     /** Registers {@code id} under {@code token}, in memory. The caller has checked {@link #hasNoRecord}. */
     public Entry witness(RangeState range, TxnId id, long token) {
-        return tables.getOrCreateEntry(range, id, token);
+        int pendingCount = range.pendingCount;
+        Entry entry = tables.getOrCreateEntry(range, id, token);
+        if (range.pendingCount > pendingCount && entry.nextPending == null) {
+            entry.token.lastAdvanceMicros = context.getNowMicros();
+        }
+        return entry;
     }
 
     /** Witnesses {@code id} on those of {@code tokens} that this engine holds and has not evicted it from. */
@@ -248,7 +253,7 @@ public final class ReplicaState {
         checkState(apply.getTimestamp().isAfter(entry.token.getFrontier()), apply.id(), "is applied out of order");
         tables.markApplied(entry, apply, records.appendApplied(apply));
         if (entry.token.firstPending != null) {
-            entry.token.lastAdvanceMicros = context.getClusterMicros();
+            entry.token.lastAdvanceMicros = context.getNowMicros();
         }
         List<LongConsumer> listeners = entry.token.range.applyListeners;
         for (int index = 0; index < listeners.size(); index++) {

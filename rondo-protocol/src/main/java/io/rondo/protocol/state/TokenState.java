@@ -45,7 +45,7 @@ public final class TokenState {
         return highestMicros;
     }
 
-    /** The cluster time at which a transaction was last applied while others were pending, or 0. */
+    /** The monotonic time since which transactions have been pending, and none was applied. */
     public long getLastAdvanceMicros() {
         return lastAdvanceMicros;
     }

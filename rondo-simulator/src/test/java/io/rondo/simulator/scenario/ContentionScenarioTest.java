@@ -43,6 +43,15 @@ class ContentionScenarioTest {
     }
 
     @Test
+    void allWritesSucceedWithAFastClock() {
+        Consumer<Machine> fault = machine -> {
+            machine.setExtraSyncMicros(12 * MILLISECOND);
+            machine.setClockOffsetMicros(machine.getNumber() == 7 ? 300 * MILLISECOND : 0);
+        };
+        assertThat(runContendedWrites(8, 2, 4, fault)).allMatch(Operation::isSuccessful);
+    }
+
+    @Test
     void requestOutlivesAnOlderOneOfItsBatch() {
         Scenario scenario = new Scenario(6, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
         Interception firstVotes = scenario.block(ofType(Vote.class, Promise.class));

@@ -16,6 +16,7 @@ import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
 import java.util.stream.IntStream;
@@ -84,6 +85,23 @@ class StuckTransactionScenarioTest {
 
         scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A2, TOKEN_A));
         scenario.finish();
+    }
+
+    @Test
+    void stuckTransactionDoesNotBlockTheQueueThatItMovedTo() {
+        Interception slowRows = scenario.block(ofType(Rows.class));
+        Operation slow = scenario.append(7, TOKEN_A2, TOKEN_A);
+        scenario.runFor(10 * MILLISECOND);
+        scenario.block(packet -> packet.payload() instanceof Rows rows && rows.token() == TOKEN_B);
+        scenario.append(7, TOKEN_A, TOKEN_B);
+        scenario.runFor(150 * MILLISECOND);
+        slowRows.remove();
+        scenario.awaitSuccess(slow);
+        scenario.runFor(2 * MILLISECOND);
+        IntStream.of(4, 5, 6).forEach(scenario::crash);
+        scenario.runFor(200 * MILLISECOND);
+
+        scenario.awaitSuccess(scenario.append(7, TOKEN_A2, TOKEN_A2 - 2));
     }
 
     @Test
