@@ -14,12 +14,14 @@ import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,20 +32,27 @@ public final class Completion {
     /** Exceptions travel with every watermark. With more stuck tokens than this, the whole range waits. */
     private static final int MAX_EXCEPTIONS = 256;
 
+    private static final int MIN_REFS_PER_RETRY = 32;
+    /** Few enough that each transaction is examined again before the resolver forgets it. */
+    private static final int MAX_RETRIES_PER_PASS = 64;
+
     /** What a range becomes complete up to once {@code unresolved} is empty. */
     private record Target(Bound bound, int drainedEpoch, List<TxnRef> unresolved) {}
 
     /** The oldest unfinished barrier, which newer ones must not starve, and the newest. */
     private static final class Backlog {
         final RangeState range;
-        Target oldest;
+        final Target oldest;
+        /** What remains of {@code oldest}, in the order of the next examination. */
+        final ArrayDeque<TxnRef> unresolved;
 
         @Nullable
         Target newest;
 
         Backlog(RangeState range, Target oldest) {
             this.range = range;
-            this.oldest = oldest;
+            this.oldest = new Target(oldest.bound(), oldest.drainedEpoch(), List.of());
+            this.unresolved = new ArrayDeque<>(oldest.unresolved());
         }
     }
 
@@ -81,19 +90,35 @@ public final class Completion {
     public boolean retry() {
         for (Backlog backlog : List.copyOf(backlogs.values())) {
             RangeState range = backlog.range;
-            Target oldest = dropResolved(range, backlog.oldest);
-            backlog.oldest = oldest;
-            if (mayComplete(range, oldest) && !oldest.unresolved().isEmpty()) {
-                oldest.unresolved().forEach(ref -> unblocker.resolveTransaction(ref.id(), ref.token()));
+            Target oldest = backlog.oldest;
+            boolean mayComplete = mayComplete(range, oldest);
+            if (mayComplete && retrySlice(backlog)) {
                 continue;
             }
             backlogs.remove(new BacklogKey(range.getIndex(), oldest.bound().hasExceptions()));
-            addTarget(range, oldest);
+            if (mayComplete) {
+                complete(range, oldest);
+            }
             if (backlog.newest != null) {
                 addTarget(range, backlog.newest);
             }
         }
         return !backlogs.isEmpty();
+    }
+
+    /**
+     * Examines the next part of {@code backlog}, and returns whether any transaction is unresolved. Examining all of a large one
+     * on every tick would take the processor time that resolving it needs.
+     */
+    private boolean retrySlice(Backlog backlog) {
+        ArrayDeque<TxnRef> refs = backlog.unresolved;
+        int count = Math.min(refs.size(), Math.max(MIN_REFS_PER_RETRY, refs.size() / MAX_RETRIES_PER_PASS));
+        List<TxnRef> slice = Stream.generate(refs::remove).limit(count).toList();
+        for (TxnRef ref : findUnresolved(backlog.range, slice)) {
+            refs.add(ref);
+            unblocker.resolveTransaction(ref.id(), ref.token());
+        }
+        return !refs.isEmpty();
     }
 
     /**

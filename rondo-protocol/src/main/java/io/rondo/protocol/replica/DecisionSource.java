@@ -9,6 +9,7 @@ import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.TxnId;
 import java.util.ArrayList;
@@ -52,7 +53,11 @@ public final class DecisionSource {
         for (TxnId id : fetch.ids()) {
             sendDecision(sender, id, fetch.tokens());
         }
-        if (fetch.through().isAfter(fetch.after())) {
+        // The search visits the whole range, so a token that has nothing newer must not start it.
+        TokenState token = state.findToken(fetch.token());
+        if (fetch.through().isAfter(fetch.after())
+                && token != null
+                && token.getFrontier().isAfter(fetch.after())) {
             sendApplied(
                     sender,
                     range.findApplied(entry -> entry.getTokenState().getToken() == fetch.token()
