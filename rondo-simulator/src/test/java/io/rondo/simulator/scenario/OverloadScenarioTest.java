@@ -74,6 +74,22 @@ class OverloadScenarioTest {
         assertThat(requests.getPayloads()).hasSizeLessThan(6);
     }
 
+    /** Only barriers wait for these transactions, and each tick examines a small part of them. */
+    @Test
+    void backlogOfManySlicesIsResolvedEntirely() {
+        scenario.block(ofType(Vote.class, Promise.class));
+        for (int index = 0; index < 2_200; index++) {
+            scenario.append(4, TOKEN_A - index);
+            scenario.runFor(MILLISECOND / 20);
+        }
+        scenario.crash(4);
+        assertThat(scenario.getEngine(1).getTransactionCount()).isGreaterThan(2_100);
+        scenario.healNetwork();
+        scenario.runUntil(() -> scenario.getEngine(1).getTransactionCount() == 0);
+        scenario.restart(4);
+        scenario.finish();
+    }
+
     @Test
     void stalledTokenRefusesNewWritesAlone() {
         createBacklog(ofType(Rows.class), _ -> TOKEN_A);
