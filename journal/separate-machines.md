@@ -31,7 +31,7 @@ already served all of its reads as forwarded ones.
 
 [Slow start](slow-start.md) followed from this.
 
-## The run at 300 nodes
+## The first run at 300 nodes
 
 - **The generator was the first limit.** At 12 nodes it cost 20 to 60 µs a request, and at 300 the driver alone cost 140 to 200 and `rondo-client` 60. The latter chooses
   nodes itself, so the likely cause is the driver's query plan, which visits every node; no profile was taken. A rehearsal at 48 nodes did not show it.
@@ -42,6 +42,40 @@ already served all of its reads as forwarded ones.
 - **A killed node can overload its two peers.** At 48 nodes, slow machines with 6,700 ops/s each failed most requests until it was back. At 3,600 each they failed none.
 - Two of the 300 machines were lost during the preload. Empty nodes at their addresses took over their ranges without a command.
 - The median node has about 43 peer connections at any size. A few have one to every node; with 360 nodes, after the joins, the median was 108.
+
+## The second run at 300 nodes
+
+Commit `4ac395b`, nodes of 4 cores instead of 3. What changed in the tools:
+
+- **`ReplicaFirstPolicy`** replaced the driver's default policy. A generator's whole cost at peak fell to 41 µs a request, from 140 to 200 in the first run.
+- **The preload backs off**, and fails only when nothing succeeds for 90 s. It loaded 40 million players in 85 s. The nodes were also larger, so the gain of the backoff alone is unknown.
+- **An open loop ramps its rate** in the warm-up. Starting cold nodes at the full rate had given errors.
+
+The joins had no error ([slow start](slow-start.md)). Losing a replica did, in two ways that 12 and 48 nodes had not shown.
+
+**The kill.** The survivors took 1.5 times their load for a few seconds, and then refused 40,000 to 49,000 requests a second each, where their set was offered 20,000. The driver
+sends a refused read on to the next node, each of which forwards it to both survivors. With 300 nodes, the flow-control windows of the non-replicas add up to
+thousands of requests, and a refusal frees its slot at once. The set recovered about 10 s after the restarted node was back. Its hot rows needed 100 s more, while their generator
+worked off its backlog. Next: mark a refusal for overload, so that the forwarder neither asks another replica nor reopens its window; and end a query plan after a few non-replicas.
+
+**The zone cut.** One survivor had 1.6 to 2.2 of its 4 cores stolen, and its set failed after 25 s. Transactions in memory rose from 30,000 to 190,000, and then fell by only 45,000
+in 90 s, under 1,500 reads a second. Both event loops of each node were fully busy:
+
+| Share of CPU time, on two nodes | Cause |
+|---|---|
+| 53%, 46% | `Completion.retry` examined every unresolved transaction on every tick of 10 ms |
+| 11%, 30% | each `Fetch` scanned all entries of its range |
+
+Iterations of about 200 ms inflated the timeouts, and the resolver's window shrinks with them, so a node started about 20 recoveries a second. `7601073` examines a 64th of a
+large backlog per tick, and skips the scan when the token has nothing newer. In the simulator, draining 9,000 transactions took 16 s of real time instead of 20, one run each, with most of it
+the simulator's own. **It is unproven on real nodes:** six nodes with one killed and a peer stopped for 78% of the time reached only 39,000 transactions, and recovered within 10 s
+with and without the change. The backlog seems to need hundreds of coordinators. Next: repeat that with 48 nodes, and index a token's applied entries.
+
+**Connections.** During the first join the median rose from 55 to 551, in step with the drivers' switch to the new ring. Next: close idle engine connections, as
+the control connections already are.
+
+**A gap in `bench`.** It prints its count of wrong answers only after the final check. That check could not finish on the failed set, so 99 generators reported nothing. It should
+print each wrong answer at once.
 
 ## Earlier findings, followed up
 

@@ -32,8 +32,12 @@ One run each, on different machines, whose speeds differ. Latency is the highest
 | The same with the touched heap | | 615; 8 |
 | The same with all three JVM changes | | 752; 2,800, in the last 20 s |
 
-No JVM option helped.  The heap's growth is
-visible (on these machines a first touch costs 5 ms per MB), but it did not coincide with the errors.
+With the level "saturated", a heap that is touched at the start, and smaller inlining limits, four more runs at 40,000 ops/s had no error. The highest p99 was
+124, 160 and 185 ms with the [ahead-of-time cache](warm-up.md), and 338 ms without it. At 300 nodes and 2,000,000 ops/s, two joins of 30 caused none.
+
+No JVM option in the table helped alone.  The heap's growth is
+visible (on these machines a first touch costs 5 ms per MB), but it did not coincide with those errors. It did
+coincide with the last ones: at 48 + 6 nodes beside a drop, 680 requests failed in the 10 s in which the joiners' memory grew by 900 MB.
 
 Rejected without a trial:
 
@@ -56,5 +60,5 @@ The two changes were not measured separately. The join in the reproduction takes
 ## What remains
 
 Latency during a join is still several times normal. The old nodes contribute: at their first ring change they meet new branches, and
-recompile with up to 41% of their CPU time. Installing epochs is not the cause (2% of their CPU time), and compaction after dropped ranges takes 10 to 13%. Next: stored JIT
-profiles from a training run that includes a join, and a warm row cache on the joiner.
+recompile with up to 41% of their CPU time. Installing epochs is not the cause (2% of their CPU time), and compaction after dropped ranges takes 10 to 13%. Next: a warm row cache on the joiner,
+and a throttle for that compaction.

@@ -48,6 +48,8 @@ wrote 1.4 GB/s. Written bytes are the kernel's count, which every sync inflates.
   writer to each copy, so files are slower there, though still above the default throttle.
 - Next: send whole table files that lie within one range, without parsing them. That needs compaction to cut files at range boundaries.
 
+On separate machines, three sources sent 5.9 GB in ranges of 2.9 MB at 178 MB/s, with the joiner's machine 72% busy.
+
 ## Latency
 
 Three nodes of 2 cores with 200,000 players grow to six on one disk, under 6,000 uniform operations a second, with the default throttle.
