@@ -74,8 +74,8 @@ with and without the change. The backlog seems to need hundreds of coordinators.
 **Connections.** During the first join the median rose from 55 to 551, in step with the drivers' switch to the new ring. Next: close idle engine connections, as
 the control connections already are.
 
-**A gap in `bench`.** It prints its count of wrong answers only after the final check. That check could not finish on the failed set, so 99 generators reported nothing. It should
-print each wrong answer at once.
+**A gap in `bench`.** It prints its count of wrong answers only after the final check. That check could not finish on the failed set, so 99 generators reported nothing. It now logs
+the first 20 at once.
 
 ## Earlier findings, followed up
 
