@@ -73,3 +73,10 @@ converging. It now starts after 500 ms, since without it a stuck transaction ref
 
 Moving a command at its first conflict cost a third of the throughput with 200 traders on warm nodes (6,700 and 7,300 trades a second against
 10,300 and 10,900), because larger batches conflict more between coordinators. A command now waits for up to 50 ms first, which gave 10,600.
+
+## A replica that is catching up
+
+Three of 141 `verify` runs with ring changes still missed the 1% limit, all while JVMs were starting on saturated CPUs. In one, two replicas had just restarted. A replica
+that is catching up did not answer a request for rows, and under contention the coordinator asks exactly the replicas that it did not ask during the vote. Many
+links of a chain therefore waited a whole timeout. Such a replica now refuses, and the next is asked at once. In another run a node lost 29% of its messages, and a lost
+ping delayed each repetition by two inflated timeouts; pings are now repeated after 20 ms while a repetition waits for one.

@@ -373,6 +373,7 @@ public final class Engine implements Database {
         }
         if (refusal.ballot().isZero()) {
             coordinator.onRefusal(sender, refusal);
+            executor.onRefusal(sender, refusal);
         }
         resolver.onRefusal(refusal);
     }

@@ -44,6 +44,7 @@ final class Execution {
 
     private final boolean[] isReadingLocally;
     private final int[] triedMasks;
+    private final int[] refusedMasks;
 
     private @Nullable Commit commit;
 
@@ -70,6 +71,7 @@ final class Execution {
         this.inputs = new TokenRows[program.getTokens().length];
         this.isReadingLocally = new boolean[inputs.length];
         this.triedMasks = new int[inputs.length];
+        this.refusedMasks = new int[inputs.length];
     }
 
     Role getRole() {
@@ -244,6 +246,21 @@ final class Execution {
                             this::requestMissingRows);
         }
         retryCount++;
+    }
+
+    /** Asks another replica of {@code token} at once, unless all that are live have refused. */
+    void onRowsRefused(int nodeId, long token) {
+        int index = Arrays.binarySearch(program.getTokens(), token);
+        if (commit == null || index < 0 || inputs[index] != null) {
+            return;
+        }
+        Shards shards = context.getRing().getShards(context.getRing().getRange(token));
+        int refusedMask = refusedMasks[index] | shards.getBit(nodeId);
+        if (refusedMask != refusedMasks[index] && selectReader(token, shards, refusedMask) != 0) {
+            refusedMasks[index] = refusedMask;
+            triedMasks[index] = refusedMask;
+            requestRows(commit, index);
+        }
     }
 
     /** A large read can queue for longer than a timeout, and the next execution would queue behind the others again. */

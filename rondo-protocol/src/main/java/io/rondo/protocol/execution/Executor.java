@@ -3,8 +3,10 @@ package io.rondo.protocol.execution;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.execution.Execution.Role;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TxnState;
@@ -98,6 +100,13 @@ public final class Executor {
         Execution execution = executions.get(id);
         if (execution != null) {
             execution.onRowsTooLarge();
+        }
+    }
+
+    public void onRefusal(Address sender, Refusal refusal) {
+        Execution execution = executions.get(refusal.id());
+        if (execution != null && refusal.reason() == Refusal.Reason.NOT_READY) {
+            execution.onRowsRefused(sender.nodeId(), refusal.token());
         }
     }
 

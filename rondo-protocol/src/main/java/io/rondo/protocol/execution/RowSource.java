@@ -3,6 +3,7 @@ package io.rondo.protocol.execution;
 import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.ReadRows;
+import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.RowsTooLarge;
 import io.rondo.protocol.replica.DecisionSource;
@@ -17,6 +18,7 @@ import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
@@ -103,6 +105,15 @@ public final class RowSource {
                 sendRows(sender, request.id(), commandIndex, rows, true);
             } else {
                 decisions.sendDecision(sender, request.id(), request.tokens());
+                // Without this, each link of a chain of conflicts would wait a timeout for a replica that is catching
+                // up.
+                if (findReadableRange(request.token()) == null) {
+                    context.getOutbox()
+                            .send(
+                                    sender,
+                                    new Refusal(
+                                            request.id(), Ballot.ZERO, request.token(), Refusal.Reason.NOT_READY, 0));
+                }
             }
         });
     }

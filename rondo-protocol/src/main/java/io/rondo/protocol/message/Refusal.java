@@ -14,7 +14,7 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason, long v
         FENCED,
         /** The range has other replicas since the epoch {@code value}. */
         STALE_EPOCH,
-        /** The replica has not finished its restart handshake. */
+        /** The replica has not finished its restart handshake, or lacks the rows that {@link ReadRows} asks for. */
         NOT_READY,
         /** A command was derived from a schema version below the replica's schema fence. */
         STALE_SCHEMA,

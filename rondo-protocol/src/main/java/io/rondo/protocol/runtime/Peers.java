@@ -25,6 +25,7 @@ public final class Peers {
     private static final class Peer {
         final RequestWindow window;
         long unansweredSinceMicros = NEVER;
+        long lastPingMicros;
         long nextPingMicros;
         long lastPongMicros;
         long lastAnsweredPingMicros = Long.MIN_VALUE;
@@ -145,6 +146,10 @@ public final class Peers {
         if (nodeId == self.nodeId() || getPeer(nodeId).lastAnsweredPingMicros >= sentMicros) {
             return true;
         }
+        // A lost ping must not delay the repetition by an inflated timeout.
+        Peer peer = getPeer(nodeId);
+        peer.nextPingMicros =
+                Math.min(peer.nextPingMicros, peer.lastPingMicros + PING_INTERVAL_IN_TIMEOUTS * minTimeoutMicros);
         check(nodeId);
         return false;
     }
@@ -336,6 +341,7 @@ public final class Peers {
         if (nowMicros >= peer.nextPingMicros) {
             peer.nextPingMicros = nowMicros + PING_INTERVAL_IN_TIMEOUTS * peer.timeoutMicros;
             peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, nowMicros);
+            peer.lastPingMicros = nowMicros;
             peer.window.addPing(nowMicros);
             network.send(nodeId, Network.ROUTED, new Ping(self.loopIndex(), nowMicros));
         }

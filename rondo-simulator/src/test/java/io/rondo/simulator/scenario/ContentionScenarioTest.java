@@ -8,8 +8,10 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.cluster.Machine;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Chains of multi-token transactions advance far more slowly than writes arrive, so only batches can serve them. */
 class ContentionScenarioTest {
@@ -49,6 +53,29 @@ class ContentionScenarioTest {
             machine.setClockOffsetMicros(machine.getNumber() == 7 ? 300 * MILLISECOND : 0);
         };
         assertThat(runContendedWrites(8, 2, 4, fault)).allMatch(Operation::isSuccessful);
+    }
+
+    /** Each write has less simulated time than the minimum timeout. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void replicaThatIsCatchingUpCostsNoTimeout(int laggingNodeId) {
+        Scenario scenario = Scenario.withThreeReplicas(5);
+        scenario.crash(laggingNodeId);
+        scenario.awaitSuccess(scenario.append(4, TOKEN_A));
+        scenario.runFor(3 * SECOND);
+        scenario.block(ofType(CatchUpChunk.class));
+        scenario.restart(laggingNodeId);
+        scenario.runFor(SECOND);
+        scenario.awaitSuccess(scenario.append(4, TOKEN_A));
+        scenario.block(packet -> packet.payload() instanceof Rows rows && !rows.isExact());
+
+        for (int index = 0; index < 20; index++) {
+            Operation write = scenario.append(4, TOKEN_A, TOKEN_B);
+            scenario.runFor(1500);
+            assertThat(write.isSuccessful()).as("write %d", index).isTrue();
+            scenario.runFor(10 * MILLISECOND);
+        }
+        scenario.finish();
     }
 
     @Test
