@@ -36,5 +36,6 @@ versions are measured against it.
 - [The simulator](simulator.md)
 - [A joiner's load](slow-start.md)
 - [The rate of streaming to a joiner](streaming-rate.md)
+- [Cold JVMs](warm-up.md)
 - [Watermark exceptions](watermark-exceptions.md)
 - [The journal's layout and its way to the disk](write-ahead-log.md)

@@ -30,5 +30,20 @@ ZGC was the default for a few commits. Its heap is shared memory, which gets no 
 2 GB took over 10 s on a virtual machine. A restart has to be faster than that, and an untouched heap moved the page faults
 into requests. Shenandoah uses anonymous huge pages and compressed pointers. Its cost: Oracle's own JDK builds lack it.
 
-Only the first 2 GB of the heap are touched at the start; it grows to 4 GB within 20 s of peak load. [The hot path](hot-path.md)
-has the later changes to the collector's options.
+[The hot path](hot-path.md) has the later changes to the collector's options, and [cold JVMs](warm-up.md) the heap's size.
+
+## A second look
+
+One run each on warm clusters, with the inlining limits. Peaks are side by side with Shenandoah, unless marked; pauses and p99 are from a busier machine.
+
+| Collector | CPU µs/op, against Shenandoah's | Pauses at 110,000 ops/s (ms) | CAS p99 there (ms) |
+|---|---|---|---|
+| Shenandoah | | mostly under 1 | 11 |
+| G1, young generation of 256 MB, no aging | 41 against 48 | | |
+| G1, 128 MB, one aging | 42, against ZGC's 45 | 11 to 18 | 39 |
+| G1, 64 MB, no aging | 49 against 47 | 8 to 14 | 26 |
+| G1, pause goal of 5 ms | | 5 to 12 | fell behind |
+| Shenandoah, generational | 49 against 46 | | |
+
+G1 saves up to 14% of the CPU time, but copies the retained transactions in its pauses, so Shenandoah stays. It could win if applied transactions were kept in
+arrays of primitives. A wrong guess: that the collector's pacer causes the slow seconds. Its statistics showed no delay in 26 intervals, with the default slack or 90%.

@@ -149,16 +149,6 @@ blocker was one timeout old, which is normal on a busy token. It now takes three
 **The generator.** With a soft limit of 2 GB its collector ran without a break at 180,000 operations a second, and its first seconds
 are dominated by its own JIT compiler. `bin/benchmark` now gives it 8 GB.
 
-## Where the rest goes
-
-| Target | Profile | Next |
-|---|---|---|
-| 30 µs per operation | Socket calls 14%, the row writer 9%, barriers and eviction 5%, the journal 4%. The rest is flat, and so are the 8 KB that an operation allocates on three nodes. | Barrier replies that carry a digest of the applied transactions; fewer objects per transaction. |
-| CAS p99 of 10 ms at 70% | On uniform keys the p99 is 9 to 12 ms. With Zipf keys the busiest token has 8% of all operations, so the p99 is that token's: two rounds, and a wait for its predecessor. | Move client connections off the busiest loop. |
-| Request IDs at 70% of the peak | Looking up the absent outcome in RocksDB's memtables and Bloom filters takes 7%, at the coordinator and again at replicas that execute. | Let the row cache remember each token's highest outcome key. |
-| Restart in 5 s | With 1 GB of journal: 1.6 s to touch the heap, 1.2 s for classes and the scan, 2.7 s for the replay. JIT compilation takes over a quarter of the CPU time. | Skip the protocol records below the last checkpoint; a class archive. |
-| Values of 100 KB and more | Each value is journaled twice, in its command and in its row, so three nodes write 1 GB/s. | Let the row's record refer to the command's bytes. |
-
 ## The sum is no gain
 
 Each setting above won its comparison inside one cluster, but the finished commit is not faster than the release. Run at the same time on
@@ -166,3 +156,34 @@ Each setting above won its comparison inside one cluster, but the finished commi
 CAS alone was 23% slower than `baseline`, and warm-up took twice as long. Watermark exceptions, byte budgets and flow control entered the
 hot path in the same period: `Bound` has about 2% of the profile, and the advance check in `Waits` another 2%. Pinned loops may also suffer
 more from the JIT compiler and from a slow virtual CPU. None of this is established. Next: bisect `cas`, with both commits running at once.
+
+## Third pass: pinning was the loss
+
+Side by side, the throughput regression did not exist: CAS alone reached 120,000 and 127,000 ops/s, against `baseline`'s 115,000 and 121,000. The 23% came from
+runs at different times, on a commit that still lowered the row writer's priority. The slow warm-up was real ([cold JVMs](warm-up.md)), and so was a worse tail.
+One warm cluster switched settings every 3 s, in a closed loop:
+
+| Setting | CAS only: ops/s, median p99 (ms) | Main job |
+|---|---|---|
+| Not pinned | 97,800, 136 | 179,000, 79 |
+| Not pinned, no spacing | 105,300, 110 | 171,000, 89 |
+| Not pinned, syncs 2 ms apart | 99,700, 130 | 191,000, 69 |
+| Pinned | 95,600, 231 | 174,000, 120 |
+| Pinned, no spacing | 96,400, 179 | 203,000, 103 |
+
+The row writer takes almost half a core, and a pinned loop cannot leave the core that it lands on. So pinning and the thread priorities are deleted; `7dc2a8e` has
+them. At 120,000 ops/s in an open loop, the median p99 was 16 ms unpinned, 16 pinned, 19 with a short slice for the journal thread, 17 with lower priorities as well, and 25
+without spacing, at 7% more CPU time. Spacing stays.
+
+`RangeState` now holds the values of its two bounds itself, and a vote skips the restart notices. Those loads were about 4% of the profile of CAS alone. The
+gain by itself was not measured, since it is below the noise.
+
+## Where the rest goes
+
+| Target | Profile | Next |
+|---|---|---|
+| 30 µs per operation, 20x Cassandra | Loops 80%, of which sockets 8 and barriers and eviction 7; the row writer 8%; the journal 5%. The rest is flat, and mostly cache misses. | Keep applied transactions in arrays of primitives. That shortens barriers, and could allow [G1](collector.md#a-second-look), which saves 14%. |
+| CAS alone at 30x | Barriers and eviction 12%, the memtable's skip list 10%. | The same; barrier replies that carry a digest. |
+| CAS p99 of 10 ms at 70%, and 4 ms at 20,000 ops/s | At 65% of peak the cores are 73% busy. A loop runs for 58% of the time and waits for a CPU for 20%; the journal thread waits as long as it runs. On a busy host the p99 was 29 ms outside collector cycles and 49 within. | Fewer wake-ups: sync on the loop's own core without a thread, and connections on the token's loop. |
+| 25 ms during a restart | With all clients on two nodes, 173,000 ops/s had a p99 of 105 ms before the fault, so little capacity was spare. | The CPU time above; throttle catch-up from the journal. |
+| Values of 100 KB and more | Each value is journaled twice, in its command and in its row. | Let the row's record refer to the command's bytes. |

@@ -68,3 +68,29 @@ pair alone was not measured.
 - **The gain over `baseline` is within the noise**: 234,000 and 250,000 against 209,000 to 285,000. Time allowed only two runs
   of `baseline`.
 - **Both runs of `restart` were cut off** by the measurement's own time limit before they reported latency.
+
+## Release 0.2.0
+
+Commit `75434fd`, with no steal time, one system at a time, three runs each.
+
+| Measure | Rondo | `baseline` | Cassandra |
+|---|---|---|---|
+| Peak, thousand ops/s | 247; 229; 240 | 221; 254; 263 | 18.1; 17.6; 16.8, and 26.4; 30.5; 30.7 with syncing off |
+| CPU per operation (µs) | 47; 51; 49 | 52; 45; 44 | 596; 622; 639 |
+| CAS only | 147; 144; 156 | 156; 197; 190 | 6.5; 7.3; 7.3 |
+| CAS p99 at 7,000 ops/s (ms) | 2.8; 2.5; 2.1 | | 82; 83; 70 |
+
+At `55a9c42`, CAS p99 at 70% of peak was 15 to 108 ms, and 2.6 s during a restart. A restart took 5.3 to 11.4 s, which included about 2 s of
+`rondo cluster restart` itself; the benchmark now counts from the start of the node's process. With 1 ms between zones, CAS took 3.0 / 7.3 / 10.9 ms.
+
+## The runs after that release
+
+- **Steal time spoiled the comparison with Cassandra**, and time allowed no repeat. `baseline` alternated with Rondo in it: 308,000, 188,000 and 78,000
+  ops/s at 0, 42 and 36% steal time, against 247,000, 147,000 and 164,000 at 0, 12 and 28%. The first pair looked like a loss of 20%. Three runs side by side
+  then showed a gain of 4 to 20%. Alternating is not enough on these hosts.
+- **A generator on the disk's interrupt CPU** had send lags of 0.8 to 2.5 s in seven side-by-side runs, whatever the server's options. We first blamed pinning.
+- **The first failure run used a peak from a slow minute** (146,000, later 214,000), and its "normal" p99 came minutes before its kills. We cannot tell
+  whether its ratios of 3.5 and 7 are the fault's or the host's. The second run, and a third at `6c409c9`, had ratios of 0.7 to 1.7 for kills. In the third, a
+  pause took `rondo-client`'s CAS p99 from 12 to 34 ms, with a maximum of 103 ms. Next: measure "normal" in the seconds before each fault.
+- **`batch:200` failed 72 of 8,300 requests** on a cluster that had just written gigabytes of large values. On a new cluster none failed, but a node's row backlog reached
+  30 MB, and a loop holds its writers at 32 MB. We suspect that hold, during a compaction, and have not shown it.
