@@ -76,7 +76,7 @@ Moving a command at its first conflict cost a third of the throughput with 200 t
 
 ## A replica that is catching up
 
-Three of 141 `verify` runs with ring changes still missed the 1% limit, all while JVMs were starting on saturated CPUs. In one, two replicas had just restarted. A replica
+Four of 141 `verify` runs with ring changes still missed the 1% limit, on saturated CPUs. In one, two replicas had just restarted. A replica
 that is catching up did not answer a request for rows, and under contention the coordinator asks exactly the replicas that it did not ask during the vote. Many
 links of a chain therefore waited a whole timeout. Such a replica now refuses, and the next is asked at once. In another run a node lost 29% of its messages, and a lost
 ping delayed each repetition by two inflated timeouts; pings are now repeated after 20 ms while a repetition waits for one.

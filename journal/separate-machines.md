@@ -112,5 +112,18 @@ In the six histories that were read, timeouts gather in the 3 to 5 s after sever
 one cluster on a machine, 102 new seeds of `ring` and `ring-outage` passed, and so did `ring` 110 six times. That points to cold JVMs on
 saturated CPUs, as with the joiners above; it does not make those runs pass.
 
+After the changes in [contention](contention.md#queues-that-converge) and [flow control](overload.md#repetitions-and-futile-attempts), and with the ahead-of-time cache,
+330 runs with two clusters on a machine gave:
+
+| Commit | Runs, with the share of unanswered requests |
+|---|---|
+| `7601073` | `ring` 110 (1.9%); `ring-outage` 10 (7.7%), 109 (1.5%) and 117 (1.1%) |
+| `82a6ace` | `rejoin` 10 (7.0%); `ring` 10 (1.9%) and 110 (3.0%); `ring-outage` 10 (5.2%) |
+
+So the failure rate at this density did not fall, although the scenarios without ring changes or rejoins no longer fail. The fix between the two commits is real, and did not change the
+count. Seven of the eight failures were on two of the 17 machines, one of them the slowest; those machines also had the same seeds both times. The same scenarios and seeds, but for the two of seed 22, then ran once with one
+cluster on a machine, and all 328 passed. A profile of three nodes after a restart was flat: a third event loops, a quarter JIT compiler, a quarter start-up code. Each fault and each poll
+of the ring also starts a JVM for the command line. Next: profile a range move on a warm, saturated node.
+
 At `7e1455a`, 160 more runs without ring changes had two failures, both on one machine, which was the slowest of the ten in the static simulator campaign. We released the
 machines before fetching the histories, so only the summaries remain.
