@@ -102,3 +102,9 @@ or it is committed and no surviving replica can produce the buyer's rows.
 An earlier run had 49,000 errors of unrecorded cause. Now all decrements are served, with a p99 of 0.8 s. At 31,000 purchases a
 second, 50,000 clients would wait 1.6 s. A request that has not started after 1 s gets `Overloaded`, which is definite, and on 3 nodes nothing times out.
 On 12 cold nodes of one core and a busy machine, 0.5% of the purchases timed out in the driver. That was not diagnosed.
+
+## Twelve nodes after the changes to contention
+
+`82a6ace` and then release 0.2.0 on an idle machine, one run each after the same 54 s of other drops: 90,900 against 67,000 decrements a second, and 20,800 against
+16,100 purchases. Only the former had the ahead-of-time cache. Both are below the 104,000 and 22,900 of an earlier day. Beside other work, `82a6ace` reached 75,500 and 17,700. The stall after
+a buyer's range fails was 169 and 192 ms there, against 65 and 48 earlier on an idle machine; the delay of 30 ms before abandoning is part of that.
