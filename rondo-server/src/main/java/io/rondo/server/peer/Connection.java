@@ -1,7 +1,9 @@
 package io.rondo.server.peer;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
@@ -28,6 +30,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Channel channel;
     private final CompletableFuture<Handshake> peerHandshake = new CompletableFuture<>();
     private @Nullable Consumer<ByteBuf> frameReader;
+    private boolean isIdle;
 
     /** Appends the handlers to the pipeline of {@code channel}. Call on its event loop. */
     Connection(Channel channel) {
@@ -60,11 +63,24 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Sends or drops {@code frame}, and releases it. */
     void send(ByteBuf frame) {
+        isIdle = false;
         if (channel.isWritable()) {
             var _ = channel.writeAndFlush(frame, channel.voidPromise());
         } else {
             frame.release();
         }
+    }
+
+    /** Returns whether no frame was sent or received since the previous call. */
+    boolean pollIdle() {
+        boolean wasIdle = isIdle;
+        isIdle = true;
+        return wasIdle;
+    }
+
+    /** Closes the channel once the socket has taken all frames. */
+    void closeAfterFlush() {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
 
     void close() {
@@ -73,6 +89,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf payload) {
+        isIdle = false;
         if (frameReader != null) {
             frameReader.accept(payload);
         } else if (!peerHandshake.isDone()) {

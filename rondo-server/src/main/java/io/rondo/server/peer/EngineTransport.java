@@ -12,7 +12,11 @@ import io.rondo.server.peer.Handshake.Status;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * connection for both directions where the loop counts allow it, so that TCP acknowledgements travel with replies. A
  * frame holds the sender's durable journal offset and schema fence, then each message after its destination loop.
  * Confined to its loop.
+ *
+ * <p>An idle connection ends with a frame without messages in each direction. The node that opened it sends the first.
+ * The acceptor answers and sends nothing more, so the opener can close it without losing a message. Release 0.3.0
+ * ignores such a frame, and its connections stay in use.
  */
 public final class EngineTransport implements Network {
     /** The engines of this node. Called on the transport's loop. */
@@ -31,6 +39,9 @@ public final class EngineTransport implements Network {
         void onPeerUnreachable(int nodeId, int loopIndex);
     }
 
+    private static final long IDLE_TIMEOUT_SECONDS = 30;
+    private static final int FRAME_PREFIX_BYTES = 2 * Long.BYTES;
+
     private final EventLoop loop;
     private final int loopIndex;
     private final LocalMember member;
@@ -39,6 +50,7 @@ public final class EngineTransport implements Network {
     private final Receiver receiver;
     private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
     private final Map<Connection, Handshake> connections = new HashMap<>();
+    private final Set<Connection> outboundConnections = new HashSet<>();
     private ClusterState state;
 
     public EngineTransport(
@@ -56,6 +68,9 @@ public final class EngineTransport implements Network {
         this.handshaker = handshaker;
         this.receiver = receiver;
         this.state = state;
+        var _ = loop.getIo()
+                .scheduleWithFixedDelay(
+                        this::closeIdleConnections, IDLE_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     @Override
@@ -95,13 +110,26 @@ public final class EngineTransport implements Network {
         });
     }
 
+    /** Starts to close each connection that this loop opened and that has carried nothing since the previous call. */
+    void closeIdleConnections() {
+        for (Connection connection : List.copyOf(outboundConnections)) {
+            if (connection.pollIdle()) {
+                sendClosingFrame(connection);
+            }
+        }
+    }
+
+    int getConnectionCount() {
+        return connections.size();
+    }
+
     private void register(Connection connection, Handshake handshake, boolean isPreferred) {
         int nodeId = handshake.nodeId();
         // A machine that lost power left these half open.
         closeConnections(other -> other.nodeId() == nodeId && other.incarnation() < handshake.incarnation());
         connections.put(connection, handshake);
         connection.addCloseListener(() -> connections.remove(connection));
-        connection.setFrameReader(payload -> readFrame(handshake, payload));
+        connection.setFrameReader(payload -> readFrame(connection, handshake, payload));
         Peer peer = findPeer(nodeId);
         if (peer != null
                 && handshake.loopIndex() == loopIndex % handshake.loopCount()
@@ -118,13 +146,39 @@ public final class EngineTransport implements Network {
                 .forEach(Connection::close);
     }
 
-    private void readFrame(Handshake sender, ByteBuf payload) {
+    private void readFrame(Connection connection, Handshake sender, ByteBuf payload) {
         handshaker.recordProgress(sender, payload.readLong());
         member.schemaFence().recordPeerVersion(payload.readLong());
+        if (!payload.isReadable()) {
+            handleClosingFrame(connection, sender.nodeId());
+        }
         while (payload.isReadable()) {
             int destinationLoopIndex = payload.readByte();
             receiver.deliver(sender.nodeId(), sender.loopIndex(), destinationLoopIndex, MessageCodec.decode(payload));
         }
+    }
+
+    private void handleClosingFrame(Connection connection, int nodeId) {
+        Peer peer = peers.get(nodeId);
+        if (peer != null) {
+            peer.link.detach(connection);
+        }
+        if (outboundConnections.contains(connection)) {
+            connection.closeAfterFlush();
+        } else {
+            sendClosingFrame(connection);
+        }
+    }
+
+    private void sendClosingFrame(Connection connection) {
+        ByteBuf frame = FrameCodec.startFrame(FRAME_PREFIX_BYTES).writeZero(FRAME_PREFIX_BYTES);
+        setFramePrefix(frame, FrameCodec.HEADER_BYTES);
+        connection.send(FrameCodec.finishFrame(frame));
+    }
+
+    private void setFramePrefix(ByteBuf frame, int index) {
+        frame.setLong(index, member.durableOffset().getAsLong());
+        frame.setLong(index + Long.BYTES, member.schemaFence().getVersion());
     }
 
     private @Nullable Peer findPeer(int nodeId) {
@@ -158,19 +212,20 @@ public final class EngineTransport implements Network {
             if (handshaker.validateHandshake(answer) != Status.READY || peers.get(nodeId) != this) {
                 return false;
             }
+            outboundConnections.add(connection);
+            connection.addCloseListener(() -> outboundConnections.remove(connection));
             register(connection, answer, member.nodeId() < nodeId);
             return true;
         }
 
         @Override
         public int getFramePrefixBytes() {
-            return 2 * Long.BYTES;
+            return FRAME_PREFIX_BYTES;
         }
 
         @Override
         public void writeFramePrefix(ByteBuf frame, int index) {
-            frame.setLong(index, member.durableOffset().getAsLong());
-            frame.setLong(index + Long.BYTES, member.schemaFence().getVersion());
+            setFramePrefix(frame, index);
         }
 
         @Override

@@ -99,6 +99,14 @@ final class Link {
         sendAwaitingFrames();
     }
 
+    /** Stops sending through {@code oldConnection}, whose end is then no failure. The next message connects again. */
+    void detach(Connection oldConnection) {
+        if (connection == oldConnection) {
+            flush();
+            connection = null;
+        }
+    }
+
     void close() {
         Connection closing = connection;
         connection = null;

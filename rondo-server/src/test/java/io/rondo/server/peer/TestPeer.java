@@ -103,6 +103,22 @@ final class TestPeer implements EngineTransport.Receiver {
                 () -> messages.forEach(message -> transports.get(loopIndex).send(nodeId, Network.ROUTED, message)));
     }
 
+    /** Runs {@code checkCount} checks for idle connections on loop 0, and sends {@code messages} in the same iteration. */
+    void checkIdleAndSend(int checkCount, int nodeId, List<? extends Message> messages) {
+        runOn(loops.getFirst(), () -> {
+            for (int check = 0; check < checkCount; check++) {
+                transports.getFirst().closeIdleConnections();
+            }
+            messages.forEach(message -> transports.getFirst().send(nodeId, Network.ROUTED, message));
+        });
+    }
+
+    int getConnectionCount(int loopIndex) {
+        return loops.get(loopIndex)
+                .supply(transports.get(loopIndex)::getConnectionCount)
+                .join();
+    }
+
     void sendControl(Address destination, byte[] message) {
         runOn(controlLoop, () -> controlTransport.send(destination, message));
     }

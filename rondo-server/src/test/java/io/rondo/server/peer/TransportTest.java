@@ -23,6 +23,7 @@ import io.rondo.server.disk.Progress;
 import io.rondo.server.peer.TestPeer.Delivery;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -105,6 +106,45 @@ class TransportTest {
         second.stop();
 
         await().until(() -> first.unreachableNodeIds.contains(2));
+    }
+
+    @Test
+    void closesIdleConnectionOnBothNodesAndReconnectsOnDemand() {
+        joinBoth();
+        first.send(0, 2, List.of(PING));
+        await().until(() -> second.deliveries.size() == 1);
+
+        first.checkIdleAndSend(2, 2, List.of());
+
+        await().until(() -> first.getConnectionCount(0) == 0 && second.getConnectionCount(0) == 0);
+        second.send(0, 1, List.of(PING));
+        await().until(() -> first.deliveries.size() == 1);
+        assertThat(first.unreachableNodeIds).isEmpty();
+        assertThat(second.unreachableNodeIds).isEmpty();
+    }
+
+    @Test
+    void keepsConnectionThatCarriesMessagesBetweenIdleChecks() {
+        joinBoth();
+        for (int round = 0; round < 4; round++) {
+            first.checkIdleAndSend(1, 2, List.of(PING));
+            await().until(() -> second.deliveries.poll() != null);
+            assertThat(first.getConnectionCount(0)).isOne();
+        }
+    }
+
+    @Test
+    void deliversMessagesSentWhileAnIdleConnectionCloses() {
+        joinBoth();
+        for (int round = 1; round <= 200; round++) {
+            first.checkIdleAndSend(2, 2, List.of(PING));
+            second.checkIdleAndSend(2, 1, List.of(PING));
+            int expectedCount = round;
+            await().pollInterval(Duration.ofMillis(1))
+                    .until(() -> first.deliveries.size() == expectedCount && second.deliveries.size() == expectedCount);
+        }
+        assertThat(first.unreachableNodeIds).isEmpty();
+        assertThat(second.unreachableNodeIds).isEmpty();
     }
 
     @Test
