@@ -36,7 +36,7 @@ final class ClusterClock {
     CompletionStage<Boolean> synchronize() {
         Set<String> zones = new HashSet<>();
         List<CompletableFuture<Optional<Long>>> samples = session.getMetadata().getNodes().values().stream()
-                .filter(node -> NodeSelector.isConnected(node) && zones.add(String.valueOf(node.getRack())))
+                .filter(node -> Coordinators.isConnected(session, node) && zones.add(String.valueOf(node.getRack())))
                 .map(this::sampleOffsetMillis)
                 .toList();
         return CompletableFuture.allOf(samples.toArray(CompletableFuture[]::new))

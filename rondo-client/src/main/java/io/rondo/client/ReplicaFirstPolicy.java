@@ -8,16 +8,14 @@ import com.datastax.oss.driver.internal.core.loadbalancing.DefaultLoadBalancingP
 import com.datastax.oss.driver.internal.core.util.collection.CompositeQueryPlan;
 import com.datastax.oss.driver.internal.core.util.collection.LazyQueryPlan;
 import com.datastax.oss.driver.internal.core.util.collection.SimpleQueryPlan;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A load balancing policy for the driver whose cost does not grow with the cluster. The default policy visits every node
- * for every request. This one lists the other nodes only after all replicas have failed.
+ * for every request, and retries a refused one on all of them. This one tries only the {@link Coordinators}.
  */
 public final class ReplicaFirstPolicy extends DefaultLoadBalancingPolicy {
     /** Called by the driver, if {@code basic.load-balancing-policy.class} names this class. */
@@ -27,21 +25,25 @@ public final class ReplicaFirstPolicy extends DefaultLoadBalancingPolicy {
 
     @Override
     public Queue<Node> newQueryPlan(@Nullable Request request, @Nullable Session session) {
-        List<Node> replicas = new ArrayList<>(getReplicas(request, session));
-        replicas.removeIf(node -> !NodeSelector.isConnected(node));
-        if (session == null || replicas.isEmpty()) {
+        if (request == null || session == null) {
             return super.newQueryPlan(request, session);
         }
+        List<Node> nodes = Coordinators.select(session, request);
         // The less busy of two random replicas goes first, so a slow one gets fewer requests.
-        Collections.shuffle(replicas, ThreadLocalRandom.current());
-        if (replicas.size() > 1 && getInFlight(replicas.get(0), session) > getInFlight(replicas.get(1), session)) {
-            Collections.swap(replicas, 0, 1);
+        if (nodes.size() > 1
+                && getInFlight(nodes.get(0), session) > getInFlight(nodes.get(1), session)
+                && getReplicas(request, session).contains(nodes.get(1))) {
+            Collections.swap(nodes, 0, 1);
         }
-        return new CompositeQueryPlan(new SimpleQueryPlan(replicas.toArray()), new LazyQueryPlan() {
+        // The second selection finds other nodes if those of the first have disconnected meanwhile.
+        return new CompositeQueryPlan(new SimpleQueryPlan(nodes.toArray()), new LazyQueryPlan() {
             @Override
             protected Object[] computeNodes() {
-                return ReplicaFirstPolicy.super.newQueryPlan(request, session).stream()
-                        .filter(node -> !replicas.contains(node))
+                if (nodes.stream().allMatch(node -> Coordinators.isConnected(session, node))) {
+                    return new Object[0];
+                }
+                return Coordinators.select(session, request).stream()
+                        .filter(node -> !nodes.contains(node))
                         .toArray();
             }
         });

@@ -4,6 +4,9 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.ProtocolVersion;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.config.ProgrammaticDriverConfigLoaderBuilder;
+import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
+import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.type.codec.TypeCodecs;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
 import com.datastax.oss.driver.internal.core.protocol.ByteBufPrimitiveCodec;
@@ -45,10 +48,10 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** Three nodes on loopback that connect a real driver and pass every application request to a test's handler. */
+/** Nodes on loopback that connect a real driver and pass every application request to a test's handler. */
 final class FakeCluster implements AutoCloseable {
-    private static final int NODE_COUNT = 3;
     private static final FrameCodec<ByteBuf> CODEC =
             FrameCodec.defaultServer(new ByteBufPrimitiveCodec(ByteBufAllocator.DEFAULT), Compressor.none());
 
@@ -83,14 +86,20 @@ final class FakeCluster implements AutoCloseable {
     }
 
     final List<Request> requests = new CopyOnWriteArrayList<>();
-    final long[] clockOffsetsMillis = new long[NODE_COUNT];
+    final long[] clockOffsetsMillis;
     volatile Consumer<Request> handler = request -> {};
 
     private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final List<InetSocketAddress> addresses = new CopyOnWriteArrayList<>();
 
     FakeCluster() {
-        for (int index = 0; index < NODE_COUNT; index++) {
+        this(3);
+    }
+
+    /** Each node has one token, its index. */
+    FakeCluster(int nodeCount) {
+        clockOffsetsMillis = new long[nodeCount];
+        for (int index = 0; index < nodeCount; index++) {
             addresses.add(listen(index));
         }
     }
@@ -98,9 +107,12 @@ final class FakeCluster implements AutoCloseable {
     static Message createRows(List<List<Cell>> rows, ByteBuffer pagingState) {
         List<ColumnSpec> columns = new ArrayList<>();
         for (Cell cell : rows.get(0)) {
-            RawType type = cell.type() == DataType.SET
-                    ? new RawType.RawSet(RawType.PRIMITIVES.get(DataType.VARCHAR))
-                    : RawType.PRIMITIVES.get(cell.type());
+            RawType text = RawType.PRIMITIVES.get(DataType.VARCHAR);
+            RawType type = switch (cell.type()) {
+                case DataType.SET -> new RawType.RawSet(text);
+                case DataType.MAP -> new RawType.RawMap(text, text);
+                default -> RawType.PRIMITIVES.get(cell.type());
+            };
             columns.add(new ColumnSpec("test", "test", cell.column(), columns.size(), type));
         }
         Queue<List<ByteBuffer>> data = new ArrayDeque<>();
@@ -112,13 +124,21 @@ final class FakeCluster implements AutoCloseable {
         return createRows(List.of(List.of(cells)), null);
     }
 
+    int getIndex(Node node) {
+        return addresses.indexOf(node.getEndPoint().resolve());
+    }
+
     CqlSession connect() {
+        return connect(DriverConfigLoader.programmaticBuilder(), Set.of());
+    }
+
+    CqlSession connect(ProgrammaticDriverConfigLoaderBuilder config, Set<Integer> ignoredIndexes) {
         return CqlSession.builder()
                 .addContactPoint(addresses.get(0))
                 .withLocalDatacenter("dc1")
-                .withConfigLoader(DriverConfigLoader.programmaticBuilder()
-                        .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
-                        .withBoolean(DefaultDriverOption.METADATA_SCHEMA_ENABLED, false)
+                .withNodeDistanceEvaluator(
+                        (node, datacenter) -> ignoredIndexes.contains(getIndex(node)) ? NodeDistance.IGNORED : null)
+                .withConfigLoader(config.withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
                         .withInt(DefaultDriverOption.NETTY_IO_SIZE, 1)
                         .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
                         .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0)
@@ -159,11 +179,31 @@ final class FakeCluster implements AutoCloseable {
         } else if (query.query.contains("system.local")) {
             request.reply(createRows(List.of(describeNode(request.nodeIndex(), "rpc")), null));
         } else if (query.query.contains("system.peers")) {
-            request.reply(createRows(List.of(describeNode(1, "native"), describeNode(2, "native")), null));
+            request.reply(createRows(
+                    IntStream.range(1, addresses.size())
+                            .mapToObj(index -> describeNode(index, "native"))
+                            .toList(),
+                    null));
+        } else if (query.query.contains("system_schema.keyspaces")) {
+            request.reply(describeKeyspace());
+        } else if (query.query.contains("_schema.")) {
+            request.reply(new DefaultRows(new RowsMetadata(List.of(), null, null, null), new ArrayDeque<>()));
         } else {
             requests.add(request);
             handler.accept(request);
         }
+    }
+
+    private static Message describeKeyspace() {
+        Map<String, String> replication =
+                Map.of("class", "org.apache.cassandra.locator.SimpleStrategy", "replication_factor", "3");
+        return createRow(
+                Cell.ofText("keyspace_name", "test"),
+                new Cell("durable_writes", DataType.BOOLEAN, TypeCodecs.BOOLEAN.encode(true, ProtocolVersion.V4)),
+                new Cell(
+                        "replication",
+                        DataType.MAP,
+                        TypeCodecs.mapOf(TypeCodecs.TEXT, TypeCodecs.TEXT).encode(replication, ProtocolVersion.V4)));
     }
 
     /** Returns a row of system.local, whose address columns start with "rpc", or of system.peers_v2 ("native"). */

@@ -1,0 +1,120 @@
+package io.rondo.client;
+
+import com.datastax.oss.driver.api.core.CqlIdentifier;
+import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.metadata.NodeState;
+import com.datastax.oss.driver.api.core.metadata.TokenMap;
+import com.datastax.oss.driver.api.core.metadata.token.Token;
+import com.datastax.oss.driver.api.core.metadata.token.TokenRange;
+import com.datastax.oss.driver.api.core.session.Request;
+import com.datastax.oss.driver.api.core.session.Session;
+import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
+import com.datastax.oss.driver.internal.core.pool.ChannelPool;
+import com.datastax.oss.driver.internal.core.session.DefaultSession;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The few nodes that may coordinate one request. A non-replica only forwards to the replicas, so a retry through it
+ * multiplies their load. It is therefore listed only if fewer than two replicas are connected.
+ */
+final class Coordinators {
+    private static final int MIN_REPLICA_COUNT = 2;
+    private static final int MAX_COUNT = 3;
+    private static final int MAX_SUCCESSOR_COUNT = 6;
+
+    private final Session session;
+    private final List<Node> nodes = new ArrayList<>(MAX_COUNT + 1);
+
+    private Coordinators(Session session) {
+        this.session = session;
+    }
+
+    /** Returns a new list of at most three connected nodes, which starts with the replicas in random order. */
+    static List<Node> select(Session session, Request request) {
+        CqlIdentifier keyspace = request.getRoutingKeyspace() != null
+                ? request.getRoutingKeyspace()
+                : session.getKeyspace().orElse(null);
+        TokenMap tokenMap = session.getMetadata().getTokenMap().orElse(null);
+        Token token = findToken(session, request);
+        Coordinators coordinators = new Coordinators(session);
+        if (keyspace != null && tokenMap != null && token != null) {
+            Set<Node> replicas = tokenMap.getReplicas(keyspace, token);
+            coordinators.addNodes(replicas);
+            if (coordinators.nodes.size() >= MIN_REPLICA_COUNT) {
+                return coordinators.nodes;
+            }
+            // The retries for a range whose replicas are down must not all go to the same nodes.
+            if (replicas.stream().noneMatch(node -> node.getState() == NodeState.DOWN)) {
+                coordinators.addSuccessors(tokenMap, keyspace, token);
+            }
+        }
+        coordinators.addNodes(session.getMetadata().getNodes().values());
+        return coordinators.nodes;
+    }
+
+    /** A new node has open connections before its pool takes requests, so this asks the pool if it is accessible. */
+    static boolean isConnected(Session session, Node node) {
+        if (session instanceof DefaultSession defaultSession) {
+            ChannelPool pool = defaultSession.getPools().get(node);
+            return pool != null && pool.size() > 0;
+        }
+        return node.getOpenConnections() > 0 && node.getDistance() != NodeDistance.IGNORED;
+    }
+
+    /** Returns the token of the request's routing key, or null if the driver cannot compute it. */
+    static @Nullable Token findToken(Session session, Request request) {
+        if (request.getRoutingToken() != null) {
+            return request.getRoutingToken();
+        }
+        ByteBuffer routingKey = request.getRoutingKey();
+        TokenMap tokenMap = session.getMetadata().getTokenMap().orElse(null);
+        return routingKey == null || tokenMap == null ? null : tokenMap.newToken(routingKey);
+    }
+
+    /**
+     * Adds the replicas of the ring intervals after {@code token}. While the driver is still connecting to joiners, these
+     * are the token's previous replicas. They hold its range or are connected to the nodes that do, whereas random nodes
+     * would each open connections to them.
+     */
+    private void addSuccessors(TokenMap tokenMap, CqlIdentifier keyspace, Token token) {
+        int replicaCount = nodes.size();
+        Token current = token;
+        for (int step = 0; step < MAX_SUCCESSOR_COUNT && nodes.size() < MAX_COUNT; step++) {
+            current = getNextIntervalStart(tokenMap, keyspace, current);
+            addNodes(tokenMap.getReplicas(keyspace, current));
+        }
+        Collections.shuffle(nodes.subList(replicaCount, nodes.size()), ThreadLocalRandom.current());
+    }
+
+    /** Returns {@code token} itself if it has no replica. */
+    private static Token getNextIntervalStart(TokenMap tokenMap, CqlIdentifier keyspace, Token token) {
+        for (Node replica : tokenMap.getReplicas(keyspace, token)) {
+            for (TokenRange interval : tokenMap.getTokenRanges(replica)) {
+                if (interval.contains(token) && interval.getEnd() instanceof Murmur3Token end) {
+                    return new Murmur3Token(end.getValue() + 1);
+                }
+            }
+        }
+        return token;
+    }
+
+    /** Draws from {@code candidates} without replacement until the list is full. */
+    private void addNodes(Collection<Node> candidates) {
+        List<Node> remaining = new ArrayList<>(candidates);
+        while (nodes.size() < MAX_COUNT && !remaining.isEmpty()) {
+            Collections.swap(remaining, ThreadLocalRandom.current().nextInt(remaining.size()), remaining.size() - 1);
+            Node node = remaining.remove(remaining.size() - 1);
+            if (isConnected(session, node) && !nodes.contains(node)) {
+                nodes.add(node);
+            }
+        }
+    }
+}

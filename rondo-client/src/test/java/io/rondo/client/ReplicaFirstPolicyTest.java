@@ -1,0 +1,65 @@
+package io.rondo.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ReplicaFirstPolicyTest {
+    private static final SimpleStatement UNROUTED_READ =
+            SimpleStatement.newInstance("SELECT").setIdempotent(true);
+
+    /** Its replicas are nodes 4, 5 and 6. */
+    private static final SimpleStatement READ =
+            UNROUTED_READ.setRoutingKeyspace("test").setRoutingToken(new Murmur3Token(4));
+
+    @Test
+    void refusedReadGoesOnlyToTheReplicas() {
+        assertThat(listAttempts(READ, Set.of())).containsExactlyInAnyOrder(4, 5, 6);
+    }
+
+    @Test
+    void noNonReplicaReplacesOneDisconnectedReplica() {
+        assertThat(listAttempts(READ, Set.of(5))).containsExactlyInAnyOrder(4, 6);
+    }
+
+    @Test
+    void twoNonReplicasFollowTheOnlyConnectedReplica() {
+        assertThat(listAttempts(READ, Set.of(4, 6))).startsWith(5).hasSize(3).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void successorsOnTheRingReplaceReplicasThatAreNotYetConnected() {
+        assertThat(listAttempts(READ, Set.of(4, 5, 6))).containsExactlyInAnyOrder(7, 8, 9);
+    }
+
+    @Test
+    void refusedReadWithoutRoutingKeyGoesToThreeNodes() {
+        assertThat(listAttempts(UNROUTED_READ, Set.of())).hasSize(3).doesNotHaveDuplicates();
+    }
+
+    /** Returns the indexes of the nodes that receive {@code statement} when all twelve refuse it. */
+    private static List<Integer> listAttempts(SimpleStatement statement, Set<Integer> disconnectedIndexes) {
+        try (FakeCluster cluster = new FakeCluster(12);
+                CqlSession session = cluster.connect(
+                        DriverConfigLoader.programmaticBuilder()
+                                .withClass(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, ReplicaFirstPolicy.class)
+                                .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, Duration.ofSeconds(30)),
+                        disconnectedIndexes)) {
+            cluster.handler = request -> request.reply(
+                    new com.datastax.oss.protocol.internal.response.Error(ErrorCode.OVERLOADED, "overloaded"));
+            assertThatThrownBy(() -> session.execute(statement)).isInstanceOf(AllNodesFailedException.class);
+            return cluster.requests.stream().map(FakeCluster.Request::nodeIndex).toList();
+        }
+    }
+}
