@@ -33,7 +33,7 @@ import picocli.CommandLine.Spec;
         description = "Generates load through the Apache Java driver and checks every answer.",
         sortOptions = false,
         abbreviateSynopsis = true,
-        footer = "%nThe exit code is 1 if an answer was wrong or no request succeeded.")
+        footer = "%nThe exit code is 1 if an answer was wrong, the final check is incomplete, or no request succeeded.")
 public final class BenchCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

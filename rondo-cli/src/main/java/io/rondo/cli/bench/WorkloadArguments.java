@@ -6,6 +6,7 @@ import io.rondo.workload.diorama.DioramaWorkload;
 import io.rondo.workload.diorama.Mix;
 import io.rondo.workload.load.DataOptions;
 import io.rondo.workload.load.Distribution;
+import io.rondo.workload.load.TokenShard;
 import io.rondo.workload.load.Workload;
 import io.rondo.workload.market.ClaimWorkload;
 import io.rondo.workload.market.StockWorkload;
@@ -23,7 +24,15 @@ import picocli.CommandLine.Option;
 final class WorkloadArguments {
     /** The options that only some workloads take. */
     static final Set<String> SPECIFIC_OPTIONS = Set.of(
-            "--players", "--distribution", "--mix", "--read-versions", "--shape", "--stock", "--shared", "--size");
+            "--players",
+            "--distribution",
+            "--mix",
+            "--read-versions",
+            "--token-shard",
+            "--shape",
+            "--stock",
+            "--shared",
+            "--size");
 
     enum Name {
         DIORAMA,
@@ -85,6 +94,12 @@ final class WorkloadArguments {
     @Option(names = "--read-versions", description = "diorama: read every wallet's version before the run.")
     private boolean readVersions;
 
+    @Option(
+            names = "--token-shard",
+            paramLabel = "INDEX/COUNT",
+            description = "diorama: use only the players in this one of COUNT equal parts of the token ring.")
+    private String tokenShard = "0/1";
+
     @Option(names = "--shape", paramLabel = "NAME", description = "drop: one of ${COMPLETION-CANDIDATES}.")
     private DropShape dropShape = DropShape.DECREMENT;
 
@@ -108,7 +123,7 @@ final class WorkloadArguments {
     /** Returns those of {@link #SPECIFIC_OPTIONS} that the chosen workload takes. */
     List<String> getSupportedOptions() {
         return switch (name) {
-            case DIORAMA -> List.of("--players", "--distribution", "--mix", "--read-versions");
+            case DIORAMA -> List.of("--players", "--distribution", "--mix", "--read-versions", "--token-shard");
             case TRADE -> List.of("--players", "--distribution");
             case DROP -> List.of("--players", "--distribution", "--shape", "--stock", "--shared");
             case UNPREPARED, BATCH, LARGE_VALUE, LARGE_PARTITION, PAGED, QUEUE -> List.of("--size");
@@ -129,7 +144,8 @@ final class WorkloadArguments {
                 keyspace, firstPlayer, requireNonNullElse(playerCount, isDiorama ? 1_000_000 : 100_000), !skipPreload);
         Distribution players = requireNonNullElse(distribution, isDiorama ? Distribution.ZIPF : Distribution.UNIFORM);
         return switch (name) {
-            case DIORAMA -> new DioramaWorkload(data, Mix.parse(mix), players, readVersions);
+            case DIORAMA ->
+                new DioramaWorkload(data, Mix.parse(mix), players, readVersions, TokenShard.parse(tokenShard));
             case TRADE -> new TradeWorkload(data, players);
             case DROP ->
                 dropShape == DropShape.CLAIM

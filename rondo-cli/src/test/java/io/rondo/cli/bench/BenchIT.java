@@ -3,18 +3,29 @@ package io.rondo.cli.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.rondo.cli.RondoCommand;
 import io.rondo.cli.TestCluster;
 import io.rondo.cli.TestCluster.CommandResult;
+import io.rondo.workload.load.BenchListener;
+import io.rondo.workload.load.Benchmark;
+import io.rondo.workload.load.ConnectionOptions;
+import io.rondo.workload.load.DataOptions;
+import io.rondo.workload.load.LoadOptions;
 import io.rondo.workload.report.BenchReport;
+import io.rondo.workload.report.LatencyHistograms;
+import io.rondo.workload.report.ReportFormatter;
+import io.rondo.workload.rows.RowShape;
+import io.rondo.workload.rows.RowWorkload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -92,6 +103,46 @@ class BenchIT {
     }
 
     @Test
+    void tokenShardsDivideThePlayersByToken() {
+        String options = "--keyspace shards --players 100 --token-shard ";
+        String query = "SELECT token(player) FROM shards.wallets";
+
+        parseReport(runBench(options + "0/2"));
+        List<Long> firstTokens =
+                session.execute(query).map(row -> row.getLong(0)).all();
+        parseReport(runBench(options + "1/2"));
+
+        assertThat(session.execute(query).map(row -> row.getLong(0)).all())
+                .hasSize(100)
+                .filteredOn(token -> token < 0)
+                .isEqualTo(firstTokens);
+    }
+
+    @Test
+    void failedFinalCheckIsReportedWithTheResults() {
+        BenchListener listener = new BenchListener() {
+            @Override
+            public void onSecond(BenchReport.Second second, LatencyHistograms histograms) {
+                if (second.index() == 1) {
+                    session.execute(
+                            SimpleStatement.newInstance("DROP KEYSPACE dropped").setTimeout(Duration.ofMinutes(1)));
+                }
+            }
+        };
+
+        BenchReport report = new Benchmark(
+                        ConnectionOptions.forHosts(List.of(cluster.getHost(1))),
+                        LoadOptions.openLoop(200, Duration.ZERO, Duration.ofSeconds(2)),
+                        new RowWorkload(new DataOptions("dropped", 0, 2, true), RowShape.UNPREPARED, 20),
+                        listener)
+                .run();
+
+        assertThat(report.isCorrect()).isFalse();
+        assertThat(report.total().successCount()).isPositive();
+        assertThat(ReportFormatter.formatReport(report)).contains("Wrong answers:  none", "Final check:    incomplete");
+    }
+
+    @Test
     void concurrentGeneratorsOnTheSameRowsReportNoViolation() {
         String options = "--keyspace shared --players 5 --duration ";
         parseReport(runBench(options + "0"));
@@ -131,6 +182,9 @@ class BenchIT {
             value = {
                 "--keyspace a\"b | keyspace must match",
                 "--players 1 | player count must be between",
+                "--token-shard 2/2 | shard index must be between",
+                "--token-shard 2 | must be INDEX/COUNT",
+                "--players 2 --token-shard 0/1000 | player count of the shard",
                 "--workload trade --mix cas | does not take --mix",
                 "--keyspace absent --skip-preload --players 2 | absent",
                 "--players 2 --non-replica | not a replica"

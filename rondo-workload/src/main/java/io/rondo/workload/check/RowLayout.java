@@ -1,14 +1,20 @@
 package io.rondo.workload.check;
 
 import java.nio.ByteBuffer;
+import java.util.function.IntToLongFunction;
 
 /**
- * A table whose partitions have consecutive keys and hold rows 0 to {@code rowsPerPartition - 1}, each with a
- * {@link Payload}. Partitions are identified by their index.
+ * A table whose partitions hold rows 0 to {@code rowsPerPartition - 1}, each with a
+ * {@link Payload}. Partitions are identified by their index, which {@code keys} maps to the partition key.
  */
-public record RowLayout(long firstKey, int partitionCount, int rowsPerPartition, int payloadBytes) {
+public record RowLayout(IntToLongFunction keys, int partitionCount, int rowsPerPartition, int payloadBytes) {
+    /** Creates a layout with consecutive keys. */
+    public RowLayout(long firstKey, int partitionCount, int rowsPerPartition, int payloadBytes) {
+        this(partition -> firstKey + partition, partitionCount, rowsPerPartition, payloadBytes);
+    }
+
     public long getKey(int partition) {
-        return firstKey + partition;
+        return keys.applyAsLong(partition);
     }
 
     public ByteBuffer encodePayload(Payload payload, int partition, int row) {

@@ -7,6 +7,7 @@ import io.rondo.workload.load.DataOptions;
 import io.rondo.workload.load.Operation;
 import io.rondo.workload.load.OperationType;
 import java.nio.ByteBuffer;
+import java.util.function.IntToLongFunction;
 
 /**
  * Builds the checked operations for one connection. CAS changes only wallets and plain writes change only items,
@@ -20,7 +21,7 @@ final class DioramaOperations {
     private static final OperationType WRITE = OperationType.write("write");
     private static final OperationType CAS = OperationType.conditionalWrite("cas");
 
-    private final long firstPlayer;
+    private final IntToLongFunction playerIds;
     private final WalletChecker wallets;
     private final RowChecker items;
     private final PreparedStatement selectWallet;
@@ -29,8 +30,13 @@ final class DioramaOperations {
     private final PreparedStatement updateItem;
     private final PreparedStatement updateWallet;
 
-    DioramaOperations(Connection connection, DataOptions data, WalletChecker wallets, RowChecker items) {
-        this.firstPlayer = data.firstPlayer();
+    DioramaOperations(
+            Connection connection,
+            DataOptions data,
+            IntToLongFunction playerIds,
+            WalletChecker wallets,
+            RowChecker items) {
+        this.playerIds = playerIds;
         this.wallets = wallets;
         this.items = items;
         selectWallet = connection.prepare(data, "SELECT version, payload FROM $keyspace.wallets WHERE player = ?");
@@ -50,26 +56,29 @@ final class DioramaOperations {
         long floor = wallets.getFloor(player);
         return Operation.of(
                 READ,
-                selectWallet.bind(firstPlayer + player),
+                selectWallet.bind(playerIds.applyAsLong(player)),
                 response -> wallets.checkRead(player, floor, response.rows()));
     }
 
     Operation readItem(int player, int item) {
         RowChecker.PendingRead read = items.beginRead(player, item, 1, false);
         return Operation.of(
-                READ, selectItem.bind(firstPlayer + player, item), response -> read.checkRows(response.rows()));
+                READ,
+                selectItem.bind(playerIds.applyAsLong(player), item),
+                response -> read.checkRows(response.rows()));
     }
 
     Operation readSlice(int player) {
         RowChecker.PendingRead read = items.beginRead(player, 0, ITEMS_PER_PLAYER, false);
-        return Operation.of(SLICE, selectSlice.bind(firstPlayer + player), response -> read.checkRows(response.rows()));
+        return Operation.of(
+                SLICE, selectSlice.bind(playerIds.applyAsLong(player)), response -> read.checkRows(response.rows()));
     }
 
     Operation writeItem(int player, int item) {
         RowChecker.PendingWrite write = items.beginWrite(player, item);
         return Operation.of(
                         WRITE,
-                        updateItem.bind(write.encodePayload(), firstPlayer + player, item),
+                        updateItem.bind(write.encodePayload(), playerIds.applyAsLong(player), item),
                         _ -> write.acknowledge())
                 .withErrorHandler(write::fail);
     }
@@ -80,7 +89,7 @@ final class DioramaOperations {
         ByteBuffer payload = wallets.encodeVersion(player, expectedVersion + 1);
         return Operation.of(
                 CAS,
-                updateWallet.bind(expectedVersion + 1, payload, firstPlayer + player, expectedVersion),
+                updateWallet.bind(expectedVersion + 1, payload, playerIds.applyAsLong(player), expectedVersion),
                 response -> wallets.checkCas(player, expectedVersion, response));
     }
 }

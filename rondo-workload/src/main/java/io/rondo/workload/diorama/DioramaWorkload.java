@@ -18,9 +18,10 @@ import io.rondo.workload.load.DataOptions;
 import io.rondo.workload.load.Distribution;
 import io.rondo.workload.load.FinishedWriters;
 import io.rondo.workload.load.Operation;
+import io.rondo.workload.load.Players;
+import io.rondo.workload.load.TokenShard;
 import io.rondo.workload.load.Workload;
 import java.util.SplittableRandom;
-import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Point reads, inventory slices, plain writes of items and CAS on wallets. It runs unchanged against Cassandra. */
 public final class DioramaWorkload implements Workload {
     private final DataOptions data;
+    private final Players players;
     private final Mix mix;
     private final Distribution distribution;
     private final boolean readVersions;
@@ -40,7 +42,7 @@ public final class DioramaWorkload implements Workload {
     private @Nullable RowChecker items;
 
     public DioramaWorkload(DataOptions data, Mix mix, Distribution distribution) {
-        this(data, mix, distribution, false);
+        this(data, mix, distribution, false, TokenShard.WHOLE_RING);
     }
 
     /**
@@ -48,16 +50,18 @@ public final class DioramaWorkload implements Workload {
      *
      * @param readVersions whether all wallets are read before the run; without that or a preload, the first CAS on a
      *     wallet that an earlier run changed is not applied
+     * @param shard restricts the preload and the run to the players whose tokens it contains
      */
-    public DioramaWorkload(DataOptions data, Mix mix, Distribution distribution, boolean readVersions) {
+    public DioramaWorkload(
+            DataOptions data, Mix mix, Distribution distribution, boolean readVersions, TokenShard shard) {
         this.data = data;
+        this.players = shard.selectPlayers(data);
         this.mix = mix;
         this.distribution = distribution;
         this.readVersions = readVersions;
-        int activePlayerCount = distribution.countActivePlayers(data.playerCount());
-        this.inventories =
-                new RowLayout(data.firstPlayer(), activePlayerCount, ITEMS_PER_PLAYER, Payload.ROW_PAYLOAD_BYTES);
-        this.wallets = new WalletChecker(data.firstPlayer(), activePlayerCount, writerId, violations);
+        int activePlayerCount = distribution.countActivePlayers(players.count());
+        this.inventories = new RowLayout(players.ids(), activePlayerCount, ITEMS_PER_PLAYER, Payload.ROW_PAYLOAD_BYTES);
+        this.wallets = new WalletChecker(players.ids(), activePlayerCount, writerId, violations);
     }
 
     @Override
@@ -75,20 +79,23 @@ public final class DioramaWorkload implements Workload {
                     "CREATE TABLE IF NOT EXISTS $keyspace.inventory (player bigint, item int, payload blob, "
                             + "PRIMARY KEY (player, item))",
                     FinishedWriters.CREATE_TABLE);
-            writers.preload(data.playerCount(), this::preparePreload);
+            writers.preload(players.count(), this::preparePreload);
         }
         items = new RowChecker(inventories, writerId, writers.readWriters(), violations);
         if (readVersions) {
-            runForEachPlayer(cluster, "read versions", DioramaOperations::readWallet);
+            cluster.runAll(
+                    "read versions",
+                    inventories.partitionCount(),
+                    connection -> prepareOperations(connection)::readWallet);
         }
     }
 
     @Override
     public Supplier<Operation> newOperationSource(Connection connection, SplittableRandom random) {
         DioramaOperations operations = prepareOperations(connection);
-        IntSupplier players = distribution.newSampler(data.playerCount(), random);
+        IntSupplier sampler = distribution.newSampler(players.count(), random);
         return () -> {
-            int player = players.getAsInt();
+            int player = sampler.getAsInt();
             int choice = random.nextInt(mix.getTotalWeight());
             if (choice < mix.read()) {
                 return random.nextBoolean()
@@ -106,22 +113,13 @@ public final class DioramaWorkload implements Workload {
 
     @Override
     public void checkFinalState(Cluster cluster) {
-        RowChecker itemChecker = requireNonNull(items);
-        runForEachPlayer(
-                cluster,
-                "check wallets",
-                (operations, player) -> wallets.isWritten(player) ? operations.readWallet(player) : null);
-        runForEachPlayer(cluster, "check inventories", (operations, player) -> {
-            int[] writtenItems = IntStream.range(0, ITEMS_PER_PLAYER)
-                    .filter(item -> itemChecker.isWritten(player, item))
-                    .toArray();
-            return switch (writtenItems.length) {
-                case 0 -> null;
-                case 1 -> operations.readItem(player, writtenItems[0]);
-                default -> operations.readSlice(player);
-            };
+        // One step for both tables, so that an unreadable wallet does not keep the inventories from being checked.
+        cluster.runAll("check wallets and inventories", 2 * inventories.partitionCount(), connection -> {
+            DioramaOperations operations = prepareOperations(connection);
+            return index ->
+                    index % 2 == 0 ? readWrittenWallet(operations, index / 2) : readWrittenItems(operations, index / 2);
         });
-        if (!itemChecker.hasUnknownWrites()) {
+        if (!requireNonNull(items).hasUnknownWrites()) {
             new FinishedWriters(cluster, data).addWriter(writerId);
         }
     }
@@ -149,14 +147,22 @@ public final class DioramaWorkload implements Workload {
     }
 
     private DioramaOperations prepareOperations(Connection connection) {
-        return new DioramaOperations(connection, data, wallets, requireNonNull(items));
+        return new DioramaOperations(connection, data, players.ids(), wallets, requireNonNull(items));
     }
 
-    private void runForEachPlayer(
-            Cluster cluster, String step, BiFunction<DioramaOperations, Integer, @Nullable Operation> factory) {
-        cluster.runAll(step, inventories.partitionCount(), connection -> {
-            DioramaOperations operations = prepareOperations(connection);
-            return player -> factory.apply(operations, player);
-        });
+    private @Nullable Operation readWrittenWallet(DioramaOperations operations, int player) {
+        return wallets.isWritten(player) ? operations.readWallet(player) : null;
+    }
+
+    private @Nullable Operation readWrittenItems(DioramaOperations operations, int player) {
+        RowChecker itemChecker = requireNonNull(items);
+        int[] writtenItems = IntStream.range(0, ITEMS_PER_PLAYER)
+                .filter(item -> itemChecker.isWritten(player, item))
+                .toArray();
+        return switch (writtenItems.length) {
+            case 0 -> null;
+            case 1 -> operations.readItem(player, writtenItems[0]);
+            default -> operations.readSlice(player);
+        };
     }
 }

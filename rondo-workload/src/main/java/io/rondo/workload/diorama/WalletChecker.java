@@ -9,19 +9,20 @@ import io.rondo.workload.check.Violations;
 import io.rondo.workload.load.Response;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /** Checks reads and CASes of wallets. Players are identified by their index. Thread-safe. */
 final class WalletChecker {
     /** The row number in a wallet's payload, distinct from every item number. */
     private static final int WALLET_ROW = -1;
 
-    private final long firstPlayer;
+    private final IntToLongFunction playerIds;
     private final long writerId;
     private final VersionChecker versions;
     private final Violations violations;
 
-    WalletChecker(long firstPlayer, int playerCount, long writerId, Violations violations) {
-        this.firstPlayer = firstPlayer;
+    WalletChecker(IntToLongFunction playerIds, int playerCount, long writerId, Violations violations) {
+        this.playerIds = playerIds;
         this.writerId = writerId;
         this.violations = violations;
         this.versions = new VersionChecker(playerCount, this::describeWallet, violations);
@@ -32,7 +33,7 @@ final class WalletChecker {
     }
 
     ByteBuffer encodeVersion(int player, long version) {
-        return encodePayload(new Payload(writerId, version), firstPlayer + player);
+        return encodePayload(new Payload(writerId, version), playerIds.applyAsLong(player));
     }
 
     long getFloor(int player) {
@@ -50,8 +51,8 @@ final class WalletChecker {
             return;
         }
         long version = rows.getFirst().getLong(0);
-        Payload payload =
-                Payload.decode(rows.getFirst().getBytesUnsafe(1), firstPlayer + player, WALLET_ROW, ROW_PAYLOAD_BYTES);
+        Payload payload = Payload.decode(
+                rows.getFirst().getBytesUnsafe(1), playerIds.applyAsLong(player), WALLET_ROW, ROW_PAYLOAD_BYTES);
         if (payload == null || payload.version() != version) {
             violations.add("The payload of " + describeWallet(player) + " was not written with version " + version);
             return;
@@ -76,6 +77,6 @@ final class WalletChecker {
     }
 
     private String describeWallet(int player) {
-        return "the wallet of player " + (firstPlayer + player);
+        return "the wallet of player " + playerIds.applyAsLong(player);
     }
 }

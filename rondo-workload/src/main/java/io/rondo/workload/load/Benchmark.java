@@ -1,5 +1,6 @@
 package io.rondo.workload.load;
 
+import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.internal.core.util.concurrent.CompletableFutures;
 import io.rondo.workload.report.BenchReport;
 import io.rondo.workload.report.LatencyHistograms;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a workload: set-up, warm-up, measurement and the final check. */
 public final class Benchmark {
@@ -41,7 +43,7 @@ public final class Benchmark {
         this.listener = listener;
     }
 
-    /** Blocks until the run has ended. Wrong answers and failed requests are in the report; other failures throw. */
+    /** Blocks until the run has ended. The report has wrong answers, failed requests and a failed final check. */
     public BenchReport run() {
         try (Cluster cluster = Cluster.connect(connectionOptions, loadOptions.sessionCount(), listener);
                 HttpClient http = HttpClient.newBuilder()
@@ -72,7 +74,7 @@ public final class Benchmark {
             workers.forEach(worker -> CompletableFutures.getUninterruptibly(worker.getCompletion()));
             double seconds = loadOptions.duration().toNanos() / 1e9;
 
-            workload.checkFinalState(cluster);
+            BenchReport.IncompleteCheck incompleteCheck = checkFinalState(cluster);
             BenchReport.OperationSummary total = Measurements.summarizeTotal(measurements, seconds);
             int serverCount = connectionOptions.serverPids().isEmpty()
                     ? nodes.size()
@@ -94,7 +96,20 @@ public final class Benchmark {
                     summarizeGenerator(after.generatorCpu().minus(before.generatorCpu()), total.successCount()),
                     workload.getViolations().getCount(),
                     workload.getViolations().getExamples(),
+                    incompleteCheck,
                     timeline);
+        }
+    }
+
+    /** Returns null if the check has read everything. */
+    private BenchReport.@Nullable IncompleteCheck checkFinalState(Cluster cluster) {
+        try {
+            workload.checkFinalState(cluster);
+            return null;
+        } catch (IncompleteStepException e) {
+            return new BenchReport.IncompleteCheck(e.getRemainingCount(), String.valueOf(e.getMessage()));
+        } catch (DriverException | IllegalStateException e) {
+            return new BenchReport.IncompleteCheck(null, String.valueOf(e.getMessage()));
         }
     }
 
@@ -105,10 +120,9 @@ public final class Benchmark {
             StallDetector stallDetector) {
         int count = connections.size();
         for (int index = 0; index < count; index++) {
-            Connection connection = connections.get(index);
             measurements.add(new Measurements(schedule, stallDetector));
             workers.add(new Worker(
-                    new Worker.Transport(connection.getEventLoop(), connection::send),
+                    connections.get(index).getTransport(),
                     sources.get(index),
                     schedule,
                     measurements.getLast(),

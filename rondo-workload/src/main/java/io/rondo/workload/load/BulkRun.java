@@ -7,114 +7,135 @@ import io.rondo.client.UnknownOutcomeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a fixed number of idempotent operations as fast as the cluster takes them, repeating those that fail. */
+/**
+ * Runs a fixed number of idempotent operations as fast as the cluster takes them. Those that fail are repeated after all
+ * others, so that an unavailable range does not occupy every client.
+ */
 final class BulkRun {
     private static final int CONCURRENCY = 256;
     private static final long MIN_RETRY_DELAY_MILLIS = 200;
-    /** The clients of all generators gather on the slowest replicas, so their retries must leave those some capacity. */
+    /** The retries of all generators go to the slowest replicas, and must leave those some capacity. */
     private static final long MAX_RETRY_DELAY_MILLIS = 8000;
     /**
      * The run fails when no operation has succeeded for this long. It exceeds the driver's longest reconnection delay, so
      * that a restarted cluster is found again.
      */
-    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(90);
+    static final Duration RETRY_TIMEOUT = Duration.ofSeconds(90);
+
+    /** A connection, and its operation for each index, or null to skip that index. */
+    record Source(Worker.Transport transport, IntFunction<@Nullable Operation> operations) {}
 
     private final String step;
     private final int count;
+    private final Duration retryTimeout;
     private final BenchListener listener;
+    private final Queue<Operation> failedOperations = new ConcurrentLinkedQueue<>();
     private final AtomicInteger nextIndex = new AtomicInteger();
     private final AtomicInteger completedCount = new AtomicInteger();
     private final AtomicInteger runningClientCount = new AtomicInteger();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    private volatile @Nullable Throwable failure;
     private volatile long lastSuccessNanos = System.nanoTime();
 
-    BulkRun(String step, int count, BenchListener listener) {
+    BulkRun(String step, int count, Duration retryTimeout, BenchListener listener) {
         this.step = step;
         this.count = count;
+        this.retryTimeout = retryTimeout;
         this.listener = listener;
     }
 
-    void run(List<Connection> connections, Function<Connection, IntFunction<@Nullable Operation>> factory) {
+    /** Throws {@link IncompleteStepException} after a permanent error, or when nothing has succeeded for the timeout. */
+    void run(List<Source> sources) {
         List<Client> clients = new ArrayList<>();
-        for (Connection connection : connections) {
-            IntFunction<@Nullable Operation> operations = factory.apply(connection);
-            for (int index = 0; index < Math.ceilDiv(CONCURRENCY, connections.size()); index++) {
-                clients.add(new Client(connection, operations));
+        for (Source source : sources) {
+            for (int index = 0; index < Math.ceilDiv(CONCURRENCY, sources.size()); index++) {
+                clients.add(new Client(source));
             }
         }
         runningClientCount.set(clients.size());
-        clients.forEach(client -> client.schedule(client::sendNextIndex, 0));
+        clients.forEach(client -> client.schedule(client::sendNext, 0));
         while (!CompletableFutures.getUninterruptibly(
                 completion.copy().completeOnTimeout(false, 1, TimeUnit.SECONDS))) {
             listener.onProgress(step, completedCount.get(), count);
+        }
+        if (failure != null) {
+            throw new IncompleteStepException(step, count - completedCount.get(), failure);
         }
     }
 
     /** Has one request in flight, and runs on the event loop of its connection. */
     private final class Client {
-        private final Connection connection;
-        private final IntFunction<@Nullable Operation> operations;
+        private final Source source;
+        private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
 
-        Client(Connection connection, IntFunction<@Nullable Operation> operations) {
-            this.connection = connection;
-            this.operations = operations;
+        Client(Source source) {
+            this.source = source;
         }
 
-        void sendNextIndex() {
+        /** After a failure this sends nothing, but still counts the skipped indexes as completed. */
+        void sendNext() {
             for (int index = nextIndex.getAndIncrement(); index < count; index = nextIndex.getAndIncrement()) {
-                Operation operation = operations.apply(index);
-                if (operation != null) {
-                    send(operation, MIN_RETRY_DELAY_MILLIS);
+                Operation operation = source.operations().apply(index);
+                if (operation == null) {
+                    completedCount.incrementAndGet();
+                } else if (failure == null) {
+                    send(operation);
                     return;
                 }
-                completedCount.incrementAndGet();
             }
-            if (runningClientCount.decrementAndGet() == 0) {
+            Operation repetition = failure == null ? failedOperations.poll() : null;
+            if (repetition != null) {
+                send(repetition);
+            } else if (runningClientCount.decrementAndGet() == 0) {
                 completion.complete(true);
             }
         }
 
-        private void send(Operation operation, long retryDelayMillis) {
-            connection.send(operation).whenComplete((response, error) -> {
-                if (error == null) {
-                    schedule(() -> handleResponse(operation, response), 0);
-                } else {
-                    handleError(operation, retryDelayMillis, Errors.unwrap(error));
-                }
-            });
+        private void send(Operation operation) {
+            source.transport()
+                    .sender()
+                    .apply(operation)
+                    .whenComplete((response, error) -> schedule(
+                            error == null
+                                    ? () -> handleResponse(operation, response)
+                                    : () -> handleError(operation, Errors.unwrap(error)),
+                            0));
         }
 
         private void handleResponse(Operation operation, Response response) {
             lastSuccessNanos = System.nanoTime();
+            retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
             Operation followUp = operation.responseHandler().apply(response);
             if (followUp == null) {
                 completedCount.incrementAndGet();
-                sendNextIndex();
+                sendNext();
             } else {
-                send(followUp, MIN_RETRY_DELAY_MILLIS);
+                send(followUp);
             }
         }
 
-        private void handleError(Operation operation, long retryDelayMillis, Throwable error) {
+        private void handleError(Operation operation, Throwable error) {
             operation.errorHandler().handleError(Errors.mayHaveApplied(error));
             boolean isTransient = Errors.isRetryable(error)
                     || error instanceof UnknownOutcomeException
                     || error instanceof TransactionAbortedException;
-            if (isTransient && System.nanoTime() - lastSuccessNanos < RETRY_TIMEOUT.toNanos()) {
-                schedule(
-                        () -> send(operation, Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS)),
-                        ThreadLocalRandom.current().nextLong(retryDelayMillis / 2, retryDelayMillis));
+            if (failure == null && isTransient && System.nanoTime() - lastSuccessNanos < retryTimeout.toNanos()) {
+                failedOperations.add(operation);
+                schedule(this::sendNext, ThreadLocalRandom.current().nextLong(retryDelayMillis / 2, retryDelayMillis));
+                retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
             } else {
-                completion.completeExceptionally(
-                        new IllegalStateException("Step '" + step + "' failed: " + error.getMessage(), error));
+                failure = error;
+                sendNext();
             }
         }
 
@@ -128,7 +149,11 @@ final class BulkRun {
                     completion.completeExceptionally(e);
                 }
             };
-            var _ = connection.getEventLoop().schedule(guardedAction, delayMillis, TimeUnit.MILLISECONDS);
+            Executor eventLoop = source.transport().eventLoop();
+            Executor executor = delayMillis == 0
+                    ? eventLoop
+                    : CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, eventLoop);
+            executor.execute(guardedAction);
         }
     }
 }

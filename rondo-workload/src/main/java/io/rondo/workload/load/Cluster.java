@@ -72,12 +72,12 @@ public final class Cluster implements AutoCloseable {
      * @param factory returns, for one connection, the operation of an index, or null to skip that index
      */
     public void runAll(String step, int count, Function<Connection, IntFunction<@Nullable Operation>> factory) {
-        new BulkRun(step, count, listener).run(connections, factory);
+        runStep(step, count, connections, factory);
     }
 
     /** Runs one idempotent operation and its follow-ups, as {@link #runAll} does. */
     public void runOne(String step, Function<Connection, Operation> factory) {
-        new BulkRun(step, 1, listener).run(connections.subList(0, 1), connection -> {
+        runStep(step, 1, connections.subList(0, 1), connection -> {
             Operation operation = factory.apply(connection);
             return _ -> operation;
         });
@@ -89,6 +89,17 @@ public final class Cluster implements AutoCloseable {
 
     List<InetAddress> getNodeAddresses() {
         return getNodes().stream().map(Connection::getAddress).toList();
+    }
+
+    private void runStep(
+            String step,
+            int count,
+            List<Connection> stepConnections,
+            Function<Connection, IntFunction<@Nullable Operation>> factory) {
+        new BulkRun(step, count, BulkRun.RETRY_TIMEOUT, listener)
+                .run(stepConnections.stream()
+                        .map(connection -> new BulkRun.Source(connection.getTransport(), factory.apply(connection)))
+                        .toList());
     }
 
     private Collection<Node> getNodes() {

@@ -78,14 +78,18 @@ public final class Connection implements AutoCloseable {
         return session;
     }
 
-    EventLoop getEventLoop() {
+    Worker.Transport getTransport() {
+        return new Worker.Transport(getEventLoop(), this::send);
+    }
+
+    private EventLoop getEventLoop() {
         return ((InternalDriverContext) session.getContext())
                 .getNettyOptions()
                 .ioEventLoopGroup()
                 .next();
     }
 
-    CompletionStage<Response> send(Operation operation) {
+    private CompletionStage<Response> send(Operation operation) {
         OperationType type = operation.type();
         boolean isRead = type.access() == OperationType.Access.READ;
         Statement<?> statement =

@@ -1,5 +1,6 @@
 package io.rondo.workload.load;
 
+import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.Statement;
 import io.rondo.workload.check.Payload;
 import java.security.SecureRandom;
@@ -8,6 +9,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The table of writers none of whose writes can still take effect. It lets a run tell a stale value of an earlier run
@@ -16,6 +19,8 @@ import java.util.function.IntFunction;
 public final class FinishedWriters {
     public static final String CREATE_TABLE = "CREATE TABLE IF NOT EXISTS $keyspace.finished_writers "
             + "(bucket int, writer bigint, PRIMARY KEY (bucket, writer))";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(FinishedWriters.class);
 
     private final Cluster cluster;
     private final DataOptions data;
@@ -45,10 +50,18 @@ public final class FinishedWriters {
 
     public void addWriter(long writerId) {
         String cql = "INSERT INTO $keyspace.finished_writers (bucket, writer) VALUES (?, ?)";
-        cluster.runOne(
-                "record writer",
-                connection -> Operation.of(
-                        OperationType.BULK_WRITE, connection.prepare(data, cql).bind(0, writerId)));
+        try {
+            cluster.runOne(
+                    "record writer",
+                    connection -> Operation.of(
+                            OperationType.BULK_WRITE,
+                            connection.prepare(data, cql).bind(0, writerId)));
+        } catch (IncompleteStepException | DriverException e) {
+            LOGGER.warn(
+                    "Writer {} was not recorded, so later runs accept its values as concurrent: {}",
+                    writerId,
+                    e.getMessage());
+        }
     }
 
     public Set<Long> readWriters() {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param longestStallMillis the longest time in which no request succeeded
  * @param violations descriptions of the first wrong answers
+ * @param incompleteCheck null if the final check has read everything
  */
 public record BenchReport(
         String workload,
@@ -23,7 +24,15 @@ public record BenchReport(
         Generator generator,
         long violationCount,
         List<String> violations,
+        @Nullable IncompleteCheck incompleteCheck,
         List<Second> timeline) {
+
+    /**
+     * The failure of the final check.
+     *
+     * @param unreadPartitionCount the partitions that the failed step could not read; null if it failed before reading
+     */
+    public record IncompleteCheck(@Nullable Integer unreadPartitionCount, String reason) {}
 
     /** Percentiles over successful and failed requests. */
     public record Latency(double p50Millis, double p99Millis, double p999Millis, double maxMillis) {
@@ -77,8 +86,8 @@ public record BenchReport(
             @Nullable Double cpuMicrosPerOperation,
             @Nullable Latency sendLag) {}
 
-    /** Returns whether every answer passed its checks. */
+    /** Returns whether every answer passed its checks, and the final check has read everything. */
     public boolean isCorrect() {
-        return violationCount == 0;
+        return violationCount == 0 && incompleteCheck == null;
     }
 }

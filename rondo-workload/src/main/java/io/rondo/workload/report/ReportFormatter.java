@@ -25,8 +25,9 @@ public final class ReportFormatter {
         lines.add("Fast path:      " + formatShare(report.server().fastPathShare()));
         lines.add("Server CPU:     " + formatServerCpu(report.server()));
         lines.add("Generator:      " + formatGenerator(report.generator()));
-        lines.add("Wrong answers:  " + (report.isCorrect() ? "none" : report.violationCount()));
+        lines.add("Wrong answers:  " + (report.violationCount() == 0 ? "none" : report.violationCount()));
         report.violations().forEach(violation -> lines.add("  " + violation));
+        lines.add("Final check:    " + formatFinalCheck(report.incompleteCheck()));
         return String.join("\n", lines);
     }
 
@@ -99,6 +100,15 @@ public final class ReportFormatter {
                                 ? ""
                                 : formatShare((double) appliedCount / operation.successCount()))
                 .stripTrailing();
+    }
+
+    private static String formatFinalCheck(BenchReport.@Nullable IncompleteCheck check) {
+        if (check == null) {
+            return "complete";
+        }
+        Integer unreadCount = check.unreadPartitionCount();
+        return "incomplete, unread partitions: " + (unreadCount == null ? "unknown" : unreadCount) + ". "
+                + check.reason();
     }
 
     private static String formatServerCpu(BenchReport.Server server) {

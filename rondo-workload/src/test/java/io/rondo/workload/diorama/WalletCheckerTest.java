@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class WalletCheckerTest {
     private final Violations violations = new Violations();
-    private final WalletChecker checker = new WalletChecker(0, 1, 1, violations);
+    private final WalletChecker checker = new WalletChecker(player -> player, 1, 1, violations);
 
     @Test
     void learnsVersionsFromReadsAndRejections() {
