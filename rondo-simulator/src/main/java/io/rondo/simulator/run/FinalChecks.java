@@ -114,6 +114,8 @@ public final class FinalChecks {
                 cluster.getControlPlane());
         checkQuiescence();
         checkConvergence(expectedRows.get());
+        // The journal keeps the segments of unflushed rows.
+        environment.queue().runFor(2 * parameters.flushIntervalMicros());
         cluster.getServingProcesses().forEach(this::checkResources);
     }
 
