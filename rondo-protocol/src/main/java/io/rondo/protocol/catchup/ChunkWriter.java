@@ -5,6 +5,7 @@ import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -90,10 +91,18 @@ final class ChunkWriter {
 
     private void storeOutcomes() {
         deferredOutcomes.forEach(context::deliverLocally);
-        deferredApplied.forEach(part -> state.copyApplied(range, part));
+        deferredApplied.forEach(this::storeApplied);
         deferredOutcomes.clear();
         deferredApplied.clear();
         deferredBytes = 0;
+    }
+
+    /** A client of this node may still wait for the results, which the other replicas have evicted. */
+    private void storeApplied(Apply part) {
+        state.copyApplied(range, part);
+        if (part.id().getNodeId() == context.getNodeId() && !part.results().isEmpty()) {
+            context.getOutbox().send(Address.ofCoordinator(part.id()), part);
+        }
     }
 
     private void appendRows(List<Write.Put> rows, Runnable onStored) {
