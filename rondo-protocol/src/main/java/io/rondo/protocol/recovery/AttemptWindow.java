@@ -15,6 +15,12 @@ final class AttemptWindow {
     private static final int CAPACITY = 64;
     private static final int MAX_WEIGHT = 16;
 
+    /** No barrier passes a backlog, so memory grows until it ends. This part of it is attempted however slow the peers are. */
+    private static final int BACKLOG_DIVISOR = 16;
+
+    /** A quarter of the requests that clients may have in flight. */
+    private static final int MAX_ACTIVE_COUNT = 256;
+
     private final Scheduler scheduler;
     private final NavigableSet<Task> queue = new TreeSet<>(Comparator.<Task>comparingInt(task -> task.failureCount)
             .thenComparingLong(task -> task.micros)
@@ -22,6 +28,7 @@ final class AttemptWindow {
     private final long microsPerWeight;
     private long taskCount;
     private int activeWeight;
+    private int activeCount;
 
     /** An attempt weighs 1 for each {@code microsPerWeight} of its timeout. */
     AttemptWindow(Scheduler scheduler, long microsPerWeight) {
@@ -38,7 +45,9 @@ final class AttemptWindow {
     }
 
     private void startAttempts() {
-        while (activeWeight < CAPACITY && !queue.isEmpty()) {
+        while (!queue.isEmpty()
+                && (activeWeight < CAPACITY
+                        || activeCount < Math.min(MAX_ACTIVE_COUNT, queue.size() / BACKLOG_DIVISOR))) {
             queue.removeFirst().start();
         }
     }
@@ -89,6 +98,7 @@ final class AttemptWindow {
         private void start() {
             isQueued = false;
             isActive = true;
+            activeCount++;
 
             long timeoutMicros = attempt.getAsLong();
             if (isActive) {
@@ -104,6 +114,7 @@ final class AttemptWindow {
         private void leaveWindow() {
             if (isActive) {
                 isActive = false;
+                activeCount--;
                 activeWeight -= weight;
                 weight = 0;
                 timeout.cancel();

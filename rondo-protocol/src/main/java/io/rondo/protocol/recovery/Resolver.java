@@ -13,6 +13,7 @@ import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * coordinator is suspected or has had ample time, staggered by rank and with random backoff. It acts only when called, so
  * a transaction that nobody waits for costs nothing.
  *
- * <p>Its traffic does not grow with a backlog: requests pass through an {@link AttemptWindow}, and of the committed
+ * <p>Its traffic is bounded whatever the backlog: requests pass through an {@link AttemptWindow}, and of the committed
  * transactions on a token only the lowest is executed, whose outcome then starts the next.
  */
 public final class Resolver implements Waits.Unblocker {
@@ -88,7 +89,11 @@ public final class Resolver implements Waits.Unblocker {
         Resolution(TxnId id, long token) {
             this.id = id;
             this.token = token;
-            this.task = window.createTask(id.micros(), () -> makeAttempt(this));
+            // Each replica starts a backlog with other tokens, or all would compete for the same transactions.
+            NodeSet voters = getShards().voters();
+            int rank = Math.floorMod(token + voters.indexOf(context.getNodeId()), voters.size());
+            long priorityMicros = id.micros() + rank * context.getSettings().requestTimeoutMicros();
+            this.task = window.createTask(priorityMicros, () -> makeAttempt(this));
         }
 
         Shards getShards() {
