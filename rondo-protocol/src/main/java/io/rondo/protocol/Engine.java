@@ -22,6 +22,7 @@ import io.rondo.protocol.host.Host;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Backoff;
 import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.BarrierResult;
@@ -288,9 +289,7 @@ public final class Engine implements Database {
             case ForwardedRead forwarded -> reader.onForwardedRead(sender, forwarded);
             case OutcomeQuery query -> outcomeSearch.onQuery(sender, query);
             case Fetch fetch -> onFetch(sender, fetch);
-            case Ping ping ->
-                context.getOutbox()
-                        .runAfterPendingSync(() -> context.getOutbox().send(sender, new Pong(ping.sentMicros())));
+            case Ping ping -> context.getOutbox().runAfterPendingSync(() -> answerPing(sender, ping));
             case CatchUpRequest request -> catchUpSource.onRequest(sender, request);
             case Message.ForRange forRange -> dispatchToRange(sender, forRange);
             default -> throw new IllegalArgumentException("unexpected request " + message);
@@ -345,9 +344,15 @@ public final class Engine implements Database {
                 context.getPeers().onPong(sender.nodeId(), pong);
                 context.getResumeGuard().onPong(sender.nodeId(), pong);
             }
+            case Backoff backoff -> context.getPeers().onBackoff(sender.nodeId(), backoff);
             case NewerEpoch newer -> context.requestEpoch(sender.nodeId(), newer.topologyEpoch());
             default -> throw new IllegalArgumentException("unexpected reply " + message);
         }
+    }
+
+    private void answerPing(Address sender, Ping ping) {
+        context.getBackoffSource().sendIfOverloaded(sender);
+        context.getOutbox().send(sender, new Pong(ping.sentMicros()));
     }
 
     private void announceDecision(Message.ForTransaction decision) {

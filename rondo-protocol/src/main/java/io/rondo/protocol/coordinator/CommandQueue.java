@@ -171,9 +171,8 @@ final class CommandQueue implements Proposal.Listener {
                 batcher.removeQueue(this);
             }
         } else if (!timer.isScheduled()) {
-            long waitedMicros = context.getNowMicros() - waiting.element().arrivalMicros;
-            timer = context.getScheduler()
-                    .schedule(context.getPeers().getPollMicros(waitedMicros), this::scheduleFlush);
+            timer = context.getCongestionQueues()
+                    .scheduleRetry(batcher.getShards(token), waiting.element().arrivalMicros, this::scheduleFlush);
         }
     }
 

@@ -6,7 +6,7 @@ import java.util.function.Function;
 
 /** The wire format of messages: a type byte, then the fields. */
 public final class MessageCodec {
-    public static final int VERSION = 3;
+    public static final int VERSION = 4;
 
     /** The lowest version that this release can also speak. */
     public static final int LOWEST_VERSION = 3;
@@ -51,7 +51,8 @@ public final class MessageCodec {
             new Type(NoOutcome.class, NoOutcome::readFrom),
             new Type(RowsTooLarge.class, RowsTooLarge::readFrom),
             new Type(ReadCommandRows.class, ReadCommandRows::readFrom),
-            new Type(CommandRows.class, CommandRows::readFrom));
+            new Type(CommandRows.class, CommandRows::readFrom),
+            new Type(Backoff.class, Backoff::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override
@@ -61,6 +62,11 @@ public final class MessageCodec {
     };
 
     private MessageCodec() {}
+
+    /** Whether a peer that speaks {@code version} can decode {@code message}. The protocol works without the others. */
+    public static boolean isSupported(Message message, int version) {
+        return version >= 4 || !(message instanceof Backoff);
+    }
 
     public static void encode(Message message, ByteBuf buffer) {
         message.writeTo(buffer.writeByte(TYPE_INDEXES.get(message.getClass())));

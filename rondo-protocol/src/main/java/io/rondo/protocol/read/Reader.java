@@ -110,7 +110,7 @@ public final class Reader {
         context.requestEpoch(sender.nodeId(), refusal.topologyEpoch());
         Read read = reads.get(refusal.readId());
         if (read != null) {
-            read.askAnotherReplica();
+            read.onRefusal();
         }
     }
 
@@ -196,9 +196,7 @@ public final class Reader {
 
         void startUnlessCongested() {
             if (shedder.shouldHold(shards)) {
-                long waitedMicros = context.getNowMicros() - startMicros;
-                timer = context.getScheduler()
-                        .schedule(context.getPeers().getPollMicros(waitedMicros), this::resumeAfterCongestion);
+                timer = context.getCongestionQueues().scheduleRetry(shards, startMicros, this::resumeAfterCongestion);
             } else {
                 scheduleTimeout();
                 startAttempt();
@@ -236,7 +234,13 @@ public final class Reader {
             return context.ownsRange(rangeIndex) ? shards.getBit(context.getNodeId()) : 0;
         }
 
-        void askAnotherReplica() {
+        void onRefusal() {
+            if (!context.getPeers().isCongested(shards)) {
+                askAnotherReplica();
+            }
+        }
+
+        private void askAnotherReplica() {
             int candidates = shards.getFullMask() & ~askedMask;
             if (candidates != 0) {
                 int nodeId = context.getPeers().selectNearest(shards, candidates);
@@ -346,9 +350,12 @@ public final class Reader {
                 return;
             }
             scheduleTimeout();
+            if (hasQuorum || context.getPeers().isCongested(shards)) {
+                return;
+            }
             if (range == null) {
                 forwardAgain();
-            } else if (!hasQuorum && !context.getPeers().isCongested(shards)) {
+            } else {
                 sendFurtherProbes();
             }
         }

@@ -27,6 +27,8 @@ public final class Context {
     private final Peers peers;
     private final Outbox outbox;
     private final ResumeGuard resumeGuard;
+    private final CongestionQueues congestionQueues = new CongestionQueues(this);
+    private final BackoffSource backoffSource = new BackoffSource(this);
     private final Address address;
     private final BiConsumer<Address, Message> inbox;
     private long sequenceCount;
@@ -70,6 +72,14 @@ public final class Context {
 
     public ResumeGuard getResumeGuard() {
         return resumeGuard;
+    }
+
+    public BackoffSource getBackoffSource() {
+        return backoffSource;
+    }
+
+    public CongestionQueues getCongestionQueues() {
+        return congestionQueues;
     }
 
     public Observer getObserver() {

@@ -28,6 +28,9 @@ public final class LoadShedder {
         boolean isCongested = context.getPeers().isCongested(shards);
         if (isCongested && queuedSinceMicros != NEVER) {
             lastCongestedMicros.put(shards, context.getNowMicros());
+            if (isReplica(shards)) {
+                context.getBackoffSource().recordCongestion();
+            }
         }
         return isCongested;
     }
@@ -49,7 +52,15 @@ public final class LoadShedder {
         }
         // A range without a majority is unavailable, not overloaded.
         Shards shards = context.getRing().getShards(context.getRing().getRange(token));
-        return lastCongestedMicros.getOrDefault(shards, Long.MIN_VALUE) > thresholdMicros
+        boolean isOverloaded = lastCongestedMicros.getOrDefault(shards, Long.MIN_VALUE) > thresholdMicros
                 && !context.getPeers().isMajorityLost(shards, 0);
+        if (isOverloaded && isReplica(shards)) {
+            context.getBackoffSource().recordRefusal();
+        }
+        return isOverloaded;
+    }
+
+    private boolean isReplica(Shards shards) {
+        return shards.getBit(context.getNodeId()) != 0;
     }
 }

@@ -3,6 +3,7 @@ package io.rondo.protocol.runtime;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.host.Network;
+import io.rondo.protocol.message.Backoff;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.ring.Shards;
@@ -127,6 +128,10 @@ public final class Peers {
                 Math.clamp(2 * peer.roundTripMicros + 4 * peer.deviationMicros, minTimeoutMicros, maxTimeoutMicros);
     }
 
+    public void onBackoff(int nodeId, Backoff backoff) {
+        getPeer(nodeId).window.close(clock.getMonotonicMicros(), backoff.delayMicros());
+    }
+
     public void onUnreachable(int nodeId) {
         Peer peer = getPeer(nodeId);
         long suspectedSinceMicros = clock.getMonotonicMicros() - peer.timeoutMicros - 1;
@@ -196,7 +201,9 @@ public final class Peers {
             int nodeId = shards.voters().get(index);
             Peer peer = peers.get(nodeId);
             if (peer != null && peer.window.isFull(nowMicros, isReplica)) {
-                pingIfDue(nodeId, peer, nowMicros);
+                if (isReplica || peer.window.mayPing(nowMicros)) {
+                    pingIfDue(nodeId, peer, nowMicros);
+                }
                 mask &= ~(1 << index);
             }
         }

@@ -22,6 +22,9 @@ final class RequestWindow {
     private final ArrayDeque<PendingPing> pings = new ArrayDeque<>(2);
     private int capacity = MAX_CAPACITY;
     private long lastDecreaseMicros = Long.MIN_VALUE;
+    private long closedMicros = Long.MIN_VALUE;
+    private long earliestPingMicros = Long.MIN_VALUE;
+    private boolean isClosed;
     private long requestCount;
     private long pingedCount;
     private long acknowledgedCount;
@@ -49,6 +52,7 @@ final class RequestWindow {
         while (!pings.isEmpty() && pings.element().sentMicros() <= sentMicros) {
             acknowledgedCount = pings.remove().requestCount();
         }
+        isClosed &= sentMicros < closedMicros;
         long roundTripMicros = nowMicros - sentMicros;
         if (roundTripMicros < overdueMicros / 2) {
             capacity = Math.min(MAX_CAPACITY, capacity + (roundTripMicros < overdueMicros / 8 ? capacity : 1));
@@ -59,13 +63,26 @@ final class RequestWindow {
         }
     }
 
-    /** Replicas of the range are few and the cheapest coordinators, so slow pings do not reduce their window. */
+    /** Closes the window until a later ping is answered, which should not be sent within {@code delayMicros}. */
+    void close(long nowMicros, long delayMicros) {
+        isClosed = true;
+        closedMicros = nowMicros;
+        earliestPingMicros = nowMicros + delayMicros;
+        capacity = MIN_CAPACITY;
+    }
+
+    boolean mayPing(long nowMicros) {
+        return nowMicros >= earliestPingMicros;
+    }
+
+    /** Replicas of the range are few and the cheapest coordinators, so their window neither shrinks nor closes. */
     boolean isFull(long nowMicros, boolean isReplica) {
         long pendingCount = requestCount - acknowledgedCount;
         if (isReplica) {
             return pendingCount >= MAX_CAPACITY;
         }
-        return pendingCount >= capacity
+        return isClosed
+                || pendingCount >= capacity
                 || (!pings.isEmpty() && nowMicros - pings.element().sentMicros() > overdueMicros);
     }
 }

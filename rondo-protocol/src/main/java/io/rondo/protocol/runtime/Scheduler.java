@@ -31,6 +31,12 @@ public final class Scheduler {
             return task != null;
         }
 
+        void runNow() {
+            Runnable dueTask = requireNonNull(task);
+            task = null;
+            dueTask.run();
+        }
+
         public void cancel() {
             if (task != null) {
                 task = null;
@@ -69,10 +75,7 @@ public final class Scheduler {
             moveNewTimersToHeap();
         }
         while (getHeapDeadlineMicros() <= nowMicros) {
-            Timer timer = timers.remove();
-            Runnable task = requireNonNull(timer.task);
-            timer.cancel();
-            task.run();
+            timers.remove().runNow();
             runDeferredTasks();
         }
     }

@@ -80,7 +80,9 @@ public final class EngineTransport implements Network {
             return;
         }
         Peer peer = findPeer(nodeId);
-        ByteBuf frame = peer == null ? null : peer.link.startMessage();
+        ByteBuf frame = peer == null || !MessageCodec.isSupported(message, peer.messageVersion)
+                ? null
+                : peer.link.startMessage();
         if (frame != null) {
             MessageCodec.encode(message, frame.writeByte(destinationLoopIndex));
         }
@@ -134,6 +136,7 @@ public final class EngineTransport implements Network {
         if (peer != null
                 && handshake.loopIndex() == loopIndex % handshake.loopCount()
                 && (isPreferred || !peer.link.isConnected())) {
+            peer.messageVersion = handshake.messageVersion();
             peer.link.attach(connection);
         }
     }
@@ -196,6 +199,7 @@ public final class EngineTransport implements Network {
     private final class Peer implements Link.Owner {
         private final int nodeId;
         private final Link link;
+        private int messageVersion = MessageCodec.LOWEST_VERSION;
 
         Peer(Node node) {
             nodeId = node.id();

@@ -10,12 +10,14 @@ import java.util.UUID;
 /**
  * The first frame in each direction of a connection. The initiator sends nothing else until it has the answer.
  *
+ * @param messageVersion the sender's highest; once decoded, the highest that both sides support
  * @param nodeId 0 on a control connection, and from a node that is not a member
  * @param loopIndex the sender's event loop for this connection, or {@link #CONTROL}
  * @param destinationNodeId the node that the sender expects at the other end
  * @param observed what the sender has seen of that node, from which the node learns whether its disk was rolled back
  */
 record Handshake(
+        int messageVersion,
         Status status,
         UUID clusterId,
         int nodeId,
@@ -43,14 +45,14 @@ record Handshake(
 
     /** A handshake without an identity: that of a control connection, or a refusal. */
     static Handshake createAnonymous(Status status) {
-        return new Handshake(status, new UUID(0, 0), 0, 0, 0, CONTROL, 1, 0, Progress.NONE);
+        return new Handshake(MessageCodec.VERSION, status, new UUID(0, 0), 0, 0, 0, CONTROL, 1, 0, Progress.NONE);
     }
 
     ByteBuf encodeFrame() {
         return FrameCodec.finishFrame(FrameCodec.startFrame(128)
                 .writeInt(MAGIC)
                 .writeShort(TRANSPORT_VERSION)
-                .writeShort(MessageCodec.VERSION)
+                .writeShort(messageVersion)
                 .writeShort(MessageCodec.LOWEST_VERSION)
                 .writeByte(status.ordinal())
                 .writeLong(clusterId.getMostSignificantBits())
@@ -70,8 +72,8 @@ record Handshake(
         if (payload.readInt() != MAGIC) {
             throw new DecoderException("the peer does not speak Rondo's peer protocol");
         }
-        checkVersions(payload);
         Handshake handshake = new Handshake(
+                negotiateVersion(payload),
                 Status.values()[payload.readUnsignedByte()],
                 new UUID(payload.readLong(), payload.readLong()),
                 payload.readInt(),
@@ -91,7 +93,7 @@ record Handshake(
     }
 
     /** Both sides use the highest message version that both support, so a later release can serve this one. */
-    private static void checkVersions(ByteBuf payload) {
+    private static int negotiateVersion(ByteBuf payload) {
         int transportVersion = payload.readUnsignedShort();
         int highestVersion = payload.readUnsignedShort();
         if (transportVersion != TRANSPORT_VERSION
@@ -106,5 +108,6 @@ record Handshake(
                                     MessageCodec.LOWEST_VERSION,
                                     MessageCodec.VERSION));
         }
+        return Math.min(highestVersion, MessageCodec.VERSION);
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.server.peer;
 
 import io.rondo.membership.state.ClusterState;
+import io.rondo.protocol.message.MessageCodec;
 import io.rondo.server.disk.InvalidDiskException;
 import io.rondo.server.disk.Observations;
 import io.rondo.server.disk.Progress;
@@ -37,6 +38,7 @@ public final class Handshaker {
         LocalMember local = member;
         Progress run = local == null ? Progress.NONE : local.getRun();
         return new Handshake(
+                MessageCodec.VERSION,
                 status,
                 state.clusterId(),
                 local == null ? 0 : local.nodeId(),

@@ -13,6 +13,8 @@ import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.membership.state.Plan;
 import io.rondo.protocol.host.Network;
+import io.rondo.protocol.message.Backoff;
+import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
@@ -283,6 +285,20 @@ class TransportTest {
 
         assertThat(Handshake.decode(payload)).isEqualTo(handshake);
         payload.release();
+    }
+
+    @Test
+    void earlierReleaseGetsNoMessageThatItCannotDecode() {
+        ByteBuf payload =
+                Handshake.createAnonymous(Handshake.Status.READY).encodeFrame().skipBytes(FrameCodec.HEADER_BYTES);
+        payload.setShort(payload.readerIndex() + Integer.BYTES + Short.BYTES, 3);
+        int version = Handshake.decode(payload).messageVersion();
+        payload.release();
+
+        assertThat(MessageCodec.isSupported(PING, version)).isTrue();
+        assertThat(MessageCodec.isSupported(new Backoff(1), version)).isFalse();
+        assertThat(MessageCodec.isSupported(new Backoff(1), MessageCodec.VERSION))
+                .isTrue();
     }
 
     private void joinBoth() {

@@ -1,6 +1,7 @@
 package io.rondo.simulator.scenario;
 
 import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentBy;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.SECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
@@ -9,6 +10,7 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.PreAccept;
@@ -90,6 +92,25 @@ class OverloadScenarioTest {
         scenario.finish();
     }
 
+    /** No barrier passes these transactions, so memory grows with the load until the last of them is recovered. */
+    @Test
+    void largeBacklogDrainsInFewRoundTripsOfSlowPeers() {
+        scenario.block(ofType(Vote.class, Promise.class));
+        for (int index = 0; index < 2_200; index++) {
+            scenario.append(4, TOKEN_A - index);
+            scenario.runFor(MILLISECOND / 20);
+        }
+        scenario.crash(4);
+        IntStream.of(1, 2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(100 * MILLISECOND));
+        runWithWrites(3 * SECOND);
+        scenario.healNetwork();
+        assertThat(scenario.getEngine(1).getTransactionCount()).isGreaterThan(2_100);
+
+        runWithWrites(20 * SECOND);
+
+        assertThat(scenario.getEngine(1).getTransactionCount()).isLessThan(1_000);
+    }
+
     @Test
     void stalledTokenRefusesNewWritesAlone() {
         createBacklog(ofType(Rows.class), _ -> TOKEN_A);
@@ -145,6 +166,33 @@ class OverloadScenarioTest {
                 .contains(new Operation.Answer.Failed(Failure.OVERLOADED));
     }
 
+    /** Drivers send what a replica refuses to the other nodes, through which it would return at a higher cost. */
+    @Test
+    void otherNodesHoldTheirRequestsWhileTheReplicasRefuse() {
+        scenario.crash(3);
+        IntStream.of(1, 2).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(200 * MILLISECOND));
+        scenario.awaitSuccess(scenario.append(4, TOKEN_A));
+        offerExcessWrites(0, 1_400);
+        assertThat(scenario.getEventCount(Event.REQUEST_OVERLOADED)).isPositive();
+        scenario.append(4, TOKEN_A + 1);
+        offerExcessWrites(1_400, 1_900);
+
+        Interception requests =
+                scenario.observe(ofType(PreAccept.class, ForwardedRead.class).and(sentBy(4)));
+        Operation read = scenario.read(4, TOKEN_A + 2);
+        Operation write = scenario.append(4, TOKEN_A + 3);
+        Operation unrelated = scenario.append(4, TOKEN_B);
+        offerExcessWrites(1_900, 2_000);
+
+        assertThat(unrelated.isSuccessful()).isTrue();
+        assertThat(requests.getPayloads())
+                .as("the requests of the unrelated write alone")
+                .hasSize(2);
+        IntStream.of(1, 2).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(0));
+        scenario.awaitSuccess(read);
+        scenario.awaitSuccess(write);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void burstWaitsAtItsCoordinatorUntilThePeersHaveRoom(boolean isRead) {
@@ -158,6 +206,22 @@ class OverloadScenarioTest {
         // A window of 1,024 requests, and its pings, for each of two peers.
         assertThat(scenario.getMessageCount() - messageCount).isBetween(1_024L, 2_100L);
         burst.forEach(scenario::awaitSuccess);
+    }
+
+    /** Sends five writes on new tokens to each of the nodes 1 and 2, in every millisecond of the interval. */
+    private void offerExcessWrites(int startMillis, int endMillis) {
+        for (int index = 10 * startMillis; index < 10 * endMillis; index++) {
+            scenario.append(1 + index % 2, TOKEN_A - index);
+            scenario.runFor(MILLISECOND / 10);
+        }
+    }
+
+    /** Keeps the journals of range 0 syncing, so that the timeouts follow the sync time. */
+    private void runWithWrites(long durationMicros) {
+        for (int index = 0; index < durationMicros / (50 * MILLISECOND); index++) {
+            scenario.append(1 + index % 3, TOKEN_A + 1 + index);
+            scenario.runFor(50 * MILLISECOND);
+        }
     }
 
     private void checkDrain(Predicate<Packet> outage, IntToLongFunction sharedToken) {
