@@ -2,17 +2,23 @@ package io.rondo.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverTimeoutException;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
+import com.datastax.oss.driver.internal.core.session.DefaultSession;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class ReplicaFirstPolicyTest {
@@ -48,14 +54,39 @@ class ReplicaFirstPolicyTest {
         assertThat(listAttempts(UNROUTED_READ, Set.of())).hasSize(3).doesNotHaveDuplicates();
     }
 
+    @Test
+    void replicaWithAnUnansweredTimedOutRequestIsNotTriedBeforeBusierOnes() {
+        try (FakeCluster cluster = new FakeCluster(12);
+                CqlSession session = connect(cluster, Set.of())) {
+            Node silentNode = session.getMetadata().getNodes().get(new UUID(0, 4));
+            assertThatThrownBy(() -> session.execute(READ.setNode(silentNode).setTimeout(Duration.ofMillis(500))))
+                    .isInstanceOf(DriverTimeoutException.class);
+            await().until(() ->
+                    ((DefaultSession) session).getPools().get(silentNode).getOrphanedIds() == 1);
+
+            for (int requestCount = 2; requestCount <= 30; requestCount++) {
+                var unused = session.executeAsync(READ);
+                await().until(cluster.requests::size, Predicate.isEqual(requestCount));
+            }
+
+            assertThat(cluster.requests)
+                    .extracting(FakeCluster.Request::nodeIndex)
+                    .containsOnlyOnce(4);
+        }
+    }
+
+    private static CqlSession connect(FakeCluster cluster, Set<Integer> disconnectedIndexes) {
+        return cluster.connect(
+                DriverConfigLoader.programmaticBuilder()
+                        .withClass(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, ReplicaFirstPolicy.class)
+                        .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, Duration.ofSeconds(30)),
+                disconnectedIndexes);
+    }
+
     /** Returns the indexes of the nodes that receive {@code statement} when all twelve refuse it. */
     private static List<Integer> listAttempts(SimpleStatement statement, Set<Integer> disconnectedIndexes) {
         try (FakeCluster cluster = new FakeCluster(12);
-                CqlSession session = cluster.connect(
-                        DriverConfigLoader.programmaticBuilder()
-                                .withClass(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, ReplicaFirstPolicy.class)
-                                .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, Duration.ofSeconds(30)),
-                        disconnectedIndexes)) {
+                CqlSession session = connect(cluster, disconnectedIndexes)) {
             cluster.handler = request -> request.reply(
                     new com.datastax.oss.protocol.internal.response.Error(ErrorCode.OVERLOADED, "overloaded"));
             assertThatThrownBy(() -> session.execute(statement)).isInstanceOf(AllNodesFailedException.class);
