@@ -48,7 +48,7 @@ final class ChunkWriter {
     static long countBytes(List<? extends Write> writes) {
         long byteCount = 0;
         for (Write write : writes) {
-            byteCount += write.key().length + (write instanceof Write.Put put ? put.value().length : 0);
+            byteCount += write.key().length + write.getValueBytes();
         }
         return byteCount;
     }

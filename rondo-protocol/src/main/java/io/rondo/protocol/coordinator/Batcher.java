@@ -24,6 +24,7 @@ public final class Batcher {
     final Context context;
     final Coordinator coordinator;
     final TokenClaims claims = new TokenClaims();
+    final ByteWindow byteWindow;
     private final ReplicaState state;
     private final LoadShedder shedder;
     private final Long2ObjectMap<CommandQueue> singleTokenQueues = new Long2ObjectOpenHashMap<>();
@@ -36,6 +37,7 @@ public final class Batcher {
         this.state = state;
         this.coordinator = coordinator;
         this.shedder = new LoadShedder(context);
+        this.byteWindow = new ByteWindow(context);
     }
 
     public void submit(Command command, Callback<byte[]> callback) {
@@ -115,5 +117,6 @@ public final class Batcher {
     private void markAnswered(Request request) {
         request.isAnswered = true;
         requestCount--;
+        byteWindow.release(request);
     }
 }

@@ -2,6 +2,7 @@ package io.rondo.protocol.coordinator;
 
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
@@ -70,7 +71,9 @@ final class CommandQueue implements Proposal.Listener {
     }
 
     @Override
-    public void onExecuted(List<Request> batch, List<byte[]> results, Event path, long waitMicros) {
+    public void onExecuted(List<Request> batch, Apply outcome, Event path, long waitMicros) {
+        List<byte[]> results = outcome.results();
+        batcher.byteWindow.recordOutcome(batch, outcome);
         lastWaitMicros = waitMicros;
         finishTransaction(batch);
         requeue(batch.subList(results.size(), batch.size()));
@@ -143,7 +146,7 @@ final class CommandQueue implements Proposal.Listener {
         scheduleFlush();
     }
 
-    private void scheduleFlush() {
+    void scheduleFlush() {
         if (!isFlushScheduled) {
             isFlushScheduled = true;
             context.getScheduler().defer(this::flush);
@@ -247,7 +250,9 @@ final class CommandQueue implements Proposal.Listener {
                 held.add(request);
             } else {
                 Shards suspected = batcher.findSuspectedShards(request.command);
-                if (suspected == null && !batcher.hasStalledToken(request.command)) {
+                if (suspected == null
+                        && !batcher.hasStalledToken(request.command)
+                        && batcher.byteWindow.tryAcquire(request, this)) {
                     batch.add(request);
                 } else if (suspected != null && context.getPeers().isMajorityLost(suspected, request.arrivalMicros)) {
                     batcher.fail(request, Failure.UNAVAILABLE);

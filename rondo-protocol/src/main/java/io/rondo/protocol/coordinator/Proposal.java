@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class Proposal {
     /** Receives exactly one of the first three calls. */
     interface Listener {
-        /** The requests beyond the end of {@code results} did not run. {@code waitMicros} have passed since the commit. */
-        void onExecuted(List<Request> batch, List<byte[]> results, Event path, long waitMicros);
+        /** The requests without a result in {@code outcome} did not run. {@code waitMicros} have passed since the commit. */
+        void onExecuted(List<Request> batch, Apply outcome, Event path, long waitMicros);
 
         void onInvalidated(List<Request> batch);
 
@@ -182,7 +182,7 @@ final class Proposal {
         } else if (decision instanceof Apply apply
                 && (hasTimedOut || !apply.results().isEmpty())) {
             finish();
-            listener.onExecuted(batch, apply.results(), path, context.getNowMicros() - commitMicros);
+            listener.onExecuted(batch, apply, path, context.getNowMicros() - commitMicros);
         }
     }
 

@@ -60,7 +60,8 @@ final class BatchWorkspace implements Workspace {
             keyWrites.subMap(interval.key(), interval.end()).clear();
             intervalDeletes.add(interval);
         } else {
-            writtenBytes += getValueBytes(write) - getValueBytes(keyWrites.put(write.key(), write));
+            Write replaced = keyWrites.put(write.key(), write);
+            writtenBytes += write.getValueBytes() - (replaced == null ? 0 : replaced.getValueBytes());
         }
     }
 
@@ -73,10 +74,6 @@ final class BatchWorkspace implements Workspace {
     /** An upper bound of the bytes of the values that {@link #forEachWrite} visits. */
     long getWrittenBytes() {
         return writtenBytes;
-    }
-
-    private static int getValueBytes(@Nullable Write write) {
-        return write instanceof Write.Put put ? put.value().length : 0;
     }
 
     /** Visits writes that, in this order, have the effect of all that were made. */

@@ -7,6 +7,11 @@ public sealed interface Write {
     /** The key, or the first key of the interval. */
     byte[] key();
 
+    /** The length of the written value, or 0 for a deletion. */
+    default int getValueBytes() {
+        return this instanceof Put put ? put.value().length : 0;
+    }
+
     /** Applies this write to {@code rows}, which are ordered by {@link Keys#ORDER}. */
     default void applyTo(NavigableMap<byte[], byte[]> rows) {
         switch (this) {

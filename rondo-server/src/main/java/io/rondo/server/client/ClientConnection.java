@@ -207,10 +207,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         return handshake.isComplete() ? limits.maxRequestBytes() : FrameReader.SMALL_BODY_LENGTH;
     }
 
+    /**
+     * A request ages unseen while its connection is not read. The Java driver abandons it after 2 s, so its requests wait in the
+     * engine instead, which refuses them in time. Other drivers wait for 10 s or more. See journal/large-writes.md.
+     */
+    private int getMaxPendingBytes() {
+        return handshake.isJavaDriver() ? limits.maxLargeRequestBytes() / 2 : limits.maxRequestBytes();
+    }
+
     private boolean canTakeRequest() {
         // One login attempt at a time, so that a connection cannot fill the hash queue.
         return pendingRequests.getCount() < (handshake.isComplete() ? limits.maxRequestsPerConnection() : 1)
-                && pendingRequests.getByteCount() < limits.maxRequestBytes()
+                && pendingRequests.getByteCount() < getMaxPendingBytes()
                 && channel.isWritable();
     }
 

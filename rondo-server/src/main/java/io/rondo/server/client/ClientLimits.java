@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param maxRequestBytes for the body of one frame, after decompression; a connection whose unanswered requests
  *     reach this size together is not read
  * @param maxLargeRequestBytes for all partly received bodies above 64 KiB together, and for all unanswered ones above
- *     4 KiB
+ *     4 KiB, of which a connection of the Java driver may have half
  * @param maxUnsentResponseBytes for the responses that clients have not read
  * @param maxRequestsPerConnection a connection with this many unanswered requests is not read
  * @param frameTimeout a body above 64 KiB that takes longer to arrive is refused, which returns its memory

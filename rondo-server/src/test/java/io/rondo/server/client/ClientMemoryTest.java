@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
+import com.datastax.oss.protocol.internal.request.Options;
 import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -39,12 +42,16 @@ class ClientMemoryTest {
 
     @BeforeEach
     void startCluster() throws IOException {
+        startCluster(5 * VALUE_BYTES / 2);
+    }
+
+    private void startCluster(int maxLargeRequestBytes) throws IOException {
         cluster = new TestCluster(
                 1,
                 new ClientLimits(
                         8,
                         MAX_FRAME_BYTES,
-                        5 * VALUE_BYTES / 2,
+                        maxLargeRequestBytes,
                         MAX_UNSENT_BYTES,
                         4096,
                         FRAME_TIMEOUT,
@@ -80,6 +87,27 @@ class ClientMemoryTest {
         writes.forEach(Runnable::run);
         assertThat(receiveResponses(3)).allMatch(response -> response.opcode == Opcode.RESULT);
         assertThat(otherClient.query(INSERT).opcode).isEqualTo(Opcode.RESULT);
+    }
+
+    @Test
+    void javaDriverIsReadUpToHalfOfTheBudget() throws Exception {
+        stopCluster();
+        startCluster(10 * VALUE_BYTES);
+        try (RawClient javaClient = new RawClient(node.address)) {
+            javaClient.call(new Startup(Map.of("DRIVER_NAME", "Apache Cassandra Java Driver")));
+            List<Runnable> writes = new ArrayList<>();
+            for (int streamId = 0; streamId < 5; streamId++) {
+                javaClient.send(RawClient.encode(streamId, new Query(INSERT)));
+                writes.addAll(takeOperations(1));
+            }
+            javaClient.send(RawClient.encode(5, Options.INSTANCE));
+            otherClient.call(Options.INSTANCE);
+
+            writes.getFirst().run();
+
+            assertThat(List.of(javaClient.receive().streamId, javaClient.receive().streamId))
+                    .containsExactly(0, 5);
+        }
     }
 
     @Test

@@ -24,10 +24,7 @@ record Change(
     static Change of(long sequence, long journalPosition, List<Write> writes) {
         long sizeBytes = 0;
         for (Write write : writes) {
-            sizeBytes += WRITE_OVERHEAD_BYTES + write.key().length;
-            if (write instanceof Write.Put put) {
-                sizeBytes += put.value().length;
-            }
+            sizeBytes += WRITE_OVERHEAD_BYTES + write.key().length + write.getValueBytes();
         }
         return new Change(sequence, journalPosition, List.copyOf(writes), null, sizeBytes);
     }
