@@ -154,7 +154,8 @@ public final class TermCompiler {
                 return value;
             }
             Limits.check("size in bytes of a value", value.length, Limits.MAX_VALUE_BYTES);
-            return type.normalize(value);
+            // The Go driver binds its zero time as no bytes, and reads null as the zero time.
+            return value.length == 0 && type == NativeType.TIMESTAMP ? null : type.normalize(value);
         });
     }
 }

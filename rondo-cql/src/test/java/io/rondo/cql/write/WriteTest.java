@@ -27,6 +27,7 @@ final class WriteTest {
             "CREATE TABLE inventory (player int, item int, kind text, level int STATIC, PRIMARY KEY (player, item))",
             "CREATE TYPE point (x int, y int)",
             "CREATE TABLE profiles (player int PRIMARY KEY, log list<int>, tags set<text>, scores map<text, int>, home point)",
+            "CREATE TABLE logins (start timestamp PRIMARY KEY, finish timestamp)",
             "CREATE TABLE visits (page text PRIMARY KEY, total counter)");
 
     @Test
@@ -45,6 +46,15 @@ final class WriteTest {
         assertThat(session.run("SELECT coins, note FROM wallets")).containsExactly("5, null");
         session.assertInvalid("UPDATE wallets SET coins = 1 WHERE player = ?", "unset", Execution.UNSET);
         session.assertInvalid("UPDATE wallets SET coins = ? WHERE player = 1", "Expected 4 bytes", new byte[3]);
+    }
+
+    @Test
+    void zeroLengthTimestampIsBoundAsNull() {
+        session.run("INSERT INTO logins (start, finish) VALUES (1, 2)");
+        session.run("UPDATE logins SET finish = ? WHERE start = 1", new byte[0]);
+        assertThat(session.run("SELECT finish FROM logins")).containsExactly("null");
+        session.assertInvalid("INSERT INTO logins (start) VALUES (?)", "null", new byte[0]);
+        session.assertInvalid("UPDATE wallets SET coins = ? WHERE player = 1", "Expected 4 bytes", new byte[0]);
     }
 
     @Test
