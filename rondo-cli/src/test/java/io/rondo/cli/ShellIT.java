@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jline.reader.Candidate;
 import org.jline.reader.impl.DefaultParser;
@@ -92,6 +94,18 @@ class ShellIT {
         assertThat(result.exitCode()).isOne();
         assertThat(result.output()).contains("statement at line 2: Undefined column name nothing");
         assertThat(run("SELECT id FROM people")).contains("(1 row)");
+    }
+
+    @Test
+    void exportHasEachRowOnceInTokenOrder() throws IOException {
+        Path input = write(IntStream.range(0, 500).mapToObj(Integer::toString).collect(Collectors.joining("\n")));
+        Path output = directory.resolve("ids.csv");
+
+        run("COPY people (id) FROM '" + input + "' WITH HEADER = false; COPY people (id) TO '" + output + "'");
+
+        assertThat(Files.readString(output).replace("\"", "").lines())
+                .containsExactlyElementsOf(
+                        run("SELECT id FROM people").lines().limit(501).toList());
     }
 
     @Test

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
-import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import io.rondo.cli.CommandException;
 import io.rondo.cql.syntax.CopyStatement;
 import io.rondo.storage.DurableFiles;
@@ -46,7 +45,7 @@ final class CsvExport {
         try {
             CopyProgress progress = new CopyProgress("Exported", messages);
             try (CSVPrinter printer = options.format().print(partialFile, options.encoding())) {
-                writeRows(printer, progress);
+                writeTable(printer, progress);
             }
             DurableFiles.move(partialFile, file);
             progress.report();
@@ -63,15 +62,18 @@ final class CsvExport {
         }
     }
 
-    private void writeRows(CSVPrinter printer, CopyProgress progress) throws IOException {
+    private void writeTable(CSVPrinter printer, CopyProgress progress) throws IOException {
         if (options.hasHeader()) {
             printer.printRecord(target.columns().stream()
                     .map(column -> escapeFormula(column.getName().asInternal()))
                     .toList());
         }
-        ResultSet rows = session.execute(SimpleStatement.newInstance(
-                        "SELECT " + CopyTarget.formatNames(target.columns()) + " FROM " + target.formatTableName())
-                .setIdempotent(true));
+        for (TableScan scan = new TableScan(session, target); scan.hasNext(); ) {
+            writeRows(scan.next(), printer, progress);
+        }
+    }
+
+    private void writeRows(ResultSet rows, CSVPrinter printer, CopyProgress progress) throws IOException {
         List<CellText> cells = CellText.forColumns(rows.getColumnDefinitions());
         for (Row row : rows) {
             for (int index = 0; index < cells.size(); index++) {

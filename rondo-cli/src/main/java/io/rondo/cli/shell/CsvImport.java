@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** {@code COPY FROM}. It checks the whole file before it writes, and of rows with one primary key the last wins. */
 final class CsvImport {
     private static final int MAX_PENDING_WRITES = 256;
+    /** A node refuses a large write that has waited behind others for a second. */
+    private static final int MAX_PENDING_BYTES = 4 << 20;
 
     private final CqlSession session;
     private final CopyOptions options;
@@ -39,9 +41,11 @@ final class CsvImport {
     /** By ordering key, oldest first. Writes with one key run one at a time. */
     private final LinkedHashMap<List<@Nullable ByteBuffer>, PendingWrite> pendingWrites = new LinkedHashMap<>();
 
+    private long pendingBytes;
+
     private record Insert(BoundStatement statement, List<@Nullable ByteBuffer> orderingKey, long lineNumber) {}
 
-    private record PendingWrite(CompletableFuture<?> result, long lineNumber) {}
+    private record PendingWrite(CompletableFuture<?> result, long lineNumber, int byteCount) {}
 
     CsvImport(CqlSession session, CopyStatement statement, PrintWriter messages) {
         this.session = session;
@@ -121,17 +125,26 @@ final class CsvImport {
         PendingWrite conflicting = pendingWrites.remove(insert.orderingKey());
         if (conflicting != null) {
             awaitWrite(conflicting);
-        } else if (pendingWrites.size() == MAX_PENDING_WRITES) {
+        }
+        while (pendingWrites.size() == MAX_PENDING_WRITES || pendingBytes >= MAX_PENDING_BYTES) {
             awaitWrite(pendingWrites.pollFirstEntry().getValue());
         }
+        int byteCount = insert.statement().getValues().stream()
+                .mapToInt(value -> value == null ? 0 : value.remaining())
+                .sum();
+        pendingBytes += byteCount;
         pendingWrites.put(
                 insert.orderingKey(),
-                new PendingWrite(session.executeAsync(insert.statement()).toCompletableFuture(), insert.lineNumber()));
+                new PendingWrite(
+                        session.executeAsync(insert.statement()).toCompletableFuture(),
+                        insert.lineNumber(),
+                        byteCount));
     }
 
     private void awaitWrite(PendingWrite write) {
         try {
             write.result().join();
+            pendingBytes -= write.byteCount();
         } catch (CompletionException e) {
             throw new CommandException(
                     "%s, line %d: %s. The file is partly imported; importing it again is safe"
