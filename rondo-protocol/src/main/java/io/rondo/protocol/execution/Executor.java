@@ -121,7 +121,11 @@ public final class Executor {
         }
     }
 
+    /** A coordinator without the rows needs a whole round trip for each link, through the queues of a busy replica. */
     private boolean isFasterThanAwaitingOutcome(Commit commit) {
+        if (!commit.definition().isMember()[0]) {
+            return true;
+        }
         Shards shards = context.getRing().getShards(context.getRing().getRange(commit.tokens()[0]));
         long hopMicros = Math.max(MIN_HOP_MICROS, context.getPeers().getMinRoundTripMicros(shards) / 2);
         return commit.definition().commands().size() * REPLICA_MICROS_PER_COMMAND <= hopMicros;

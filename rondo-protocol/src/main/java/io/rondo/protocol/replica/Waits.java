@@ -10,8 +10,8 @@ import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Suspends work until the rows of a token include its dependencies, and has blockers resolved when that takes long. */
@@ -31,10 +31,13 @@ public final class Waits {
 
     private static final int MAX_AGE_IN_TIMEOUTS = 3;
 
+    /** Dependency sets of this size are nearly equal on one token, so their waits take turns in resolving them. */
+    private static final int LARGE_DEPENDENCY_COUNT = 16;
+
     private final Context context;
     private final ReplicaState state;
     private final Unblocker unblocker;
-    private final Long2ObjectMap<List<Wait>> waitsByToken = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<TokenWaits> waitsByToken = new Long2ObjectOpenHashMap<>();
 
     public Waits(Context context, ReplicaState state, Unblocker unblocker) {
         this.context = context;
@@ -70,9 +73,10 @@ public final class Waits {
             return;
         }
         Wait wait = new Wait(range, token, dependencies, bound, continuation);
-        List<Wait> waits = waitsByToken.computeIfAbsent(token, _ -> new ArrayList<>(2));
-        waits.add(wait);
-        wait.advancingUntilMicros = waits.getFirst().advancingUntilMicros;
+        waitsByToken
+                .computeIfAbsent(token, _ -> new TokenWaits(state.getFrontier(range, token)))
+                .waits
+                .add(wait);
         // What has been missing for several timeouts is not on its way. A busy token's blockers are often older than
         // one.
         long timeoutMicros = wait.getTimeoutMicros();
@@ -88,18 +92,39 @@ public final class Waits {
 
     /** Whether something waits on {@code token}, and has seen its frontier rise within the last timeout. */
     public boolean isAdvancing(long token) {
-        List<Wait> waits = waitsByToken.get(token);
-        return waits != null && waits.getFirst().isAdvancing();
+        TokenWaits group = waitsByToken.get(token);
+        return group != null && context.getNowMicros() < group.advancingUntilMicros;
     }
 
     /** Notes that a transaction on {@code token} was decided or applied. */
     public void wake(long token) {
-        List<Wait> waits = waitsByToken.get(token);
-        if (waits != null) {
-            waits.removeIf(Wait::finishIfDone);
-            if (waits.isEmpty()) {
-                waitsByToken.remove(token);
-            }
+        TokenWaits group = waitsByToken.get(token);
+        if (group == null) {
+            return;
+        }
+        RangeState range = group.waits.getLast().range;
+        Timestamp frontier = state.getFrontier(range, token);
+        // On a hot token, most of thousands of waits are for later links of the chain.
+        long reachedMicros =
+                range.isCurrent() ? Math.max(frontier.micros(), range.getCompleteMicros(token)) : Long.MAX_VALUE;
+        group.waits.removeIf(wait -> wait.dependencies.frontier().micros() <= reachedMicros && wait.finishIfDone());
+        if (group.waits.isEmpty()) {
+            waitsByToken.remove(token);
+        } else if (frontier.isAfter(group.lastFrontier)) {
+            group.lastFrontier = frontier;
+            group.advancingUntilMicros =
+                    context.getNowMicros() + group.waits.getLast().getTimeoutMicros();
+        }
+    }
+
+    private static final class TokenWaits {
+        final SequencedSet<Wait> waits = new LinkedHashSet<>(4);
+        Timestamp lastFrontier;
+        long advancingUntilMicros;
+        long nextLargeResolutionMicros;
+
+        TokenWaits(Timestamp frontier) {
+            this.lastFrontier = frontier;
         }
     }
 
@@ -109,10 +134,8 @@ public final class Waits {
         final Dependencies dependencies;
         final @Nullable Timestamp bound;
         final Continuation continuation;
-        final long deadlineMicros = context.createDeadlineMicros();
+        final long deadlineMicros;
         Scheduler.Timer timer = Scheduler.Timer.NONE;
-        Timestamp lastFrontier;
-        long advancingUntilMicros;
         int timeoutCount;
         boolean isExpired;
         boolean isFinished;
@@ -128,11 +151,10 @@ public final class Waits {
             this.dependencies = dependencies;
             this.bound = bound;
             this.continuation = continuation;
-            this.lastFrontier = state.getFrontier(range, token);
-        }
-
-        boolean isAdvancing() {
-            return context.getNowMicros() < advancingUntilMicros;
+            // If a transaction's wait ended before its proposal, each link of a long chain would need a round trip.
+            this.deadlineMicros = bound == null
+                    ? context.createDeadlineMicros()
+                    : context.getNowMicros() + context.getSettings().getProposalLifetimeMicros();
         }
 
         boolean finishIfDone() {
@@ -141,25 +163,35 @@ public final class Waits {
                 isFinished = true;
                 timer.cancel();
                 context.getScheduler().defer(() -> continuation.resume(isSatisfied && range.isCurrent()));
-            } else if (state.getFrontier(range, token).isAfter(lastFrontier)) {
-                lastFrontier = state.getFrontier(range, token);
-                advancingUntilMicros = context.getNowMicros() + getTimeoutMicros();
             }
             return isFinished;
         }
 
         void onTimeout() {
             isExpired = context.getNowMicros() >= deadlineMicros;
-            if (isExpired || !range.isCurrent() || isSatisfied(range, token, dependencies, bound)) {
-                wake(token);
+            TokenWaits group = waitsByToken.get(token);
+            if (finishIfDone()) {
+                group.waits.remove(this);
+                if (group.waits.isEmpty()) {
+                    waitsByToken.remove(token);
+                }
                 return;
             }
             // While the token advances, committed blockers are only queued, and resolving them would add to the load.
-            boolean isAdvancing = isAdvancing();
+            boolean isAdvancing = isAdvancing(token);
             long delayMicros = isAdvancing
-                    ? advancingUntilMicros - context.getNowMicros()
+                    ? group.advancingUntilMicros - context.getNowMicros()
                     : context.getPeers().getBackoffMicros(getTimeoutMicros(), timeoutCount++ / 4);
             timer = context.getScheduler().schedule(delayMicros, this::onTimeout);
+            if (dependencies.pending().size() < LARGE_DEPENDENCY_COUNT) {
+                resolveBlockers(isAdvancing);
+            } else if (context.getNowMicros() >= group.nextLargeResolutionMicros) {
+                group.nextLargeResolutionMicros = context.getNowMicros() + getTimeoutMicros() / 4;
+                resolveBlockers(isAdvancing);
+            }
+        }
+
+        void resolveBlockers(boolean isAdvancing) {
             for (TxnId id : dependencies.pending()) {
                 TxnState txn = state.findTxn(id);
                 if (state.isBlocking(range, token, id, bound) && !(isAdvancing && txn != null && txn.isCommitted())) {
