@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 
 /** The rows of the system tables, as Java values by column name. A row may name columns that its table lacks. */
 final class SystemRows {
+    private static final String AUTH_KEYSPACE = "system_auth";
+
     private final ClusterView cluster;
     private final StoredValue.Snapshot<Schema> schema;
 
@@ -38,7 +40,8 @@ final class SystemRows {
             case "local" -> Stream.of(describeNode(cluster.getLocalNode(), schema.version()));
             case "peers", "peers_v2" ->
                 cluster.getPeers().stream().map(peer -> describeNode(peer, peer.schemaVersion()));
-            case "keyspaces" -> keyspaces.map(this::describeKeyspace);
+            case "keyspaces" ->
+                Stream.concat(keyspaces, getPlaceholderKeyspaces(table)).map(this::describeKeyspace);
             case "types" ->
                 keyspaces
                         .flatMap(keyspace -> keyspace.types().values().stream())
@@ -49,6 +52,14 @@ final class SystemRows {
                         .flatMap(owner -> owner.columns().stream().map(column -> describeColumn(owner, column)));
             default -> Stream.of();
         };
+    }
+
+    /** cqlsh prints the result of LIST only if {@code system_auth} is listed. It is not reserved, as a cluster may have one. */
+    private Stream<Keyspace> getPlaceholderKeyspaces(Table table) {
+        return table.keyspace().equals(SystemSchema.VIRTUAL_KEYSPACE)
+                        || schema.value().keyspaces().containsKey(AUTH_KEYSPACE)
+                ? Stream.of()
+                : Stream.of(new Keyspace(AUTH_KEYSPACE));
     }
 
     private static Stream<Table> getTables(Stream<Keyspace> keyspaces) {

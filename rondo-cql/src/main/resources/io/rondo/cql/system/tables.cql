@@ -25,6 +25,7 @@ CREATE TABLE system_schema.tables (
     comment text, compaction frozen<map<text, text>>, compression frozen<map<text, text>>, crc_check_chance double,
     default_time_to_live int, extensions frozen<map<text, blob>>, flags frozen<set<text>>, gc_grace_seconds int,
     id uuid, max_index_interval int, memtable_flush_period_in_ms int, min_index_interval int, speculative_retry text,
+    additional_write_policy text, dclocal_read_repair_chance double, read_repair text, read_repair_chance double,
     PRIMARY KEY (keyspace_name, table_name));
 
 CREATE TABLE system_schema.columns (

@@ -19,6 +19,7 @@ import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.request.Register;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
+import com.datastax.oss.protocol.internal.response.result.Rows;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -67,6 +68,16 @@ class AccessControlTest {
     @AfterEach
     void closeUser() throws IOException {
         user.close();
+    }
+
+    @Test
+    void authKeyspaceIsListedForCqlshButNotReserved() throws IOException {
+        String select = "SELECT keyspace_name FROM system_schema.keyspaces WHERE keyspace_name = 'system_auth'";
+        assertThat(((Rows) user.query(select)).getData()).hasSize(1);
+
+        run(admin, "CREATE KEYSPACE system_auth WITH replication = {'class': 'SimpleStrategy'}");
+        assertThat(((Rows) user.query(select)).getData()).hasSize(1);
+        run(admin, "DROP KEYSPACE system_auth");
     }
 
     @Test

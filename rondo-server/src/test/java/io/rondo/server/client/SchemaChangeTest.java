@@ -152,4 +152,12 @@ class SchemaChangeTest {
         assertThat(((Rows) client.query("SELECT id FROM system_schema.tables WHERE keyspace_name = 'ks'")).getData())
                 .hasSize(tableCount + 1);
     }
+
+    /** Without one of these columns, version 3 of the Java driver logs an error for each table and drops its options. */
+    @Test
+    void tablesHaveTheOptionsThatOldJavaDriversRequire() throws IOException {
+        assertThat(client.query("SELECT additional_write_policy, dclocal_read_repair_chance, read_repair,"
+                        + " read_repair_chance FROM system_schema.tables"))
+                .isInstanceOf(Rows.class);
+    }
 }
