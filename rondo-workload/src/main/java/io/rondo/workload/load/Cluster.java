@@ -3,6 +3,7 @@ package io.rondo.workload.load;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.servererrors.WriteTimeoutException;
 import com.datastax.oss.driver.internal.core.util.concurrent.CompletableFutures;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -106,11 +107,20 @@ public final class Cluster implements AutoCloseable {
         return connections.getFirst().getSession().getMetadata().getNodes().values();
     }
 
+    /** Every statement has {@code IF NOT EXISTS}, so it is repeated after a timeout, which one slow sync can cause. */
     private void changeSchema(String cql) {
-        connections
-                .getFirst()
-                .getSession()
-                .execute(SimpleStatement.newInstance(cql).setTimeout(SCHEMA_CHANGE_TIMEOUT));
+        CqlSession session = connections.getFirst().getSession();
+        long deadlineNanos = System.nanoTime() + SCHEMA_CHANGE_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                session.execute(SimpleStatement.newInstance(cql).setTimeout(SCHEMA_CHANGE_TIMEOUT));
+                return;
+            } catch (WriteTimeoutException e) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw e;
+                }
+            }
+        }
     }
 
     @Override
