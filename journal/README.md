@@ -19,6 +19,7 @@ versions are measured against it.
 - [CPU per operation, and the tail below saturation](hot-path.md)
 - [Hot tokens](hot-tokens.md)
 - [The independent check](independent-check.md)
+- [Large writes](large-writes.md)
 - [The load generator](load-generator.md)
 - [Measurements](measurements.md)
 - [Where the engine departs from the model-checked protocol](protocol-changes.md)

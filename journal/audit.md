@@ -96,4 +96,44 @@ of scripts, found that the ASCII locale corrupted the text of `shell -e`, that o
 now builds one module and runs one test class for every four cores, each cluster on its own loopback subnet. No check changed.
 Two cores run everything in sequence, as before. It was timed only at low priority on 14 cores that other work kept busy, so with
 three classes at a time: `bin/test` took 411 s, and later, with more tests and a load average of 45 to 90, `.ci/run` took 700 s from a
-fresh clone, with 47 minutes of CPU time. The longest class, `NodeCommandIT`, took 155 s there.
+fresh clone, with 47 minutes of CPU time. The longest class, `NodeCommandIT`, took 155 s there. On two CPUs, `.ci/run` of 0.3.0 passed in
+21 minutes 45 s from a fresh clone with a warm Maven cache. `rondo-cli`, which has the integration tests, took 15 minutes of that.
+
+## The second audit, after 0.3.0
+
+Another model read the client path, the row store and most of the engine's changes since 0.2.0, but not the journal, and ran clients that had never been run.
+
+### Clients
+
+Each of three new clients found a defect. Maven Central's last full Cassandra distribution is 4.0-alpha2, whose cqlsh
+needs Python 2.7 and builds `DESCRIBE` itself. Debian and conda-forge have none.
+
+| Client | Worked | Failed | Change |
+|---|---|---|---|
+| cqlsh 5.0.1 | TLS, login, conditional results, `COPY` both ways, `DESCRIBE` and running its output | `LIST`, which looks up `system_auth` to format the result | `system_schema` lists that keyspace. Reserving the name would hide one that a user has created. |
+| Java driver 3.11.5 | statements, paging, the token map | a stack trace for each table, and no table options | Four more columns in `system_schema.tables` |
+| gocql 1.3.2 | CAS, batches, paging, metadata, request IDs | any row with an unset `time.Time`, which it sends as no bytes | A null timestamp |
+
+### Open items
+
+| Item | Finding |
+|---|---|
+| Concurrent large writes time out | A congestion collapse; see [large writes](large-writes.md). |
+| DDL times out with a node paused | Only if the Java driver's control connection is to that node: 3 of 3 `CREATE`, `ALTER` and `DROP` timed out there, and 0 of 15 otherwise, at 1.1 s each. The driver reads the schema through that connection before it returns. Answering without a schema change would skip that wait, but leave the driver's metadata stale after every statement. Not changed. |
+| `batch:200` fails under saturation | Not reproduced in six runs, each after gigabytes of large values. RocksDB logged no write stall, and a node's row backlog stayed below 55 of its 134 MB, so neither suspicion is confirmed. |
+| A scan of a small table is slow | It reads every row of every table, a megabyte at a time: 3 s beside 2 million rows, on two CPUs. |
+
+Options for that scan:
+
+1. **End a page after a second.** Pages would be short or empty, and a program that reads only the first page of a small table would silently lose rows where it now gets a timeout.
+2. **Filter at the replicas, and read ranges in parallel.** A constant factor, and one careless query would then occupy every disk.
+3. **An index from table to tokens in the row store.** The only fix of the cause. It needs a new format, a backfill, and a second put for each new partition. Not built.
+4. **Split the query by token in `COPY TO`.** Built. With a timeout of 2 s beside 4 million rows, the single query timed out, and the export finished in 9 s.
+
+### Design and first use
+
+A search by name found no unused method. The 11 pairs of similar passages that were added since 0.2.0 are alike only in shape. Three copies of a write's size became one method.
+
+The demo, the quick start, and the guide's certificates, `init`, `superuser`, backup, restore, join, decommission and restart worked from the tarball, under an unprivileged user and
+without systemd. The tarball lacked the examples that its documents link to. `bin/package` failed in one of two runs, on a write timeout in `bench`, at about the time at which other work stalled the
+disk for 2 to 3 s. Only schema changes were not repeated, and now they are.

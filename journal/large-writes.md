@@ -29,6 +29,17 @@ The larger read limit applies only to the Java driver. Others wait for 10 s or m
 Not built: refusing all buffered frames of a connection that has been backlogged for a second, which also hits a closed loop that is just above the limit; and
 taking a request's age from its default timestamp, which applications may set.
 
+Below overload the change has no clear effect. `bin/benchmark --players 20000` on a quiet machine, `95b53c8` and `8818b2a` alternated three times, in operations per second:
+
+| Experiment | Before | After |
+|---|---|---|
+| `load` | 201,000; 240,000; 275,000 | 263,000; 276,000; 248,000 |
+| `large-value` | 3,940; 4,274; 4,214 | 4,240; 4,054; 4,194 |
+| `large-value:1000000` | 301, with 11 errors; 327; 300 | 299; 313; 272 |
+| `batch:200` | 1,872; 2,109; 2,311 | 2,093; 2,153; 2,135 |
+
+The median latency with values of 1 MB rose from between 32 and 40 ms to 50 ms.
+
 Costs: an event loop writes about 2 MiB of large values per round trip. After an update of a large row, short writes are counted too, until the mean has decayed: about 65
 transactions for a row of 4 MB. The first burst of such updates is not bounded. A request that may be stuck leaves the window after 500 ms.
 
