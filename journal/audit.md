@@ -120,7 +120,7 @@ needs Python 2.7 and builds `DESCRIBE` itself. Debian and conda-forge have none.
 |---|---|
 | Concurrent large writes time out | A congestion collapse; see [large writes](large-writes.md). |
 | DDL times out with a node paused | Only if the Java driver's control connection is to that node: 3 of 3 `CREATE`, `ALTER` and `DROP` timed out there, and 0 of 15 otherwise, at 1.1 s each. The driver reads the schema through that connection before it returns. Answering without a schema change would skip that wait, but leave the driver's metadata stale after every statement. Not changed. |
-| `batch:200` fails under saturation | Not reproduced in six runs, each after gigabytes of large values. RocksDB logged no write stall, and a node's row backlog stayed below 55 of its 134 MB, so neither suspicion is confirmed. |
+| `batch:200` fails under saturation | Not reproduced in six runs, each after gigabytes of large values. RocksDB logged no write stall, and a node's row backlog stayed below 55 of its 134 MB, so neither suspicion is confirmed. Untested: the disk is mounted with `discard`, so the deletion of compacted files may stall syncs. |
 | A scan of a small table is slow | It reads every row of every table, a megabyte at a time: 3 s beside 2 million rows, on two CPUs. |
 
 Options for that scan:
