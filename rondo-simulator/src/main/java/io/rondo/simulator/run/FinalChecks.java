@@ -114,9 +114,10 @@ public final class FinalChecks {
                 cluster.getControlPlane());
         checkQuiescence();
         checkConvergence(expectedRows.get());
+        cluster.getServingProcesses().forEach(FinalChecks::checkEngines);
         // The journal keeps the segments of unflushed rows.
         environment.queue().runFor(2 * parameters.flushIntervalMicros());
-        cluster.getServingProcesses().forEach(this::checkResources);
+        cluster.getServingProcesses().forEach(this::checkJournalSize);
     }
 
     private void repeatUntilSuccess(
@@ -178,13 +179,16 @@ public final class FinalChecks {
         }
     }
 
-    private void checkResources(NodeProcess process) {
+    private static void checkEngines(NodeProcess process) {
         for (EngineLoop loop : process.getLoops()) {
             Engine engine = loop.getEngine();
             Invariant.PROGRESS.require(engine.isReady(), "%s is not ready", loop);
             Invariant.BOUNDED_RESOURCES.require(
                     engine.getTransactionCount() == 0, "%s keeps %d transactions", loop, engine.getTransactionCount());
         }
+    }
+
+    private void checkJournalSize(NodeProcess process) {
         // An idle journal holds one checkpoint interval, in segments that are at least half full. Each engine's
         // checkpoint prolongs the interval by a multiple of its own size.
         long intervalBytes = parameters.settings().checkpointBytes()
