@@ -83,7 +83,7 @@ public final class Batcher {
         for (long token : command.getTokens()) {
             TokenState tokenState = state.findToken(token);
             if (coordinator.isBlocked(token, command.getTokens().length > 1)
-                    || shedder.shouldHold(getShards(token))
+                    || shedder.shouldHold(token, getShards(token))
                     || (tokenState != null
                             && tokenState.getRange().isCurrent()
                             && tokenState.countOverdue() >= MAX_OVERDUE_TXNS)

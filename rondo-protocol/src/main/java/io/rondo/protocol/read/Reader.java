@@ -195,7 +195,7 @@ public final class Reader {
         }
 
         void startUnlessCongested() {
-            if (shedder.shouldHold(shards)) {
+            if (shedder.shouldHold(probe.firstToken(), shards)) {
                 timer = context.getCongestionQueues().scheduleRetry(shards, startMicros, this::resumeAfterCongestion);
             } else {
                 scheduleTimeout();

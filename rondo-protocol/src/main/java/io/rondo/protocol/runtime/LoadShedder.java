@@ -1,11 +1,13 @@
 package io.rondo.protocol.runtime;
 
+import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Shards;
 import java.util.IdentityHashMap;
 
 /**
  * Refuses new requests at once while a standing queue waits for congested replicas. Holding them until they expire would
- * cost the processor time that the others need. A burst or a short stall refuses nothing. See journal/overload.md.
+ * cost the processor time that the others need. A burst or a short stall refuses nothing. The metadata partition is
+ * exempt, because adding nodes needs it. See journal/overload.md.
  */
 public final class LoadShedder {
     /** Twice a {@link RequestWindow}, so that requests are waiting whenever a window opens. */
@@ -23,9 +25,10 @@ public final class LoadShedder {
         this.context = context;
     }
 
-    /** Whether a request must wait for room at {@code shards}. */
-    public boolean shouldHold(Shards shards) {
-        boolean isCongested = context.getPeers().isCongested(shards);
+    /** Whether a request must wait for room at the {@code shards} of {@code token}. */
+    public boolean shouldHold(long token, Shards shards) {
+        boolean isCongested =
+                token != Ranges.METADATA_TOKEN && context.getPeers().isCongested(shards);
         if (isCongested && queuedSinceMicros != NEVER) {
             lastCongestedMicros.put(shards, context.getNowMicros());
             if (isReplica(shards)) {
@@ -47,7 +50,9 @@ public final class LoadShedder {
         long nowMicros = context.getNowMicros();
         queuedSinceMicros = Math.min(queuedSinceMicros, nowMicros);
         long thresholdMicros = nowMicros - context.getSettings().requestTimeoutMicros() / 3;
-        if (unansweredCount < MAX_STANDING_COUNT || queuedSinceMicros > thresholdMicros) {
+        if (unansweredCount < MAX_STANDING_COUNT
+                || queuedSinceMicros > thresholdMicros
+                || token == Ranges.METADATA_TOKEN) {
             return false;
         }
         // A range without a majority is unavailable, not overloaded.

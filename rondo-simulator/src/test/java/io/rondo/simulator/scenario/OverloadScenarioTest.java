@@ -18,6 +18,7 @@ import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Ranges;
 import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
@@ -188,6 +189,10 @@ class OverloadScenarioTest {
         assertThat(requests.getPayloads())
                 .as("the requests of the unrelated write alone")
                 .hasSize(2);
+        List<Operation> metadataReads =
+                List.of(scenario.read(1, Ranges.METADATA_TOKEN), scenario.read(4, Ranges.METADATA_TOKEN));
+        offerExcessWrites(2_000, 2_020);
+        assertThat(metadataReads).allMatch(Operation::isSuccessful);
         IntStream.of(1, 2).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(0));
         scenario.awaitSuccess(read);
         scenario.awaitSuccess(write);
