@@ -87,7 +87,56 @@ The second row alone was a loss here, and a gain on real processes. The outcome 
 established. The rule for repetitions cut `PreAccept` from 5,600 to 1,000 in the first second, with no gain in this measure. With 24 nodes and 200
 tokens no version serves anything: the burst alone is many seconds of work, and repeated row requests and fetches still outnumber the useful messages.
 
+## A hundred coordinators
+
+At 300 machines, a killed node and a zone cut each [collapsed a replica set](separate-machines.md#the-second-run-at-300-nodes), and 6, 12 and 48 nodes had not shown it.
+The missing part was the number of other nodes, not their size. The reproduction has 120 local nodes of the small profile, with production's `max_requests`. Two replicas
+of one set share a CPU and the third is killed. A throwaway open-loop generator uses the stock Java driver, with reads and plain writes marked idempotent, on that set's keys alone.
+
+- **Retries:** 22,000 ops/s for 14 s, about 1.5 times the set's capacity, then 8,000 for 20 s.
+- **Hot row:** every request goes to a random node, and 60% to one row. One replica is stopped for 60% of 10 s. The load then falls from 8,000 to 2,000 ops/s.
+
+| Three alternated runs | 0.3.0 | `7277977` |
+|---|---|---|
+| Retries: goodput during the overload | 3,400; 2,000; 17,400 | 12,000; 9,000; 9,700 |
+| Retries: seconds of errors after it | all 20; 14; 2 | 4; 2; 6 |
+| Hot row: successes of 1,200 a second, from 6 s after the fall | 0; 0; 470 | 1,210; 1,210; 1,190 |
+
+The host's speed varied. In the third run of 0.3.0 it was much faster, with a median of 8 ms before the overload against 28 to 50 in the others, and the set did not collapse.
+
+There were four causes. The figures for each are single runs.
+
+**Retries through other nodes.** A replica refused up to 67,000 requests a second when its set was offered 24,000. Its pings stayed fast enough to keep the
+other nodes' windows open, because a refusal is quick. Options:
+
+1. Answer with `ReadTimeout`, which drivers do not resend. That does nothing for writes, which Python resends too. Not built.
+2. A lower delay target for the windows of other nodes. A crowded machine has such delays without overload, and would starve them. Not built.
+3. Forward writes to a replica, whose admission then covers everything. A replica's crash would give the clients of other nodes timeouts. Not built.
+4. `Backoff` (chosen). It is sent only by a replica that both refuses and holds requests, so no smaller load sees it. A retry now waits at the first
+   other node, instead of visiting all. Alone, it gave a goodput of 8,200 and recovery in 4 s. The cost is that trades which are coordinated elsewhere get nothing from an overloaded set.
+
+**Polling.** Every held request had its own timer. One queue for each replica set raised the goodput from 8,200 to 10,200, which is within the host's variation.
+
+**Slow recovery of a backlog.** The resolver's window shrinks as timeouts grow, which was meant to protect a queue that the resolver itself had built. But clients can
+build that queue too, and no barrier passes until the last abandoned transaction is decided. In the simulator, with 2,200 of them and syncs of 100 ms:
+
+| Rule | Seconds to drain | Recoveries |
+|---|---|---|
+| 0.3.0 | 189 | 6,600 |
+| A sixteenth of the backlog is always in flight | 27 | 6,400 |
+| And each replica starts with other tokens | 11 | 2,400 |
+
+The first row is 12 transactions a second, and the fleet had about 20. Our earlier guess, that rescans were the limit, was at best half of it.
+
+**A chain that outlives its waits.** Replicas execute a hot token's chain themselves, but those executions ended after the request timeout, and substitutes start only after
+four. In between, each link needed its coordinator's round trip through a busy replica, and new links arrived faster. A transaction now waits as long as its proposal
+lasts; with an expiry that no longer visits all other waits, that ended the permanent failure. Stalls of 4 s remained, because replicas left batches of over 20 commands to their
+coordinators, so they now execute every batch of a coordinator that is no replica. `Waits.wake` then still took a third of the CPU, and now skips the waits for later links.
+Waits with large dependency sets take turns in resolving them. These last three changes have no measurement of their own: another load disturbed those runs.
+
+Not built: a limit on a token's pending transactions. Each refusal costs two more rounds, and with more coordinators than slots some would starve.
+
 ## Left
 
-Held requests are polled, at an eighth of their age. A queue that each pong wakes would cost less under sustained overload. Recovery of a hot token
-with hundreds of undecided transactions is still quadratic: every waiting read resolves every pending transaction at each timeout.
+Goodput in overload is about two thirds of the peak in this test, since each refused request visits both replicas. A set that is offered more than that can therefore
+stay overloaded, although it would have served the same load before.
