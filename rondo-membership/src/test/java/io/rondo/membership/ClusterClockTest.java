@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +128,34 @@ class ClusterClockTest {
             assertTimeStaysTrue(3 * SECOND);
             getZone(zone).forEach(node -> node.skewMicros = 0);
         }
+    }
+
+    @Test
+    void nodesStayCloseWhileAllZonesJump() {
+        startNineNodes();
+        for (int round = 0; round < 20; round++) {
+            for (int zone = 1; zone <= 3; zone++) {
+                long skewMicros = (round / 3 % 2 == 0 ? 1 : -1) * (zone * SECOND + round * 10_000L);
+                getZone("z" + zone).forEach(node -> node.skewMicros = skewMicros);
+            }
+            cluster.events.runFor(700_000);
+            LongSummaryStatistics times = cluster.nodes.stream()
+                    .mapToLong(node -> node.membership.getClock().getClusterMicros())
+                    .summaryStatistics();
+            assertThat(times.getMax() - times.getMin())
+                    .as("spread in round %d", round)
+                    .isLessThan(30_000);
+        }
+    }
+
+    @Test
+    void followsLastingMedianOfZonesThatAllDisagree() {
+        startNineNodes();
+        getZone("z2").forEach(node -> node.skewMicros = 200_000);
+        getZone("z3").forEach(node -> node.skewMicros = 400_000);
+        cluster.events.runFor(60 * SECOND);
+        assertThat(getZone("z2"))
+                .allMatch(node -> Math.abs(node.membership.getClock().getOffsetMicros()) < TOLERANCE_MICROS);
     }
 
     @Test

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sets the {@link ClusterClock} to the median of the zones' median wall clocks. In a cluster with one zone, each node
- * counts as a zone. While no two zones agree, the estimate advances by the monotonic clock alone.
+ * counts as a zone. While no two zones agree, the estimate hardly deviates from the monotonic clock.
  */
 public final class ClockEstimator {
     /** Two clocks that are at most this far apart confirm each other. */
@@ -31,6 +31,12 @@ public final class ClockEstimator {
     private static final long MAX_SLEWED_MICROS = 60_000_000;
 
     private static final int SLEW_DIVISOR = 10;
+
+    /**
+     * For a median with which no second zone agrees. While clocks jump, each node sees another median, and fast slewing would move
+     * the nodes apart. This rate still exceeds the drift of a monotonic clock.
+     */
+    private static final int DISPUTED_SLEW_DIVISOR = 200;
     /**
      * How long a larger correction must be confirmed. It exceeds the lifetime of a sample, because an old sample of one
      * wrong zone can agree with a new sample of another.
@@ -145,20 +151,23 @@ public final class ClockEstimator {
 
     private long limitCorrection(long originMicros, List<List<Long>> zoneMedians, long nowMicros) {
         long correctionMicros = originMicros - clock.getOriginMicros();
+        long agreeingZoneCount = zoneMedians.stream()
+                .filter(medians ->
+                        medians.stream().allMatch(median -> Math.abs(median - originMicros) <= AGREEMENT_MICROS))
+                .count();
         if (Math.abs(correctionMicros) <= MAX_SLEWED_MICROS) {
             stepSinceMicros = NEVER;
-            long limitMicros = Math.min(nowMicros - lastUpdateMicros, SAMPLE_LIFETIME_MICROS) / SLEW_DIVISOR;
+            boolean isDisputed = agreeingZoneCount < Math.min(2, zoneMedians.size());
+            long limitMicros = Math.min(nowMicros - lastUpdateMicros, SAMPLE_LIFETIME_MICROS)
+                    / (isDisputed ? DISPUTED_SLEW_DIVISOR : SLEW_DIVISOR);
             return clock.getOriginMicros() + Math.clamp(correctionMicros, -limitMicros, limitMicros);
         }
         if (stepSinceMicros == NEVER) {
             stepSinceMicros = nowMicros;
         }
         // A step back leaves no timestamp in the future, so it need not wait if every zone asks for it.
-        boolean isUnanimousStepBack = correctionMicros < 0
-                && zoneMedians.size() >= zoneCount
-                && zoneMedians.stream()
-                        .flatMap(List::stream)
-                        .allMatch(median -> Math.abs(median - originMicros) <= AGREEMENT_MICROS);
+        boolean isUnanimousStepBack =
+                correctionMicros < 0 && zoneMedians.size() >= zoneCount && agreeingZoneCount == zoneMedians.size();
         return isUnanimousStepBack || nowMicros - stepSinceMicros >= STEP_DELAY_MICROS
                 ? originMicros
                 : clock.getOriginMicros();
