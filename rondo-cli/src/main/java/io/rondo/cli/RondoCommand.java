@@ -1,5 +1,7 @@
 package io.rondo.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.cli.admin.AdminCommand;
 import io.rondo.cli.bench.BenchCommand;
 import io.rondo.cli.bench.MergeCommand;
@@ -14,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -27,8 +30,9 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT,
-        usageHelpAutoWidth = true,
-        subcommands = {
+        usageHelpAutoWidth = true)
+public final class RondoCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             BenchCommand.class,
             MergeCommand.class,
             VerifyCommand.class,
@@ -38,15 +42,15 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             ClusterCommand.class,
             AdminCommand.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class RondoCommand {
+            CommandLine.HelpCommand.class);
+
     private RondoCommand() {}
 
     public static void main(String[] arguments) {
         // Unlike picocli's default writer, this one reports the errors of System.out.
         PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
-        int exitCode = createCommandLine().setOut(output).execute(arguments);
+        int exitCode =
+                createCommandLine(selectSubcommands(arguments)).setOut(output).execute(arguments);
         if (exitCode == CommandLine.ExitCode.OK && output.checkError()) {
             System.err.println("rondo: cannot write to standard output");
             exitCode = CommandLine.ExitCode.SOFTWARE;
@@ -56,7 +60,24 @@ public final class RondoCommand {
 
     /** A parser for one invocation. Tests and commands use it to run another command in this process. */
     public static CommandLine createCommandLine() {
-        return new CommandLine(new RondoCommand())
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    /** The subcommand that {@code arguments} names, or else all. Reflection on all of them takes 0.4 s of processor time. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && requireNonNull(type.getAnnotation(Command.class))
+                                .name()
+                                .equals(arguments[0]))
+                .toList();
+        return named.isEmpty() || named.contains(CommandLine.HelpCommand.class) ? SUBCOMMANDS : named;
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        CommandLine commandLine = new CommandLine(new RondoCommand());
+        subcommands.forEach(commandLine::addSubcommand);
+        return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler(RondoCommand::reportFailure);
