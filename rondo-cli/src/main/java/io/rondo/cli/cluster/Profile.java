@@ -25,6 +25,30 @@ enum Profile {
 
     /** @param cpusPerNode 0 if the nodes are not pinned */
     List<String> getJvmOptions(int nodeCount, int cpusPerNode) {
+        List<String> options = new ArrayList<>(getSizeOptions(nodeCount, cpusPerNode));
+        options.addAll(getCacheOptions(Path.of(System.getProperty("java.library.path"))));
+        return options;
+    }
+
+    /** The options for the cache of {@code bin/train}, or none if {@code libraryDirectory} has no cache. */
+    List<String> getCacheOptions(Path libraryDirectory) {
+        Path cacheFile = libraryDirectory.resolve(AOT_CACHE_NAME);
+        if (!Files.exists(cacheFile)) {
+            return List.of();
+        }
+        String cacheOption = "-XX:AOTCache=" + cacheFile;
+        return switch (this) {
+            case DEFAULT -> List.of(cacheOption);
+            case SMALL ->
+                List.of(
+                        cacheOption,
+                        // Without relocation, the nodes share the pages of the cache.
+                        "-XX:+UnlockDiagnosticVMOptions",
+                        "-XX:ArchiveRelocationMode=0");
+        };
+    }
+
+    private List<String> getSizeOptions(int nodeCount, int cpusPerNode) {
         return switch (this) {
             case DEFAULT -> getDefaultJvmOptions(nodeCount, cpusPerNode);
             case SMALL ->
@@ -38,7 +62,9 @@ enum Profile {
                         "-XX:+UseSerialGC",
                         "-XX:TieredStopAtLevel=1",
                         "-XX:ActiveProcessorCount=1",
-                        "-XX:ReservedCodeCacheSize=32m");
+                        "-XX:ReservedCodeCacheSize=32m",
+                        // By default, each 15% of growth of the code cache causes a full collection.
+                        "-XX:SweeperThreshold=100");
         };
     }
 
@@ -72,10 +98,6 @@ enum Profile {
             // Unlike -Xms, this yields to a lower -Xmx of the user.
             options.add("-XX:InitialRAMPercentage="
                     + Math.min(100, 100.0 * UNPINNED_INITIAL_HEAP_BYTES / NodeConfig.getMachineMemoryBytes()));
-        }
-        Path cacheFile = Path.of(System.getProperty("java.library.path"), AOT_CACHE_NAME);
-        if (Files.exists(cacheFile)) {
-            options.add("-XX:AOTCache=" + cacheFile);
         }
         return options;
     }
