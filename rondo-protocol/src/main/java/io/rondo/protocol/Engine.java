@@ -223,6 +223,11 @@ public final class Engine implements Database {
         readBatcher.read(spans, callback);
     }
 
+    /** Whether a multi-token transaction of this engine on one of {@code tokens} has recently waited long for its dependencies. */
+    public boolean isContended(long[] tokens) {
+        return batcher.isContended(tokens);
+    }
+
     /** Has the other replicas compare the next {@code chunkBytes} of this engine's rows. The host sets the pace. */
     public void scrubNextChunk() {
         scrubber.scrubNextChunk();

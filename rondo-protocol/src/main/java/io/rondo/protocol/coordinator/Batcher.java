@@ -61,6 +61,11 @@ public final class Batcher {
         queue.add(new Request(command, callback, context.getNowMicros()));
     }
 
+    public boolean isContended(long[] tokens) {
+        CommandQueue claimant = claims.findOldestQueue(tokens);
+        return claimant != null && claimant.isContended();
+    }
+
     void removeQueue(CommandQueue queue) {
         getQueues(queue.isMultiToken).remove(queue.token, queue);
     }

@@ -65,6 +65,11 @@ final class CommandQueue implements Proposal.Listener {
         return sequence < other.sequence;
     }
 
+    /** Whether a multi-token transaction has waited long for its dependencies within the last request timeout. */
+    boolean isContended() {
+        return extendedClaimCount > 0;
+    }
+
     void add(Request request) {
         waiting.add(request);
         scheduleFlush();
@@ -231,15 +236,14 @@ final class CommandQueue implements Proposal.Listener {
         List<Request> held = new ArrayList<>(0);
         while (!waiting.isEmpty() && batch.hasRoomFor(waiting.element())) {
             Request request = waiting.remove();
-            CommandQueue claimant = isMultiToken ? batcher.claims.findOldestQueue(request) : null;
+            CommandQueue claimant = isMultiToken ? batcher.claims.findOldestQueue(request.command.getTokens()) : null;
             if (context.isSchemaStale(request.command.getSchemaVersion())) {
                 batcher.fail(request, Failure.STALE_SCHEMA);
             } else if (claimant != null
                     && !claimant.equals(this)
                     && (!request.hasMoved || claimant.isOlderThan(this))) {
                 // After its first move a request only yields to older queues, so it cannot starve between two.
-                if (claimant.extendedClaimCount > 0
-                        || context.getNowMicros() - request.arrivalMicros >= getLongWaitMicros()) {
+                if (claimant.isContended() || context.getNowMicros() - request.arrivalMicros >= getLongWaitMicros()) {
                     claimant.addMoved(request);
                 } else {
                     held.add(request);

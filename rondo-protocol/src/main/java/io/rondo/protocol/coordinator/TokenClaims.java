@@ -40,11 +40,11 @@ final class TokenClaims {
         }
     }
 
-    /** The oldest queue with a claim on a token of {@code request}. */
+    /** The oldest queue with a claim on one of {@code tokens}. */
     @Nullable
-    CommandQueue findOldestQueue(Request request) {
+    CommandQueue findOldestQueue(long[] tokens) {
         CommandQueue oldest = null;
-        for (long token : request.command.getTokens()) {
+        for (long token : tokens) {
             Claim claim = claims.get(token);
             if (claim != null && (oldest == null || claim.queue.isOlderThan(oldest))) {
                 oldest = claim.queue;

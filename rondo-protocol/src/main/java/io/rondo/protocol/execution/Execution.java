@@ -132,6 +132,11 @@ final class Execution {
             } else if (early == null || !isUpToDate(early.label(), decision, index)) {
                 inputs[index] = null;
                 missingCount++;
+                if (early != null
+                        || !decision.dependencies().get(index).pending().isEmpty()) {
+                    // A conflict explains the missing rows, so the nearest replica is still the best reader.
+                    triedMasks[index] = 0;
+                }
             }
         }
         if (missingCount == 0) {

@@ -281,7 +281,7 @@ public final class Resolver implements Waits.Unblocker {
             Entry lowest = tokenState == null ? null : tokenState.findLowestCommitted();
             if (lowest != null
                     && lowest.getOutcome() == null
-                    && !isCoordinatorExecuting(lowest.getTxn().getId())
+                    && !isCoordinatorExecuting(lowest.getTxn().getId(), token)
                     && isAwaited(lowest.getTokenState())
                     && findBlockers(lowest.getTxn().getId()).isEmpty()) {
                 Resolution resolution = track(lowest.getTxn().getId(), token);
@@ -297,8 +297,10 @@ public final class Resolver implements Waits.Unblocker {
     }
 
     /** A substitute for such a coordinator would repeat its messages, and be no faster. */
-    private boolean isCoordinatorExecuting(TxnId id) {
+    private boolean isCoordinatorExecuting(TxnId id, long token) {
+        Shards shards = context.getRing().getShards(context.getRing().getRange(token));
         return !context.getPeers().isCoordinatorUnreachable(id)
+                && !context.getPeers().isLagging(id.getNodeId(), shards)
                 && context.getClusterMicros() - id.micros()
                         < context.getSettings().getProposalLifetimeMicros();
     }
@@ -393,7 +395,8 @@ public final class Resolver implements Waits.Unblocker {
             sendFetch(shards, new Fetch(resolution.token, List.of(resolution.id), Timestamp.ZERO, Timestamp.ZERO));
         }
         if (txn != null && txn.getCommit() != null) {
-            if (++resolution.executableCount > ATTEMPTS_BEFORE_SUBSTITUTING || !isCoordinatorExecuting(resolution.id)) {
+            if (++resolution.executableCount > ATTEMPTS_BEFORE_SUBSTITUTING
+                    || !isCoordinatorExecuting(resolution.id, resolution.token)) {
                 executor.accept(txn.getCommit());
             }
         } else if ((txn == null || !txn.isDecided()) && isRecoveryDue(resolution)) {

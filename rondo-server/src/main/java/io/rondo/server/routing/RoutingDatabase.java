@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class RoutingDatabase implements Database {
     private final List<LoopMetrics> metrics;
     private final HomeTokenSelector homeTokenSelector = new HomeTokenSelector();
+    private final ContentionGroups contentionGroups = new ContentionGroups();
     private volatile @Nullable EngineGroup engines;
 
     /** @param metrics one element for each loop */
@@ -36,12 +37,23 @@ public final class RoutingDatabase implements Database {
 
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
+        if (command.getTokens().length == 1) {
+            route(
+                    command.getTokens()[0],
+                    RequestKind.WRITE,
+                    callback,
+                    (engine, answer) -> engine.submit(command, answer));
+            return;
+        }
         Command reordered = homeTokenSelector.reorder(command);
-        route(
-                reordered.getTokens()[0],
-                RequestKind.WRITE,
-                callback,
-                (engine, answer) -> engine.submit(reordered, answer));
+        long[] tokens = reordered.getTokens();
+        long nowMicros = EventLoop.getMonotonicMicros();
+        route(contentionGroups.getHomeToken(tokens, nowMicros), RequestKind.WRITE, callback, (engine, answer) -> {
+            if (engine.isContended(tokens)) {
+                contentionGroups.recordContention(tokens, nowMicros);
+            }
+            engine.submit(reordered, answer);
+        });
     }
 
     @Override

@@ -1,25 +1,33 @@
 package io.rondo.simulator.scenario;
 
+import static io.rondo.simulator.scenario.Packets.decisions;
 import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentBy;
+import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.SECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.message.CatchUpChunk;
+import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.cluster.Machine;
+import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.workload.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +87,67 @@ class ContentionScenarioTest {
     }
 
     @Test
+    void longWaitForDependenciesMarksTokensAsContendedForOneRequestTimeout() {
+        Scenario scenario = Scenario.withThreeReplicas(3);
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
+        assertThat(scenario.getEngine(1).isContended(new long[] {TOKEN_B})).isFalse();
+
+        Interception answers = scenario.block(ofType(Promise.class).or(sentTo(2).and(ofType(Vote.class))));
+        scenario.append(2, TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        Operation write = scenario.append(1, TOKEN_A, TOKEN_B);
+        scenario.runFor(150 * MILLISECOND);
+        answers.release();
+        scenario.awaitSuccess(write);
+        assertThat(scenario.getEngine(1).isContended(new long[] {TOKEN_A2, TOKEN_B}))
+                .isTrue();
+        assertThat(scenario.getEngine(1).isContended(new long[] {TOKEN_A2})).isFalse();
+
+        scenario.runFor(4 * SECOND);
+        assertThat(scenario.getEngine(1).isContended(new long[] {TOKEN_B})).isFalse();
+        scenario.finish();
+    }
+
+    /** Node 4 has no replica, and only node 1 is near it. */
+    @Test
+    void rowsAfterAConflictComeFromTheNearestReplica() {
+        Scenario scenario = Scenario.withThreeReplicas(4);
+        delayPackets(scenario, sentBy(2, 3).and(sentTo(4)), MILLISECOND);
+        for (int index = 0; index < 20; index++) {
+            scenario.awaitSuccess(scenario.append(4, TOKEN_A, TOKEN_B));
+        }
+        Interception nearReads = scenario.observe(ofType(ReadRows.class).and(sentTo(1)));
+        Interception farReads = scenario.observe(ofType(ReadRows.class).and(sentTo(2, 3)));
+        scenario.append(4, TOKEN_A, TOKEN_B);
+        scenario.runFor(200);
+        scenario.awaitSuccess(scenario.append(4, TOKEN_A, TOKEN_B));
+        assertThat(nearReads.hasPackets()).isTrue();
+        assertThat(farReads.hasPackets()).isFalse();
+        scenario.finish();
+    }
+
+    @Test
+    void replicasExecuteAtOnceForALaggingCoordinator() {
+        Scenario scenario = Scenario.withThreeReplicas(4);
+        delayPackets(scenario, packet -> !packet.sender().equals(packet.receiver()), 5 * MILLISECOND);
+        writeThroughEachReplica(scenario, 10);
+        delayPackets(scenario, sentTo(3).and(ofType(Ping.class)), 100 * MILLISECOND);
+        writeThroughEachReplica(scenario, 20);
+
+        // Node 3 commits its write, but never learns the outcome that precedes it.
+        scenario.block(sentTo(3).and(decisions().or(ofType(Rows.class))));
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
+        scenario.append(3, TOKEN_A, TOKEN_B);
+        scenario.runFor(6 * MILLISECOND);
+        long startMicros = scenario.getNowMicros();
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
+        assertThat(scenario.getNowMicros() - startMicros)
+                .as("simulated latency")
+                .isLessThan(60 * MILLISECOND);
+        scenario.finish();
+    }
+
+    @Test
     void requestOutlivesAnOlderOneOfItsBatch() {
         Scenario scenario = new Scenario(6, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
         Interception firstVotes = scenario.block(ofType(Vote.class, Promise.class));
@@ -97,6 +166,18 @@ class ContentionScenarioTest {
         scenario.healNetwork();
         scenario.awaitSuccess(younger);
         scenario.finish();
+    }
+
+    private static void delayPackets(Scenario scenario, Predicate<Packet> selector, long delayMicros) {
+        scenario.getNetwork()
+                .addRule((packet, delivery) ->
+                        scenario.getNetwork().delay(selector.test(packet) ? delayMicros : 0, delivery));
+    }
+
+    private static void writeThroughEachReplica(Scenario scenario, int roundCount) {
+        for (int index = 0; index < 3 * roundCount; index++) {
+            scenario.awaitSuccess(scenario.append(1 + index % 3, TOKEN_A2));
+        }
     }
 
     /** Starts with a burst, and returns the last third of the writes with their answers. */
