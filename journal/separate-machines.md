@@ -77,6 +77,46 @@ the control connections already are.
 **A gap in `bench`.** It prints its count of wrong answers only after the final check. That check could not finish on the failed set, so 99 generators reported nothing. It now logs
 the first 20 at once.
 
+## The third run at 300 nodes
+
+Commit `7277977`. It has the server's changes in [flow control](overload.md) and those below. **They were measured together**, so the share of each is unknown.
+
+| Players divided by ID, 2,000,000 ops/s | Second run | Third run |
+|---|---|---|
+| Errors from a kill | 345,000 | 710, all on the closed connections |
+| Errors from a zone cut | 159,000 timeouts, then 620,000; one set did not recover | 122,000 timeouts and 1,442 refusals; recovered during the cut |
+| Generators that finished their final check | 1 of 100 | all |
+
+The kill did not overload its survivors this time, so it says nothing about recovery from overload. Only the one slow set in the zone cut does. Ten generators had the default
+policy, whose retries visit every node; in the second run 75 had such retries. A fleet of stock drivers alone was not run: they cost 170 to 200 µs a request against 51.
+
+**Query plans.** A plan now has the connected replicas, and non-replicas only while fewer than two are connected. `rondo-client` had a defect of its own here: it replaced
+a dead replica with a random node, and put that node first once both survivors were suspected. "Replicas plus one" was rejected without a trial, because that attempt
+reaches the same replicas. With short plans, "connected" must mean that the driver's pool takes requests; a node's count of open connections rises earlier.
+
+In a zone cut at 12 nodes, `ReplicaFirstPolicy` sent requests to silent replicas again whenever a live one had more in flight: 2,056 timeouts, 762 of them 5 to 35 s after the cut. It now
+prefers any replica to one with an unanswered timed-out request. At 300 nodes its timeouts ended within 10 s, while the default policy's lasted for the whole cut. The requests of the first 2 s remain.
+
+**Why a join connected every node to every node.** Thirty joiners form ten new replica sets, so a driver that learns the new ring has, for a moment, no connection to any replica of
+a tenth of the tokens. It sent those requests to random nodes, and each connected to the replicas. Our policies now use the next nodes on the ring, which are the previous replicas.
+With 30 + 3 local nodes of 0.3.0, the median went from 34 connections to 54 with the old policy and to 40 with the new (one run each, on starved CPUs). The default policy still picks random nodes.
+
+**Idle connections** now close after an exchange of two frames without messages. A plain close would make the peer suspect the node and could lose a message. A one-way notice would leak a connection
+in each idle period with 0.3.0, which ignores the frame. So only the opener asks, and it keeps using the connection until the answer. At 300 nodes the median rose from 48 to 61 in the join, and was 50
+near its end. That load was divided by token, so fewer drivers used each range than in the second run. After a healed zone cut the maximum fell from 248 to 70 within a minute.
+
+**Generators by token.** With 600 busy connections, a generator's echo takes 37 ms; with six, 2.4 ms. The peak rose from 2.1 to 9.8 million operations a second, and at 12 nodes from 207,000 to 431,000. The method
+changed, so this shows no gain of the server. Requests in flight matter too: at 12 nodes, 768, 1,536 and 3,000 from each generator gave 232,000, 316,000 and 397,000 ops/s, so the peak may be higher still.
+Such generators hide overload. With a zone cut off and one survivor stopped for up to 90% of the time, one had no refusal, only a backlog of 8 s that drained in 10 s. The kill and the zone cut therefore ran both ways.
+
+**The final check** of `bench` now repeats a failed read after all others. Before, its 256 clients all ended up retrying one unavailable range, and the healthy ranges stayed unread.
+
+Unexplained or left:
+
+- Both survivors of the second kill stalled for 0.75 s. In that 2.5 s sample both had a quarter fewer syncs of the usual length, and more idle CPU time, which suggests the link between them. No profile was running.
+- The drop timed out 343 requests in the first seconds of its second run, as 5,000 clients of a cold generator started at once. Its first run reached 1.6 s there.
+- The node that drives a join has two connections for each node of the cluster, and the first seed had 906 after `admin init`.
+
 ## Earlier findings, followed up
 
 - **A cold start with data beyond memory** once gave 852 `Overloaded` errors. A second run had none, with the row backlog under 1 MB. Requests took up to 1.3 s
