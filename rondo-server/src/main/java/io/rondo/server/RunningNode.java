@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandler;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.command.Commands;
 import io.rondo.cql.schema.SchemaCodec;
+import io.rondo.cql.system.StatementWarmUp;
 import io.rondo.membership.Membership;
 import io.rondo.membership.MembershipConfig;
 import io.rondo.membership.host.MembershipHost;
@@ -168,6 +169,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                     "Waiting for 'rondo admin init', or to join through the seeds {}",
                     config.membership().seeds());
         }
+        // The event loops replay the journal meanwhile.
+        StatementWarmUp.runStatements();
         if (awaitUnlessTerminated(startedEngines)) {
             awaitRestartHandshake(startedEngines.join());
             startClients();

@@ -2,10 +2,7 @@ package io.rondo.cql.system;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
-import io.rondo.cql.plan.Execution;
-import io.rondo.cql.plan.Result;
 import io.rondo.cql.planner.Planner;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Schema;
@@ -24,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Generates a system table by inserting its rows into a {@link MemoryDatabase}, so that an ordinary SELECT plan serves
@@ -39,7 +35,7 @@ public final class SystemTables {
     /** A database that holds the current rows of {@code table}. */
     public static Database generate(
             Table table, ClusterView cluster, StoredValue.Snapshot<Schema> schema, Clock clock) {
-        Loader loader = new Loader(new MemoryDatabase(clock), clock);
+        MemoryExecution loader = new MemoryExecution(new MemoryDatabase(clock), clock, new byte[0][], null);
         SchemaScope scope = new SchemaScope(SystemSchema.SCHEMA, table.keyspace());
         new SystemRows(cluster, schema)
                 .getRows(table)
@@ -85,40 +81,5 @@ public final class SystemTables {
                         .toList());
             default -> throw new IllegalArgumentException("No literal for " + value.getClass());
         };
-    }
-
-    private record Loader(Database getDatabase, Clock getClock) implements Execution {
-        @Override
-        public byte[] @Nullable [] getValues() {
-            return new byte[0][];
-        }
-
-        @Override
-        public int getPageSize() {
-            return Integer.MAX_VALUE;
-        }
-
-        @Override
-        public byte @Nullable [] getPagingState() {
-            return null;
-        }
-
-        @Override
-        public byte @Nullable [] getRequestId() {
-            return null;
-        }
-
-        @Override
-        public Ranges getRanges() {
-            return RANGES;
-        }
-
-        @Override
-        public void complete(Result result) {}
-
-        @Override
-        public void fail(CqlException error) {
-            throw new IllegalStateException("Cannot insert a system row", error);
-        }
     }
 }
