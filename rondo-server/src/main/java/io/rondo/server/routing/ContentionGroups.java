@@ -10,36 +10,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ContentionGroups {
     static final long LIFETIME_MICROS = 1_500_000;
-    static final long RATE_WINDOW_MICROS = 1_000_000;
-
-    /** A higher rate needs the processor time of all loops more than a short chain. */
-    static final int MAX_COMMANDS_PER_WINDOW = 1000;
-
     private static final int SLOT_COUNT = 1 << 12;
 
     private record Member(long token, long homeToken, long expiryMicros) {}
 
     private final @Nullable Member[] members = new Member[SLOT_COUNT];
-
-    private long windowEndMicros;
-    private long suspendedUntilMicros;
-    private int commandCount;
-
-    /** Counts a multi-token command, and returns whether their rate is low enough for grouping. */
-    boolean admitCommand(long nowMicros) {
-        if (nowMicros < suspendedUntilMicros) {
-            return false;
-        }
-        if (nowMicros >= windowEndMicros) {
-            windowEndMicros = nowMicros + RATE_WINDOW_MICROS;
-            commandCount = 0;
-        }
-        if (++commandCount > MAX_COMMANDS_PER_WINDOW) {
-            suspendedUntilMicros = nowMicros + LIFETIME_MICROS;
-            return false;
-        }
-        return true;
-    }
 
     /** Merges {@code tokens} into one group, for {@link #LIFETIME_MICROS}. */
     void recordContention(long[] tokens, long nowMicros) {

@@ -37,12 +37,16 @@ public final class RoutingDatabase implements Database {
 
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
-        Command reordered = homeTokenSelector.reorder(command);
-        long[] tokens = reordered.getTokens();
-        if (tokens.length == 1 || !contentionGroups.admitCommand(EventLoop.getMonotonicMicros())) {
-            route(tokens[0], RequestKind.WRITE, callback, (engine, answer) -> engine.submit(reordered, answer));
+        if (command.getTokens().length == 1) {
+            route(
+                    command.getTokens()[0],
+                    RequestKind.WRITE,
+                    callback,
+                    (engine, answer) -> engine.submit(command, answer));
             return;
         }
+        Command reordered = homeTokenSelector.reorder(command);
+        long[] tokens = reordered.getTokens();
         long nowMicros = EventLoop.getMonotonicMicros();
         route(contentionGroups.getHomeToken(tokens, nowMicros), RequestKind.WRITE, callback, (engine, answer) -> {
             if (engine.isContended(tokens)) {

@@ -32,22 +32,6 @@ class ContentionGroupsTest {
     }
 
     @Test
-    void highRateSuspendsGrouping() {
-        long intervalMicros = ContentionGroups.RATE_WINDOW_MICROS / ContentionGroups.MAX_COMMANDS_PER_WINDOW;
-        assertThat(LongStream.range(0, 1000)
-                        .filter(index -> groups.admitCommand(index * intervalMicros))
-                        .count())
-                .isEqualTo(1000);
-        long burstMicros = 1000 * intervalMicros;
-        assertThat(LongStream.range(0, 2000)
-                        .filter(_ -> groups.admitCommand(burstMicros))
-                        .count())
-                .isEqualTo(ContentionGroups.MAX_COMMANDS_PER_WINDOW);
-        assertThat(groups.admitCommand(burstMicros + ContentionGroups.LIFETIME_MICROS))
-                .isTrue();
-    }
-
-    @Test
     void groupExpiresWithoutContention() {
         groups.recordContention(new long[] {1, 2}, 0);
         assertThat(groups.getHomeToken(new long[] {2, 1}, ContentionGroups.LIFETIME_MICROS - 1))
