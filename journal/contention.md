@@ -80,3 +80,34 @@ Four of 141 `verify` runs with ring changes still missed the 1% limit, on satura
 that is catching up did not answer a request for rows, and under contention the coordinator asks exactly the replicas that it did not ask during the vote. Many
 links of a chain therefore waited a whole timeout. Such a replica now refuses, and the next is asked at once. In another run a node lost 29% of its messages, and a lost
 ping delayed each repetition by two inflated timeouts; pings are now repeated after 20 ms while a repetition waits for one.
+
+## One transaction for each node
+
+[Traces of `verify`](history-checking.md#unserved-requests-after-restarts-and-joins) showed chains with a transaction from each event loop, which one slow node delayed for all.
+A temporary simulation had that load: 280 requests a second on six groups of three or four tokens, two loops a node, production timeouts, and no processor cost.
+The table gives the failed share of requests, over six seeds. In the last column it leaves out the slow node's own clients.
+
+| Nodes, one-way delay | 7, 50 ms | 4, 80 ms | 4, 30 ms, and 250 ms for one |
+|---|---|---|---|
+| Before | 18.9% | 21.5% | 6.6% |
+| After a conflict, read from the nearest replica, which was skipped as "probably catching up" (chosen) | 17.1% | 9.4% | 5.3% |
+| That, but prefer the replica that coordinates the predecessor | 16.3% | 8.6% | 6.1% |
+| Both, and pause for half of the last wait | 8.3% | 6.3% | 5.9% |
+| Only: one loop of each node coordinates a group (chosen) | 0.2% | 0.8% | 1.0% |
+
+The simulation knew the groups. `ContentionGroups` learns them, and only from transactions that have waited 50 ms for their dependencies.
+
+We feared that one loop would become the bottleneck of a large group. On three nodes of 4 cores, with Zipf trades among 20,000 players from 4,000 clients, three alternated runs gave
+5,000 to 6,200 trades a second with thousands of errors before this section's changes, and 11,300 to 11,700 without errors after. With 2,000 clients, a single run gave 12,900, between runs of
+0.3.0 with 25,800 and 11,700 on a host whose speed halved. We mistook the first pair for a regression, and limited grouping to 1,000 commands a second in `88649ae`. With that limit, the
+rate equalled that of 0.3.0 (15,700 to 16,900 against 14,400 to 18,100). It is reverted.
+
+Replicas now also execute at once for a coordinator that lags, as they do for an unreachable one. With seven nodes at 20 ms and one of them at 500 ms, failures fell from 9.6% to 0 for the others'
+clients, and from 46% to 31% for its own. At 35 and 250 ms they fell from 2.6% to 0.2% for the others, but rose from 4.4% to 10% for its own.
+
+| Not kept | Result |
+|---|---|
+| Every replica executes every transaction | Up to half the latency, for 2 to 3 times the messages |
+| Ask all replicas for rows | Up to 20% less latency, for 15 to 20% more messages |
+| Single-token commands join the contended queue | 7 to 20% fewer messages, but more failures with seven nodes |
+| No second transaction once the first is 50 ms old; `Accept` without waiting for the last vote | Little change |

@@ -36,3 +36,9 @@ did harm too: nodes noticed them at different times, and a coordinator that was 
 
 Corrections up to a minute are now slewed at 10%. A larger one must hold for 30 s, six sample lifetimes, unless it goes
 back and every zone agrees.
+
+## A median that no zone confirms
+
+While the clocks of all three zones jumped, each node followed the median of its own samples at 10%. Those differ in age, so in `verify --scenario ring --seed 110` the nodes' cluster
+times moved 350 ms apart. Transactions of the nodes that were behind took the slow path, and then waited for younger ones. Such a median is now followed at 0.5%, and the same
+seed stayed within 50 ms. Ignoring it would let the monotonic clocks drift apart for as long as the zones disagree.

@@ -85,3 +85,52 @@ Three nodes, 1,000 operations a second through nodes 1 and 2, and the fault on n
 | A `tmpfs` data directory is filled | Node 3 exits with "No space left on device". No client error. It starts again under its old ID once there is room. |
 | `strace` makes `fdatasync` return `EIO` | Node 3 exits, and no client gets an error. It catches up from its peers' journals after a restart. |
 | One row is deleted from the stopped node's RocksDB | With `scrub_interval_ms=50`, all three nodes count a difference within 12 s, the log names the token, and `admin status` reports it. |
+
+## Unserved requests after restarts and joins
+
+With two clusters on a slow 8-core machine, [about 4 of 330 runs](separate-machines.md#the-campaigns) failed `AVAILABILITY`. `verify --parallel 2` on 4 CPUs fails
+the same seeds in two of three runs. It needs a session of its own: the kernel shares processor time by session, and each node has one. Two earlier beliefs were wrong.
+`verify` starts no JVM for a fault, and its nodes had never used the ahead-of-time cache, which only the default profile passed on.
+
+A temporary trace logged each message, and why each failed command had been held. In `ring` 110:
+
+| Question | Answer |
+|---|---|
+| When | In the seconds after the driver first uses a restarted or new node. Its reconnection backoff puts that later than the 3 s that the check excuses. |
+| Which node | That one alone. It handled a `PreAccept` 200 to 360 ms late, the others 15 to 75 ms, and the loop with the client connection stalled for up to 870 ms. |
+| Which requests | Mostly those on the contended tokens of trades and transactions, through every coordinator. |
+| What they waited for | A chain of conflicts with a transaction from each event loop of the cluster, the slow ones included, at two messages a link. Or, for 1 s, for their queue's previous transaction in that chain. |
+| Clocks | The nodes' cluster times were up to 350 ms apart. |
+| Processor time of the nodes | Event loops 50%, compiler 12%, start-up 11%, journal 8%, scans 6%, control loop 6%, collector 2%. The loops' profile was flat. |
+
+The fixes are [shorter chains](contention.md#one-transaction-for-each-node), [a slower slew](gossip-and-clock.md#a-median-that-no-zone-confirms), and
+[the cache and a warm-up](warm-up.md#the-first-client-requests). `rondo-verify` is unchanged. But its nodes now use less processor time if `bin/train` has run, and the training includes its workloads.
+
+The table gives the unserved share in percent, with two clusters on 4 CPUs and data on `tmpfs`. The versions ran interleaved, three at a time, on a host with other work.
+
+| Run | 0.3.0 | All but the warm-up, as in `fbc063c` | With the warm-up |
+|---|---|---|---|
+| `ring` 10 | 0, 0 | 0.4, 0 | 0.8, 0 |
+| `ring` 110 | 9.8, 6.0 | 7.6, 3.1 | 0.1, 2.3 |
+| `ring` 124 | 5.3, 0 | 3.7, 1.9 | 0.1, 0 |
+| `ring-outage` 3 | 0.1, 1.0 | 0, 0.1 | 0, 0 |
+| `ring-outage` 10 | 25.6, 5.4 | 10.5, 18.0 | 10.9, 0.2 |
+| `ring-outage` 110 | 4.8, 3.6 | 4.1, 0.3 | 2.8, 0.4 |
+| `ring-outage` 124 | 1.0, 0.2 | 6.4, 0.1 | 0, 0.3 |
+| `rejoin` 3 | 6.3, 15.0 | 6.1, 10.5 | 0, 5.6 |
+| `rejoin` 10 | 7.7, 14.5, 7.9, 1.5 | 5.4, 23.6, 5.5, 5.1 | 11.2, 0, 0, 4.8 |
+| All requests | 6.0 | 5.7 | 2.0 |
+| Failed runs of 20 | 13 | 14 | 6 |
+
+On the same 17 machines of 8 cores, before the warm-up existed:
+
+| 330 runs of | Failed runs | Unserved requests |
+|---|---|---|
+| 0.3.0 | 2 | 614 |
+| `fbc063c` without the cache | 1: `ring` 110, 1.4%, in the first 3 s of faults on a cold cluster | 138 |
+| `fbc063c` with the cache | 0; at most 0.29% | 43 |
+
+On 4 CPUs, a cluster of four nodes without any fault uses 1.5 of its 2. In the
+two failures of the middle version that were traced, most nodes had just restarted, and then received the clients' retries.
+
+Not kept: exempting all coordinators from the shrinking request window, which had held many of the refused commands (2.2%, 7 failed runs).

@@ -162,8 +162,7 @@ After the changes in [contention](contention.md#queues-that-converge) and [flow 
 
 So the failure rate at this density did not fall, although the scenarios without ring changes or rejoins no longer fail. The fix between the two commits is real, and did not change the
 count. Seven of the eight failures were on two of the 17 machines, one of them the slowest; those machines also had the same seeds both times. The same scenarios and seeds, but for the two of seed 22, then ran once with one
-cluster on a machine, and all 328 passed. A profile of three nodes after a restart was flat: a third event loops, a quarter JIT compiler, a quarter start-up code. Each fault and each poll
-of the ring also starts a JVM for the command line. Next: profile a range move on a warm, saturated node.
+cluster on a machine, and all 328 passed. A profile of three nodes after a restart was flat: a third event loops, a quarter JIT compiler, a quarter start-up code. [A later trace](history-checking.md#unserved-requests-after-restarts-and-joins) found the causes, and also that these nodes had not used the cache.
 
 At `7e1455a`, 160 more runs without ring changes had two failures, both on one machine, which was the slowest of the ten in the static simulator campaign. We released the
 machines before fetching the histories, so only the summaries remain.

@@ -39,3 +39,21 @@ Not built: skipping the protocol records below the last checkpoint. They are abo
 It used to start at 2 GB and grow to 4 GB under load. On virtual machines whose memory the host provides on first use, at 5 ms for each MB, that raised
 CAS p99 from 30 to 200 ms for 10 s. It now starts at its maximum. That costs a restart 1.5 s in all, and a first start on such a machine over 10 s.
 Touching it in the background was rejected, because the loops allocate faster than one thread touches pages there.
+
+## The first client requests
+
+A restarted node works as a replica for some seconds before drivers reconnect. Its statement code is then still cold, which
+[made `verify` fail](history-checking.md#unserved-requests-after-restarts-and-joins) on starved CPUs. All figures are for `--profile small`.
+
+| Change | Result |
+|---|---|
+| The cache, mapped without relocation | A start takes about 1.9 s of processor time instead of 3.0, and 25 MB less private memory. |
+| A parser for the invoked subcommand only | Reflection on all subcommands was 43% of the main thread's samples. |
+| `SweeperThreshold=100` | Growth of the code cache had caused two full collections, the second of 200 to 550 ms under load. |
+| Training on the workloads of `verify` too | Within the noise by itself. The profile had shown those statements linking their lambdas on an event loop. |
+| `StatementWarmUp`: 2,400 statements on an in-memory table | 0.3 s beside the journal replay, or 0.65 s without the cache. The unserved share fell from 5.7% to 2.0%, in 20 runs each. |
+| `AOTCompileEagerly` (not kept) | See below. |
+| Huge pages, a larger young generation, other inlining limits or compile thresholds, C2 (not kept) | No gain in steady processor time |
+
+`AOTCompileEagerly` looked like the answer: on a new cluster, the median latency of the first 5 s fell from about 900 to 80 ms. But that cluster was idle while it compiled for 3.2 s. A node that restarts
+under load on a third of a core needs over 20 s for that, and 16% of requests went unserved instead of 1.3%, in six runs each.
