@@ -1,9 +1,104 @@
 # The independent check
 
-A reviewer who wrote none of the code read the changes to the engine and to every existing test from `7dc2a8e` (0.2.0) to `82a6ace`, and checked
-the promises on real clusters at `7601073` and `82a6ace`. No answer to 2,616,832 requests was wrong. The [check of 0.2.0](#the-check-of-020) is at the end.
+A model that wrote none of the code read the changes to the nodes, the client library and the existing tests from `4447fb4` (0.3.0) to `bf96fbf`, and checked the promises on
+real clusters. No answer to 3,175,290 requests at `bf96fbf` was wrong, nor to 4,379,594 at earlier commits. The checks of [0.3.0](#the-check-of-030) and
+[0.2.0](#the-check-of-020) follow.
 
 ## Method
+
+The recorder is one JVM with the stock Java driver 4.19.4. Its routing, retries and timeout are the defaults; it has one I/O thread a session, and reconnects within 2 s. The
+load is open-loop: about 1,150 mixed requests per second, and every 5 s a `TRUNCATE` and six simultaneous writes of 900 KB. A third of the mixed requests name their coordinator, a sixth
+use `ReplicaFirstPolicy`, and an eighth `rondo-client`. Some writes go to two nodes, are resent, or race with their status query. At the end, every unresolved ID and a tenth of the
+others are queried on each of their partitions. Those that ran, and a fifth of the aborted ones, are sent again. The contended rows are then read through every node, and all others once.
+
+An *overload* adds 22,000 requests per second on 20,000 rows of one replica set. That set is slowed by a round trip of 200 or 300 ms, or by sharing one CPU, until it refuses and
+the driver retries through other nodes. The JVM's method timing confirmed that a non-replica received `Backoff`, also while versions were mixed. A *hot row* gets 3,000 or 5,000 requests per
+second through non-replicas.
+
+Nodes and recorder shared 8 CPUs, at `bf96fbf` with a second run. Each node had one or two event loops, a heap of 1.5 GB, its data in memory and no ahead-of-time cache.
+The checker shares no code with `rondo-verify`, and is not part of the repository.
+
+| Promise | Check |
+|---|---|
+| P1, P2, P4, plain and conditional writes on one row | Linearizability of registers with unique values; one winner for each expected value; a failed condition was false; no row mixes two writes |
+| Atomic, strictly serializable transactions and `SELECT … IN` | No cycle of version and real-time dependencies over 40 accounts and the hot row; each version has one writer, which explains its balance |
+| P3; a request applies once and repeats its first result | All results and statuses of an ID agree; every ID resolves; nothing aborted is seen |
+| Trades | Every snapshot has each item once; the final state equals the applied trades |
+| Deleted rows, expired cells and truncated tables never return | No read sees the row after its removal was acknowledged or seen; no row without a TTL vanishes without a removal |
+| Definite errors | A write whose attempts were all refused is never seen, and its status is `ABORTED`; no `ServerError`, and no `Invalid` for a valid request |
+| `rondo-client` | Its answers are part of the registers' histories; a write that threw anything but `UnknownOutcomeException` is never seen |
+| Scans | Rows appear once, in token order, and are linearizable with the other reads and writes |
+| P5 | No answer from a side without a majority. Errors elsewhere were tabulated by fault and coordinator, with no threshold. |
+
+The checks rejected all 23 corrupted versions of a short history, each by the expected check. They include a read that is stale by 1 ns, and half of a transaction.
+
+Not checked with this recorder: power loss, corrupt and rolled-back disks, `DROP` and `ALTER`, paging, backup, `recover-range`, TLS, the reuse and the 24-hour limit of IDs,
+the limits in `docs/limits.md`, which tokens a stuck transaction blocks, wrong clocks in two zones, and other drivers.
+
+## Runs
+
+Each was run once at `bf96fbf`.
+
+| Nodes | Faults | Requests | Violations |
+|---|---|---|---|
+| 6 | kill, pause, two-way and one-way partitions, two losses of a majority, loss, jitter, skew of 300 ms to a year, a zone and all nodes killed | 316,672 | 0 |
+| 4 to 6 | three joins, two decommissions, a wipe and the removal of a dead node, with a pause, a kill and loss | 165,220 | 0 |
+| 9 | two overloads, one with a replica killed; a hot row with a kill, a pause and loss | 1,162,709 | 0 |
+| 3 to 4 | a join during an overload | 839,048 | 0 |
+| 6 | a rolling upgrade from 0.3.0; between the versions an overload, a hot row, a loss of a majority, 100 idle seconds and a pause | 544,492 | 0 |
+| 4 | a rolling upgrade with 75 idle seconds halfway and at the end, in which 3 of 27 and 10 of 25 peer connections closed; then a kill | 147,149 | 0 |
+
+In all, 137,525 writes were refused, 64,145 were settled after a timeout or a closed connection, and 60,930 requests that a replica refused were also tried on a non-replica.
+Eight runs of these scenarios and one short run, at `7277977`, `fbad0a7` and `da111af`, had no violation either.
+
+## Findings
+
+Open:
+
+1. **Contended transactions still time out on cold nodes.** After all six nodes were killed and restarted under load, about 750 requests timed out and 220 were refused, until 15 s after the kill.
+   A first start under load failed 1,097 of 13,686 requests at `7277977` and none at `bf96fbf`, in one run each on a host whose speed varied.
+2. **An overloaded replica set does not only refuse.** Over half of the failures in the run with 9 nodes were timeouts, though the recorder was short of CPU too. No request that started after
+   an overload failed. With two replicas left on one CPU, `rondo-client` threw `UnknownOutcomeException` 15 times at `7277977`. The guarantees now state both limits.
+3. With 15% loss, 28 of 19,874 requests failed. Two got `Overloaded` while two nodes joined.
+4. **An unexplained difference.** In the seconds after a delay of 20 ms was injected, CAS p99 was 37, 113 and 84 ms at `7277977`, and 33, 29 and 29 ms in 0.3.0. The guess was that the first idle close
+   deoptimizes `readFrame`. It does, but a steady minute across that moment had 23 to 34 ms in every second.
+
+Fixed after the review:
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| Flow control and `Backoff` applied to the metadata partition. | During an overload 6 of 6 `TRUNCATE`s failed (2 in 0.3.0), and a join finished none of 32 moves in 25 s. Now none fails, and 11 moves finish. | `131a55d` |
+| The simulator's new wait for a flush also delayed two unrelated checks. | By reading. | `72bac09` |
+
+Wrong guesses, each measured in three alternating pairs of runs:
+
+| Guess | Load | Before | After |
+|---|---|---|---|
+| One update of a large row makes `ByteWindow` throttle small writes (0.3.0 against `7277977`). | 3 nodes of 2 cores, 15,000 ops/s, and a row of 4 MB updated twice a second; CAS p99 | 14 to 57 ms | 17 to 86 ms |
+| | The same with a round trip of 20 ms | 31 to 57 ms | 36 to 42 ms |
+| `ContentionGroups` limits saturated trades to one event loop (`fbad0a7` against `fbc063c`). | 3 nodes of 4 cores, 4,000 clients, 20,000 Zipf players; trades per second | 5,000 to 6,200, with 2,500 to 4,700 errors | 11,300 to 11,700, with none |
+| | The same with uniform players | 14,800 to 17,300 | 17,000 to 25,300 |
+
+The window's mean does rise, but by calculation it decays within about 64 transactions. Those runs are too noisy to exclude a small effect. Without the large row and the delay, the p99 was 7 to 13 ms,
+so such updates are costly in both versions.
+
+## Changes to tests
+
+| Change | Verdict |
+|---|---|
+| `FinalChecks` waits two flush intervals before it counts journal files | Approved since `72bac09`. A flush is at most 1.5 intervals away, the bound is the same, and the other checks run when they did. |
+| The nodes of `verify` use the ahead-of-time cache, which is now also trained on its load, and have a new `SweeperThreshold` | Easier conditions, justified because a package has the cache. Only runs without the cache are comparable with those of 0.3.0. |
+| Checkers, thresholds, rates and seeds of `verify` | Unchanged. |
+| `bench` reports an incomplete final check instead of throwing, and repeats failed reads last | As strict: the exit code is still 1, and the timeout is the same. |
+| `bench` repeats a timed-out `CREATE`, and only warns if it cannot record a finished writer | Slightly weaker: a later run accepts that writer's values as concurrent. No check of the run itself changes. |
+| The remaining edits | New tests, the data of 0.3.0, and new arguments of fixtures. None is weaker. |
+
+## The check of 0.3.0
+
+A model that wrote none of the code read the changes to the engine and to every existing test from `7dc2a8e` (0.2.0) to `82a6ace`, and checked
+the promises on real clusters at `7601073` and `82a6ace`. No answer to 2,616,832 requests was wrong.
+
+### Method in 0.3.0
 
 The recorder is the stock Python driver 3.29.3 with default settings, in three processes. The load is open-loop: 1,200 requests per
 second, a simultaneous burst of 300 on the hot rows every 2 s, and follow-up reads and retries, about 1,500 per second in all. Nodes and clients
@@ -25,14 +120,14 @@ no code with `rondo-verify`, and is not part of the repository.
 | Scans | Every row appears once, and is linearizable with the other reads and writes |
 | Reuse of an ID for other values | It is refused, and its value is never seen |
 | A stuck transaction blocks only its own tokens | Errors are counted separately for unrelated rows, for 60 pairs that trade only with each other, and for 40 tokens that start to trade with the contended accounts 1 s into an outage. Those runs have 64 or 256 ranges, so these share ranges with stuck tokens. |
-| P5 | No answer without a majority. Errors elsewhere were tabulated for each fault and read by the reviewer, with no threshold. |
+| P5 | No answer without a majority. Errors elsewhere were tabulated for each fault and read by the model, with no threshold. |
 
 The checks rejected all 26 doctored versions of a short history, each by the expected check.
 
 Not checked with this recorder: power loss, corrupt and rolled-back disks, `DROP` and `ALTER`, paging, backup, `recover-range`, TLS, the 24-hour
 limit of IDs, the limits in `docs/limits.md`, batches that execute one command at a time, the client recipes and `rondo-client`. The data directories were in memory.
 
-## Runs
+### Runs in 0.3.0
 
 Each was run once. A request is *healthy* if it started after the first 15 s, with a working coordinator and at most one zone failing. An error is what the
 application saw, after the driver's retries.
@@ -50,7 +145,7 @@ application saw, after the driver's retries.
 
 The driver itself failed 76 healthy requests that named a node which it had marked down, and 432 within 4 s of a restart of two or all nodes, when it had no connection.
 
-## Findings
+### Findings in 0.3.0
 
 Open:
 
@@ -77,7 +172,7 @@ Fixed after the review:
 | A repetition to one peer could postpone that to another. | By reading. | `28ed0e0` |
 | A local cluster's nodes did not start with `-Xmx` below 2 GB. | `cluster start --jvm-option=-Xmx1g` | `3aee96d` |
 
-## Changes to tests
+### Changes to tests in 0.3.0
 
 | Change | Verdict |
 |---|---|
