@@ -166,3 +166,22 @@ cluster on a machine, and all 328 passed. A profile of three nodes after a resta
 
 At `7e1455a`, 160 more runs without ring changes had two failures, both on one machine, which was the slowest of the ten in the static simulator campaign. We released the
 machines before fetching the histories, so only the summaries remain.
+
+After [the fixes that followed from that trace](history-checking.md#unserved-requests-after-restarts-and-joins), the same 330 runs gave the following. The first three rows ran on the same 17
+machines, and the last two on another 17. Each campaign ran once.
+
+| Commit | Cache | Unserved, of about 2.6 million | Failed runs | Worst run that passed |
+|---|---|---|---|---|
+| 0.3.0 | no | 614 | `ring` 104 (2.0%), `ring-outage` 123 (1.2%) | `ring` 110 (0.87%) |
+| `fbc063c` | no | 138 | `ring` 110 (1.4%) | `rejoin` 11 (0.34%) |
+| `fbc063c` | yes | 43 | none | `ring-outage` 103 (0.29%) |
+| `bf96fbf`, with the statement warm-up | no | 47 | none | `ring` 110 (0.70%) |
+| `bf96fbf` | yes | 10 | none | `ring-outage` 8 (0.13%) |
+
+`ring` 110 starts three joiners, kills a node and drops 29% of another's frames about 2 s after a cold cluster's first load. Without the cache it remains close to the limit.
+
+**Seed 791581** (`PROGRESS`, at `7601073`). A coordinator's row read was so slow that the watermark passed it. The replicas had executed and evicted its write, and it copied that
+outcome in its catch-up without answering the client. Catch-up now passes such an outcome to the coordinator. A catch-up from a snapshot, or a transaction over several tokens, still ends in a timeout.
+
+**Seed 565049** (`BOUNDED_RESOURCES`, at `7601073`). The check counted the journal's files before the row store's next flush, which that seed has every 2 s. It now waits for one, and
+keeps its bound. Both seeds pass at `7601073` with their fix alone, the first with the fix limited to that transaction so that the schedule stays the same.
