@@ -185,3 +185,8 @@ outcome in its catch-up without answering the client. Catch-up now passes such a
 
 **Seed 565049** (`BOUNDED_RESOURCES`, at `7601073`). The check counted the journal's files before the row store's next flush, which that seed has every 2 s. It now waits for one, and
 keeps its bound. Both seeds pass at `7601073` with their fix alone, the first with the fix limited to that transaction so that the schedule stays the same.
+
+## 330 local nodes
+
+At `bf96fbf`, the run of 300 + 30 nodes was first made on 21 cores, and failed 416 requests during the join. On the 29 cores of the earlier runs it had no error. Its CAS p50 / p99 was
+91 / 493 ms, against 10 / 205 ms at `82a6ace`. The generator's one session was nearly saturated, the script was rewritten, and the host's speed varies. The versions did not run side by side, so a regression is not excluded.
