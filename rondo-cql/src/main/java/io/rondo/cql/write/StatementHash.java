@@ -6,7 +6,10 @@ import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.type.Values;
 import java.util.List;
 
-/** A hash of a statement and the tables that it names, equal on every node. Computed for the first request with an ID. */
+/**
+ * A hash of a statement and the tables that it names, equal on every node and in every release. Computed for the first
+ * request with an ID.
+ */
 final class StatementHash {
     private final List<Table> tables;
     private final DataStatement statement;
@@ -20,7 +23,7 @@ final class StatementHash {
     long getHash() {
         long known = hash;
         if (known == 0) {
-            known = Murmur3Partitioner.getToken(Values.ofText(tables + " " + statement));
+            known = Murmur3Partitioner.getToken(Values.ofText(CanonicalText.format(tables, statement)));
             hash = known;
         }
         return known;
