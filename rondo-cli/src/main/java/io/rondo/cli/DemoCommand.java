@@ -1,6 +1,7 @@
 package io.rondo.cli;
 
 import io.rondo.server.format.Json;
+import io.rondo.storage.DurableFiles;
 import io.rondo.workload.diorama.DioramaWorkload;
 import io.rondo.workload.diorama.Mix;
 import io.rondo.workload.load.BenchListener;
@@ -101,7 +102,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     private void deleteCluster(Path directory) {
         try {
-            if (Files.exists(directory.resolve("node1"))) {
+            if (DurableFiles.exists(directory.resolve("node1"))) {
                 runClusterCommand(directory, "kill", "--all");
             }
             FileUtils.deleteDirectory(directory.toFile());

@@ -77,6 +77,20 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
+    /** {@code Files.exists} is also false after an error. {@code DurableFiles.exists} throws. */
+    @Test
+    void errorIsNeverTakenForAMissingFile() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("io.rondo.storage..", "io.rondo.server..", "io.rondo.cli..")
+                .should()
+                .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
+                        "is Files.exists",
+                        access -> access.getTargetOwner().isEquivalentTo(Files.class)
+                                && access.getName().equals("exists")))
+                .check(CLASSES);
+    }
+
     @Test
     void rulesRejectModulesThatViolateThem() {
         assertThat(forbidOtherModules("storage", List.of()).evaluate(CLASSES).hasViolation())

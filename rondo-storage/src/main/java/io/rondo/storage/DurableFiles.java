@@ -5,14 +5,32 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** File operations that survive a power loss once they return. */
 public final class DurableFiles {
     private DurableFiles() {}
+
+    /**
+     * Whether {@code path} exists. Unlike {@link Files#exists}, it throws if that cannot be determined: without permission,
+     * after an I/O error, or behind a symbolic link whose target, such as a volume that is not mounted, is missing.
+     */
+    public static boolean exists(Path path) throws IOException {
+        try {
+            Files.readAttributes(path, BasicFileAttributes.class);
+            return true;
+        } catch (NoSuchFileException e) {
+            if (exists(getParent(path)) && Files.isSymbolicLink(path)) {
+                throw new IOException("the target of the symbolic link " + path + " is missing", e);
+            }
+            return false;
+        }
+    }
 
     /** Creates an empty {@code file} that only its owner can read, in place of any existing one. */
     public static Path createPrivateFile(Path file) throws IOException {

@@ -103,7 +103,7 @@ public final class Storage implements Closeable {
     }
 
     /** Whether {@code dataDirectory} holds a journal. Otherwise {@link #open} creates empty storage. */
-    public static boolean exists(Path dataDirectory) {
+    public static boolean exists(Path dataDirectory) throws IOException {
         return DiskDirectory.hasJournal(dataDirectory.resolve(JOURNAL_DIRECTORY));
     }
 

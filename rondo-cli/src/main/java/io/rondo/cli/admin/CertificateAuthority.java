@@ -65,7 +65,7 @@ final class CertificateAuthority {
 
     /** Loads the authority in {@code directory}, or creates one if that does not exist. */
     static CertificateAuthority open(Path directory) throws IOException, GeneralSecurityException {
-        if (Files.exists(directory)) {
+        if (DurableFiles.exists(directory)) {
             return new CertificateAuthority(
                     readPem(directory.resolve(TlsContexts.AUTHORITY_FILE), X509CertificateHolder.class),
                     new JcaPEMKeyConverter().getPrivateKey(readPem(directory.resolve(KEY_FILE), PrivateKeyInfo.class)));

@@ -1,8 +1,8 @@
 package io.rondo.cli.admin;
 
 import io.rondo.cli.CommandException;
+import io.rondo.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -71,7 +71,7 @@ public final class CertificatesCommand implements Callable<Integer> {
             CertificateAuthority authority = CertificateAuthority.open(outputDirectory.resolve("authority"));
             for (Map.Entry<String, Set<String>> entry : serverNames.entrySet()) {
                 Path directory = outputDirectory.resolve(entry.getKey());
-                if (!Files.exists(directory)) {
+                if (!DurableFiles.exists(directory)) {
                     authority.issue(directory, entry.getKey(), entry.getValue(), Duration.ofDays(validityDays));
                     created.add(directory);
                 }

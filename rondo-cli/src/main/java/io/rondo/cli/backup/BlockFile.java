@@ -45,7 +45,7 @@ final class BlockFile {
     }
 
     static void verifyDigest(Path file, Manifest.FileDigest expected) throws IOException {
-        if (!Files.exists(file)) {
+        if (!DurableFiles.exists(file)) {
             throw new IOException(file + " is missing");
         }
         Manifest.FileDigest actual = computeDigest(file);

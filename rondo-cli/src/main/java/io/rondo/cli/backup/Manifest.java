@@ -2,8 +2,8 @@ package io.rondo.cli.backup;
 
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.disk.RecordFile;
+import io.rondo.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -36,7 +36,7 @@ public record Manifest(UUID clusterId, long pointMicros, BackupMetadata metadata
 
     static Manifest read(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
-        if (!Files.exists(file)) {
+        if (!DurableFiles.exists(file)) {
             throw new IOException(file + " is missing: the directory is not a backup, or the backup is incomplete");
         }
         return RecordFile.read(file, FORMAT_VERSION, Manifest.class);

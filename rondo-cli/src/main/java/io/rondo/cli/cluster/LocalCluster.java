@@ -57,7 +57,7 @@ final class LocalCluster {
 
     static Optional<ClusterLayout> findLayout(Path directory) throws IOException {
         Path file = getLayoutFile(directory);
-        return Files.exists(file)
+        return DurableFiles.exists(file)
                 ? Optional.of(Json.MAPPER.readValue(file.toFile(), ClusterLayout.class))
                 : Optional.empty();
     }

@@ -45,7 +45,7 @@ final class NodeProcess {
 
     /** The PID, if the process is running or paused. */
     OptionalLong findPid() throws IOException {
-        if (!Files.exists(pidFile)) {
+        if (!DurableFiles.exists(pidFile)) {
             return OptionalLong.empty();
         }
         long pid = Long.parseLong(Files.readString(pidFile).strip());

@@ -33,7 +33,7 @@ enum Profile {
     /** The options for the cache of {@code bin/train}, or none if {@code libraryDirectory} has no cache. */
     List<String> getCacheOptions(Path libraryDirectory) {
         Path cacheFile = libraryDirectory.resolve(AOT_CACHE_NAME);
-        if (!Files.exists(cacheFile)) {
+        if (!Files.isReadable(cacheFile)) {
             return List.of();
         }
         String cacheOption = "-XX:AOTCache=" + cacheFile;

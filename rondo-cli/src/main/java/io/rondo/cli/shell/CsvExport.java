@@ -34,7 +34,7 @@ final class CsvExport {
     }
 
     void run() throws IOException {
-        if (Files.exists(file) && !(options.overwrites() && Files.isRegularFile(file))) {
+        if (DurableFiles.exists(file) && !(options.overwrites() && Files.isRegularFile(file))) {
             throw new CommandException(file + " exists; WITH OVERWRITE = true replaces a regular file");
         }
         Path directory = requireNonNull(file.getParent());

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A locked data directory. */
@@ -56,14 +57,14 @@ public final class DataDirectory implements FileStore, Closeable {
      */
     public Identity loadIdentity(int newLoopCount) throws IOException {
         Path file = path.resolve(IDENTITY);
-        if (!Files.exists(file)) {
+        if (!DurableFiles.exists(file)) {
             if (!listEntries().isEmpty()) {
                 throw new InvalidDiskException(file + " is missing, but " + listEntries() + " exist");
             }
             RecordFile.write(file, new Identity(newLoopCount, null, List.of()));
         }
         Identity identity = RecordFile.read(file, Identity.class);
-        if (!identity.runs().isEmpty() && !(Storage.exists(path) && Files.exists(path.resolve(MEMBERSHIP)))) {
+        if (!identity.runs().isEmpty() && !(Storage.exists(path) && DurableFiles.exists(path.resolve(MEMBERSHIP)))) {
             throw new InvalidDiskException(path + " belongs to a member, but lacks its storage or membership files");
         }
         RecordFile.write(file, identity);
@@ -83,7 +84,11 @@ public final class DataDirectory implements FileStore, Closeable {
     }
 
     public static boolean isMarkedRemoved(Path path) {
-        return Files.exists(path.resolve(REMOVED));
+        try {
+            return DurableFiles.exists(path.resolve(REMOVED));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public Observations loadObservations() throws IOException {
@@ -103,7 +108,7 @@ public final class DataDirectory implements FileStore, Closeable {
     public byte @Nullable [] read(String name) {
         Path file = path.resolve(MEMBERSHIP).resolve(name);
         try {
-            return Files.exists(file) ? Files.readAllBytes(file) : null;
+            return DurableFiles.exists(file) ? Files.readAllBytes(file) : null;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -124,7 +129,12 @@ public final class DataDirectory implements FileStore, Closeable {
         lockChannel.close();
     }
 
-    private List<Path> listEntries() {
-        return ENTRIES.stream().map(path::resolve).filter(Files::exists).toList();
+    private List<Path> listEntries() throws IOException {
+        try (Stream<Path> files = Files.list(path)) {
+            return ENTRIES.stream()
+                    .map(path::resolve)
+                    .filter(files.toList()::contains)
+                    .toList();
+        }
     }
 }

@@ -1,7 +1,7 @@
 package io.rondo.server.disk;
 
+import io.rondo.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +25,7 @@ public final class Observations {
     }
 
     static Observations load(Path file) throws IOException {
-        if (Files.exists(file)) {
+        if (DurableFiles.exists(file)) {
             try {
                 return new Observations(
                         file, RecordFile.read(file, Contents.class).peers());

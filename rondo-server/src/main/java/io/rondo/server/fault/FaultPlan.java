@@ -1,8 +1,8 @@
 package io.rondo.server.fault;
 
 import io.rondo.server.format.Json;
+import io.rondo.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +21,7 @@ public record FaultPlan(Map<String, String> zones, Map<String, FaultRule> rules,
 
     /** Reads {@code file}. A missing file means no fault. */
     public static FaultPlan read(Path file) throws IOException {
-        return Files.exists(file) ? Json.MAPPER.readValue(file.toFile(), FaultPlan.class) : NONE;
+        return DurableFiles.exists(file) ? Json.MAPPER.readValue(file.toFile(), FaultPlan.class) : NONE;
     }
 
     public FaultPlan withZones(Map<String, String> newZones) {

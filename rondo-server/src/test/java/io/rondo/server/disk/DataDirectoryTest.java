@@ -78,6 +78,21 @@ class DataDirectoryTest {
         assertThatThrownBy(() -> directory.loadIdentity(1)).isInstanceOf(InvalidDiskException.class);
     }
 
+    /** A link to itself fails like a directory without permission, and does so for the superuser too. */
+    @Test
+    void inaccessibleJournalIsAnErrorAndNotAnInvalidDisk() throws IOException {
+        directory.recordRun(directory.loadIdentity(2), HOST_ID, new Progress(1, 0, 0));
+        Path journal = directory.getPath().resolve("journal");
+        for (String target : List.of("journal", "unmounted-volume")) {
+            Files.createSymbolicLink(journal, Path.of(target));
+            assertThatThrownBy(() -> directory.loadIdentity(2))
+                    .isInstanceOf(IOException.class)
+                    .isNotInstanceOf(InvalidDiskException.class)
+                    .hasMessageContaining(journal.toString());
+            Files.delete(journal);
+        }
+    }
+
     @Test
     void quarantineMovesOnlyOwnFilesAndLeavesEmptyNode() throws IOException {
         directory.write("state", new byte[] {1});

@@ -25,8 +25,8 @@ public final class DiskDirectory implements JournalDirectory {
         this.path = path;
     }
 
-    public static boolean hasJournal(Path directory) {
-        return Files.exists(directory.resolve(Manifest.FILE_NAME));
+    public static boolean hasJournal(Path directory) throws IOException {
+        return DurableFiles.exists(directory.resolve(Manifest.FILE_NAME));
     }
 
     @Override

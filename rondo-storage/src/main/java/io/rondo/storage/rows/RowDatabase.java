@@ -5,6 +5,7 @@ import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.storage.CorruptStorageException;
+import io.rondo.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -88,12 +89,12 @@ final class RowDatabase implements AutoCloseable {
     /** RocksDB reports a missing manifest as an ordinary I/O error. Its file {@code CURRENT} names the manifest. */
     private static boolean hasManifest(Path directory) throws IOException {
         Path pointer = directory.resolve("CURRENT");
-        if (!Files.exists(pointer)) {
+        if (!DurableFiles.exists(pointer)) {
             return false;
         }
         String manifestName =
                 Files.readString(pointer, StandardCharsets.ISO_8859_1).strip();
-        return manifestName.matches("MANIFEST-\\d+") && Files.exists(directory.resolve(manifestName));
+        return manifestName.matches("MANIFEST-\\d+") && DurableFiles.exists(directory.resolve(manifestName));
     }
 
     private void checkFormatVersion() throws IOException {
