@@ -2,6 +2,7 @@ package io.rondo.cql.select;
 
 import io.rondo.cql.bytes.ByteReader;
 import io.rondo.cql.command.ReadCommand;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Callback;
@@ -58,12 +59,16 @@ final class ConsistentReads {
     }
 
     private static void readByCommand(Database database, List<Span> spans, Callback<ReadResult> callback) {
+        List<Span> limited = spans.stream()
+                .map(span -> PartitionSpans.limit(
+                        span, span.isReversed(), span.rowLimit(), Math.min(span.byteLimit(), Limits.MAX_REQUEST_BYTES)))
+                .toList();
         database.submit(
-                new ReadCommand(spans),
+                new ReadCommand(limited),
                 Callbacks.map(callback, result -> ReadCommand.readResult(new ByteReader(result))));
     }
 
-    private static boolean isSingleToken(List<Span> spans) {
+    static boolean isSingleToken(List<Span> spans) {
         for (int index = 1; index < spans.size(); index++) {
             if (spans.get(index).getFirstToken() != spans.getFirst().getFirstToken()) {
                 return false;

@@ -39,8 +39,8 @@ public final class EmbeddedSelect {
 
     /** The spans that a transaction reads for this statement. */
     public List<Span> bindSpans(Bindings bindings) {
-        return PartitionSource.bindSpans(query, bindings, null).stream()
-                .map(span -> PartitionSource.limit(span, query.isReversed(), Span.UNLIMITED, Limits.MAX_REQUEST_BYTES))
+        return PartitionSpans.bindSpans(query, bindings, null).stream()
+                .map(span -> PartitionSpans.limit(span, query.isReversed(), Span.UNLIMITED, Limits.MAX_REQUEST_BYTES))
                 .toList();
     }
 

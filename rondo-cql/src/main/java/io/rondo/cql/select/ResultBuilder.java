@@ -1,5 +1,7 @@
 package io.rondo.cql.select;
 
+import static io.rondo.cql.CqlException.invalid;
+
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
@@ -42,8 +44,8 @@ final class ResultBuilder {
     private long timeMicros;
     private @Nullable Group group;
 
-    /** The last row that {@link #rows} covers, and the number of result rows of its partition up to there. */
-    private @Nullable RowView lastRow;
+    /** The key up to which {@link #rows} covers the table, and the number of result rows of its partition up to there. */
+    private byte @Nullable [] lastKey;
 
     private int lastPartitionCount;
 
@@ -111,6 +113,10 @@ final class ResultBuilder {
             partitionHasRows = true;
             addView(new RowView(query.layout(), current, staticRow, key, row));
         }
+        if (query.groupKey() == null && !current.isStaticRow(key) && !hasStaticOnlyRow()) {
+            lastKey = key;
+            lastPartitionCount = partitionCount;
+        }
         return true;
     }
 
@@ -129,10 +135,26 @@ final class ResultBuilder {
         if (query.mergesPartitions()) {
             return new Result.Rows(query.selection().columns(), getSortedRows(), null);
         }
-        byte[] state = hasMore && returnedCount < limit && lastRow != null
-                ? new PagingState(lastRow.getKey(), returnedCount, lastPartitionCount).encode()
+        byte[] state = hasMore && returnedCount < limit && lastKey != null
+                ? new PagingState(lastKey, returnedCount, lastPartitionCount).encode()
                 : null;
         return new Result.Rows(query.selection().columns(), rows, state);
+    }
+
+    /** Ends the page after the rows so far, because a snapshot holds at most {@code maxBytes}. Throws if no page can end here. */
+    Result.Rows buildShortPage(int maxBytes) {
+        if (!isFull() && (pageSize == Integer.MAX_VALUE || lastKey == null)) {
+            throw invalid(("The result needs more stored rows than the limit of %d bytes for one snapshot; "
+                            + "select fewer rows, or read pages of them without an aggregate")
+                    .formatted(maxBytes));
+        }
+        return build(false);
+    }
+
+    /** Whether the query has aggregates and no GROUP BY. */
+    private boolean isSingleAggregate() {
+        List<Column> groupKey = query.groupKey();
+        return groupKey != null && groupKey.isEmpty();
     }
 
     private boolean hasStaticOnlyRow() {
@@ -174,8 +196,7 @@ final class ResultBuilder {
     }
 
     private void finishLastGroup() {
-        List<Column> groupKey = query.groupKey();
-        if (group == null && groupKey != null && groupKey.isEmpty()) {
+        if (group == null && isSingleAggregate()) {
             // An aggregate without GROUP BY yields a row even for no input.
             group = new Group(query.selection().aggregates(), RowView.createAbsent(query.layout()), 1);
         }
@@ -199,10 +220,10 @@ final class ResultBuilder {
         Limits.check("size in bytes of a result without paging", byteCount, Limits.MAX_RESULT_BYTES);
         rows.add(values);
         returnedCount++;
-        lastRow = coveredRow;
+        lastKey = isSingleAggregate() ? null : coveredRow.getKey();
         lastPartitionCount = ordinalInPartition;
         if (query.mergesPartitions()) {
-            sortKeys.add(getSortKey(coveredRow));
+            sortKeys.add(getSortKey(bindings.getRow()));
         }
     }
 

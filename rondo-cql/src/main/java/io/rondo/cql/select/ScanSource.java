@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A table's rows in a range of tokens. One read covers one range of the ring, so a fetch reads several ranges at once:
  * twice as many as the last fetch if that exhausted all of its ranges, otherwise one.
  */
-final class ScanSource implements RowSource {
+final class ScanSource {
     private static final int MAX_PARALLEL_READS = 256;
     private static final int FETCH_BYTES = 4 << 20;
     private static final int MAX_SPAN_BYTES = 1 << 20;
@@ -56,13 +56,12 @@ final class ScanSource implements RowSource {
         }
     }
 
-    @Override
-    public boolean isExhausted() {
+    boolean isExhausted() {
         return Keys.ORDER.compare(position, end) >= 0;
     }
 
-    @Override
-    public void fetch(Database database, int rowDemand, Callback<List<ReadResult>> callback) {
+    /** Reads the next rows, and passes them on as results to consume in order. */
+    void fetch(Database database, int rowDemand, Callback<List<ReadResult>> callback) {
         fetched.clear();
         if (staticRow != null) {
             fetched.add(staticRow);
@@ -83,8 +82,8 @@ final class ScanSource implements RowSource {
         }
     }
 
-    @Override
-    public boolean consume(List<ReadResult> results, ResultBuilder builder) {
+    /** Feeds the last fetch to {@code builder}. Returns false if that became full while rows may remain. */
+    boolean consume(List<ReadResult> results, ResultBuilder builder) {
         readCount = Math.min(MAX_PARALLEL_READS, 2 * readCount);
         for (int index = 0; index < results.size(); index++) {
             Page page = results.get(index).pages().getFirst();

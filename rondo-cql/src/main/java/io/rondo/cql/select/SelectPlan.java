@@ -1,12 +1,11 @@
 package io.rondo.cql.select;
 
-import io.rondo.cql.command.InputSizeCheck;
 import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.term.Bindings;
-import io.rondo.protocol.row.Span;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A planned SELECT. */
 public final class SelectPlan implements Plan {
@@ -40,20 +39,19 @@ public final class SelectPlan implements Plan {
         PagingState state = encodedState == null
                 ? null
                 : PagingState.decode(encodedState, query.layout().table().id());
-        ResultBuilder builder = new ResultBuilder(query, bindings, execution.getPageSize(), state);
-        if (!query.where().namesPartitions()) {
-            RowSource source =
-                    new ScanSource(query, query.where().bindTokenRange(bindings), execution.getRanges(), state);
-            new PageReader(execution, source, builder).start();
-            return;
-        }
-        List<Span> spans = PartitionSource.bindSpans(query, bindings, state);
-        PartitionSource source = new PartitionSource(spans, query.isReversed());
-        PageReader reader = new PageReader(execution, source, builder);
-        if (InputSizeCheck.isNeeded(spans)) {
-            InputSizeCheck.run(execution, source.getNextSpans(builder.getRowDemand()), reader::start);
+        Supplier<ResultBuilder> builderFactory =
+                () -> new ResultBuilder(query, bindings, execution.getPageSize(), state);
+        if (query.where().namesPartitions()) {
+            new SnapshotReader(
+                            execution,
+                            PartitionSpans.bindSpans(query, bindings, state),
+                            query.isReversed(),
+                            builderFactory)
+                    .start();
         } else {
-            reader.start();
+            ScanSource source =
+                    new ScanSource(query, query.where().bindTokenRange(bindings), execution.getRanges(), state);
+            new ScanReader(execution, source, builderFactory.get()).start();
         }
     }
 }

@@ -9,13 +9,13 @@ import io.rondo.protocol.api.ReadResult;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Fetches from a {@link RowSource} until a page is full or the source is exhausted. */
-final class PageReader implements Callback<List<ReadResult>> {
+/** Fetches from a {@link ScanSource} until a page is full or the source is exhausted. */
+final class ScanReader implements Callback<List<ReadResult>> {
     /** Stops an aggregate or filter whose client has long given up. */
     private static final long TIMEOUT_MICROS = 60_000_000;
 
     private final Execution execution;
-    private final RowSource source;
+    private final ScanSource source;
     private final ResultBuilder builder;
 
     /** Turns fetches whose callbacks run synchronously into a loop instead of a recursion. */
@@ -24,7 +24,7 @@ final class PageReader implements Callback<List<ReadResult>> {
     /** Set by the second fetch; most pages need only one. */
     private long deadlineMicros = Long.MAX_VALUE;
 
-    PageReader(Execution execution, RowSource source, ResultBuilder builder) {
+    ScanReader(Execution execution, ScanSource source, ResultBuilder builder) {
         this.execution = execution;
         this.source = source;
         this.builder = builder;

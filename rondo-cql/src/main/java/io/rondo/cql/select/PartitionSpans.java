@@ -1,0 +1,56 @@
+package io.rondo.cql.select;
+
+import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.Partition;
+import io.rondo.cql.row.Slice;
+import io.rondo.cql.term.Bindings;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Span;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The slices of named partitions that a query selects. */
+final class PartitionSpans {
+    private PartitionSpans() {}
+
+    /** The spans that {@code query} selects after {@code state}, in result order. */
+    static List<Span> bindSpans(Query query, Bindings bindings, @Nullable PagingState state) {
+        List<Partition> partitions = query.where().bindPartitions(bindings);
+        List<Slice> slices = query.where().getClustering().bindSlices(bindings);
+        Limits.check(
+                "number of rows that IN selects", (long) partitions.size() * slices.size(), Limits.MAX_REQUEST_ROWS);
+        List<Span> spans = new ArrayList<>(partitions.size() * (slices.size() + 1));
+        boolean isBeforeState = state != null;
+        for (Partition partition : partitions) {
+            Slice remaining = null;
+            if (state != null && isBeforeState) {
+                if (!partition.contains(state.lastKey())) {
+                    continue;
+                }
+                isBeforeState = false;
+                byte[] suffix = partition.getSuffix(state.lastKey());
+                remaining = query.isReversed()
+                        ? new Slice(Slice.ALL_ROWS.start(), suffix)
+                        : new Slice(Keys.getSuccessor(suffix), Slice.ALL_ROWS.end());
+            }
+            if (query.readsStaticRow()) {
+                spans.add(partition.getSpan(Slice.STATIC_ROW));
+            }
+            for (Slice slice : query.isReversed() ? slices.reversed() : slices) {
+                Slice unread = remaining == null ? slice : slice.intersect(remaining);
+                if (unread != null) {
+                    spans.add(partition.getSpan(unread));
+                }
+            }
+        }
+        if (isBeforeState) {
+            throw PagingState.createError();
+        }
+        return spans;
+    }
+
+    static Span limit(Span span, boolean isReversed, int rowLimit, int byteLimit) {
+        return span.end() == null ? span : new Span(span.start(), span.end(), isReversed, rowLimit, byteLimit);
+    }
+}

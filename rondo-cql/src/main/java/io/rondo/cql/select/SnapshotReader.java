@@ -1,0 +1,162 @@
+package io.rondo.cql.select;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.command.InputSizeCheck;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.Result;
+import io.rondo.cql.row.Limits;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a page over named partitions from a single fetch, which is a snapshot of all of them. If the limits of a
+ * fetch leave the page incomplete, its rows are discarded and the fetch is repeated with higher limits.
+ */
+final class SnapshotReader implements Callback<ReadResult> {
+    private static final int FIRST_FETCH_BYTES = 8 << 20;
+    private static final int MIN_SPAN_BYTES = 4 << 10;
+    private static final int GROWTH_FACTOR = 4;
+
+    /** Rows that do not change need fewer: the limit of a span reaches any size in 14 steps. */
+    private static final int MAX_FETCH_COUNT = 32;
+
+    private static final int MAX_PARTITION_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 16, Limits.MAX_REQUEST_BYTES, 128 << 20);
+
+    private final Execution execution;
+    private final Supplier<ResultBuilder> builderFactory;
+    private final boolean isReversed;
+
+    /** Without limits, in result order. */
+    private final List<Span> spans;
+
+    /** A prefix of {@link #spans}, with the limits of the current fetch. */
+    private List<Span> fetchedSpans = List.of();
+
+    private ResultBuilder builder;
+    private int fetchCount;
+
+    SnapshotReader(Execution execution, List<Span> spans, boolean isReversed, Supplier<ResultBuilder> builderFactory) {
+        this.execution = execution;
+        this.spans = spans;
+        this.isReversed = isReversed;
+        this.builderFactory = builderFactory;
+        builder = builderFactory.get();
+    }
+
+    void start() {
+        if (spans.isEmpty()) {
+            execution.complete(builder.build(true));
+        } else {
+            fetch(List.of());
+        }
+    }
+
+    @Override
+    public void onSuccess(ReadResult result) {
+        Result page;
+        try {
+            page = tryBuildPage(result);
+        } catch (CqlException e) {
+            execution.fail(e);
+            return;
+        }
+        if (page != null) {
+            execution.complete(page);
+        } else if (fetchCount == MAX_FETCH_COUNT) {
+            onFailure(Failure.TIMEOUT);
+        } else {
+            builder = builderFactory.get();
+            fetch(result.pages());
+        }
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        execution.fail(CqlException.ofReadFailure(failure));
+    }
+
+    private void fetch(List<Page> previousPages) {
+        fetchCount++;
+        fetchedSpans = limitSpans(previousPages);
+        InputSizeCheck.run(
+                execution,
+                fetchedSpans,
+                () -> ConsistentReads.readSnapshot(execution.getDatabase(), fetchedSpans, this));
+    }
+
+    /** Returns null if the page needs rows that a fetch with higher limits can supply. */
+    private @Nullable Result tryBuildPage(ReadResult result) {
+        long byteCount = 0;
+        for (int index = 0; index < result.pages().size(); index++) {
+            Page page = result.pages().get(index);
+            for (Row row : page.rows()) {
+                if (!builder.add(row, result)) {
+                    return builder.build(false);
+                }
+            }
+            Span span = fetchedSpans.get(index);
+            long pageBytes = Row.countBytes(page.rows());
+            byteCount += pageBytes;
+            if (span.end() != null && page.isTruncated() && !builder.isPartitionComplete(span.start())) {
+                // A read that ran as a command has the lower limit of those.
+                return page.rows().size() < span.rowLimit() && pageBytes < span.byteLimit()
+                        ? builder.buildShortPage(Limits.MAX_REQUEST_BYTES)
+                        : tryEndPage(byteCount);
+            }
+        }
+        if (result.pages().size() < fetchedSpans.size()) {
+            return builder.buildShortPage(Limits.MAX_REQUEST_BYTES);
+        }
+        return fetchedSpans.size() < spans.size() ? tryEndPage(byteCount) : builder.build(true);
+    }
+
+    private @Nullable Result tryEndPage(long consumedBytes) {
+        return builder.isFull() || consumedBytes >= getMaxBytes() ? builder.buildShortPage(getMaxBytes()) : null;
+    }
+
+    private int getMaxBytes() {
+        return ConsistentReads.isSingleToken(spans) ? MAX_PARTITION_BYTES : Limits.MAX_REQUEST_BYTES;
+    }
+
+    /** Sizes the limits of each span by its page of the previous fetch. Omits the spans beyond twice the maximum size. */
+    private List<Span> limitSpans(List<Page> previousPages) {
+        int incompleteCount = spans.size();
+        for (Page page : previousPages) {
+            incompleteCount -= page.isTruncated() ? 0 : 1;
+        }
+        long shareBytes = FIRST_FETCH_BYTES / incompleteCount;
+        int maxBytes = getMaxBytes();
+        int rowDemand = builder.getRowDemand();
+        List<Span> limited = new ArrayList<>(spans.size());
+        long totalBytes = 0;
+        for (int index = 0; index < spans.size() && totalBytes < 2L * maxBytes; index++) {
+            long rowLimit = rowDemand;
+            long byteLimit = shareBytes;
+            if (index < previousPages.size()) {
+                Page page = previousPages.get(index);
+                long pageBytes = Row.countBytes(page.rows());
+                rowLimit =
+                        Math.max(rowDemand, (long) GROWTH_FACTOR * page.rows().size());
+                byteLimit = page.isTruncated()
+                        ? Math.max(shareBytes, GROWTH_FACTOR * pageBytes)
+                        : pageBytes + pageBytes / 2;
+            }
+            totalBytes += byteLimit;
+            limited.add(PartitionSpans.limit(
+                    spans.get(index),
+                    isReversed,
+                    Math.clamp(rowLimit, 1, Span.UNLIMITED),
+                    Math.clamp(byteLimit, MIN_SPAN_BYTES, maxBytes)));
+        }
+        return limited;
+    }
+}
