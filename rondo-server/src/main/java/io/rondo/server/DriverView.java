@@ -146,6 +146,11 @@ final class DriverView implements ClusterView {
     }
 
     @Override
+    public boolean isUpgradeComplete() {
+        return true;
+    }
+
+    @Override
     public long getSchemaFence() {
         return schemaFence.getVersion();
     }

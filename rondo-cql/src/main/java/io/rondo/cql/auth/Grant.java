@@ -23,9 +23,11 @@ public record Grant(Permission permission, Resource resource) {
                         && (outer.table() == null || outer.table().equals(inner.table())));
     }
 
-    /** The grants that {@code statement} requires. The checks of a {@link RoleStatement} depend on the roles instead. */
+    /** The grants that {@code statement} requires, once planned in {@code scope}. The checks of a {@link RoleStatement} depend on the roles instead. */
     public static List<Grant> getRequired(Statement statement, SchemaScope scope) {
-        return streamRequired(statement, scope)
+        Stream<Grant> revealed = scope.getRevealedTables().stream()
+                .map(table -> new Grant(Permission.SELECT, new Resource(table.keyspace(), table.name())));
+        return Stream.concat(streamRequired(statement, scope), revealed)
                 .filter(grant -> !isPublic(grant))
                 .distinct()
                 .toList();
@@ -39,11 +41,7 @@ public record Grant(Permission permission, Resource resource) {
     private static Stream<Grant> streamRequired(Statement statement, SchemaScope scope) {
         return switch (statement) {
             case DataStatement.Select select -> Stream.of(onTable(Permission.SELECT, select.table(), scope));
-            // The result of a condition shows the row.
-            case DataStatement.Modification write ->
-                Stream.of(Permission.MODIFY, Permission.SELECT)
-                        .limit(write.condition().kind() == DataStatement.Condition.Kind.NONE ? 1 : 2)
-                        .map(permission -> onTable(permission, write.table(), scope));
+            case DataStatement.Modification write -> Stream.of(onTable(Permission.MODIFY, write.table(), scope));
             case DataStatement.Batch batch -> batch.statements().stream().flatMap(part -> streamRequired(part, scope));
             case DataStatement.Transaction transaction ->
                 Stream.<Statement>concat(

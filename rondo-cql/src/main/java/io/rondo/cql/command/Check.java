@@ -10,8 +10,12 @@ import java.util.List;
  * One conjunct of the condition of a {@link WriteCommand}.
  *
  * @param operands the candidates of IN; a single operand for every other operator
+ * @param mutationCount the number of mutations of the command after which {@code subject} is read. Release 0.4.0 knows only 0.
  */
-public record Check(int statementIndex, ColumnReference subject, Operator operator, List<Operand> operands) {
+public record Check(
+        int statementIndex, ColumnReference subject, Operator operator, List<Operand> operands, int mutationCount) {
+    private static final int HAS_MUTATION_COUNT = 0x80;
+
     /** Indexed by encoded value, which must not depend on the declaration order of the syntax tree's enum. */
     private static final List<Operator> OPERATORS = List.of(
             Operator.EQUAL,
@@ -25,6 +29,10 @@ public record Check(int statementIndex, ColumnReference subject, Operator operat
             Operator.CONTAINS_KEY,
             Operator.IS_NULL,
             Operator.IS_NOT_NULL);
+
+    public Check(int statementIndex, ColumnReference subject, Operator operator, List<Operand> operands) {
+        this(statementIndex, subject, operator, operands, 0);
+    }
 
     public static Check ofPresence(int statementIndex, ColumnReference subject, boolean isPresent) {
         return new Check(
@@ -43,14 +51,22 @@ public record Check(int statementIndex, ColumnReference subject, Operator operat
 
     void write(ByteWriter writer) {
         subject.write(writer.writeVarint(statementIndex));
-        writer.writeByte(OPERATORS.indexOf(operator)).writeList(operands, Operand::write);
+        writer.writeByte(OPERATORS.indexOf(operator) | (mutationCount == 0 ? 0 : HAS_MUTATION_COUNT))
+                .writeList(operands, Operand::write);
+        if (mutationCount > 0) {
+            writer.writeVarint(mutationCount);
+        }
     }
 
     static Check read(ByteReader reader) {
+        int statementIndex = reader.readVarint();
+        ColumnReference subject = ColumnReference.read(reader);
+        int code = reader.readByte();
         return new Check(
-                reader.readVarint(),
-                ColumnReference.read(reader),
-                OPERATORS.get(reader.readByte()),
-                reader.readList(Operand::read));
+                statementIndex,
+                subject,
+                OPERATORS.get(code & ~HAS_MUTATION_COUNT),
+                reader.readList(Operand::read),
+                (code & HAS_MUTATION_COUNT) == 0 ? 0 : reader.readVarint());
     }
 }

@@ -9,6 +9,7 @@ import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,22 @@ public record WriteProgram(
                 initialRows.add(StoredRow.decode(workspace.get(row.key()), timestampMicros)
                         .removeColumns(row.droppedColumnIds()));
             }
+            StagedWrites staged = new StagedWrites();
+            int stagedCount = 0;
             for (Check check : checks) {
-                if (!check.test(initialRows)) {
+                List<StoredRow> testedRows = initialRows;
+                if (check.mutationCount() > 0) {
+                    stageMutations(
+                            mutations.subList(stagedCount, check.mutationCount()),
+                            staged,
+                            initialRows,
+                            timestampMicros);
+                    stagedCount = check.mutationCount();
+                    int rowIndex = check.subject().rowIndex();
+                    testedRows = Collections.nCopies(
+                            rows.size(), staged.getRow(rows.get(rowIndex).key(), initialRows.get(rowIndex)));
+                }
+                if (!check.test(testedRows)) {
                     return encodeRows(
                             Status.NOT_APPLIED, check.statementIndex(), initialRows, workspace, timestampMicros);
                 }
@@ -45,7 +60,8 @@ public record WriteProgram(
             byte[] result = alwaysReturnsRows
                     ? encodeRows(Status.APPLIED, 0, initialRows, workspace, timestampMicros)
                     : CommandResult.encodeStatus(Status.APPLIED);
-            stageMutations(initialRows, timestampMicros).commitTo(workspace);
+            stageMutations(mutations.subList(stagedCount, mutations.size()), staged, initialRows, timestampMicros);
+            staged.commitTo(workspace);
             return result;
         } catch (CqlException e) {
             return CommandResult.encodeError(e);
@@ -68,9 +84,9 @@ public record WriteProgram(
                 ReadCommand.read(reader));
     }
 
-    private StagedWrites stageMutations(List<StoredRow> initialRows, long timestampMicros) {
-        StagedWrites staged = new StagedWrites();
-        for (Mutation mutation : mutations) {
+    private void stageMutations(
+            List<Mutation> steps, StagedWrites staged, List<StoredRow> initialRows, long timestampMicros) {
+        for (Mutation mutation : steps) {
             switch (mutation) {
                 case Mutation.Delete delete -> staged.delete(delete.start(), delete.end());
                 case Mutation.Update update -> {
@@ -82,7 +98,6 @@ public record WriteProgram(
                 }
             }
         }
-        return staged;
     }
 
     private byte[] encodeRows(

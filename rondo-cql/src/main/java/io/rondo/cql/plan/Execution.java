@@ -30,6 +30,11 @@ public interface Execution {
         return Command.ANY_SCHEMA_VERSION;
     }
 
+    /** Whether every node can execute the commands that release 0.4.0 does not know. */
+    default boolean isUpgradeComplete() {
+        return true;
+    }
+
     Database getDatabase();
 
     /** The ranges of {@link #getDatabase}. */

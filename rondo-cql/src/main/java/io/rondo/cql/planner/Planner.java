@@ -3,7 +3,7 @@ package io.rondo.cql.planner;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.plan.Plan;
-import io.rondo.cql.plan.PlanContext;
+import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.select.Query;
 import io.rondo.cql.select.SelectPlan;
 import io.rondo.cql.select.StatusPlan;
@@ -20,8 +20,8 @@ public final class Planner {
     private Planner() {}
 
     /** Plans {@code statement}, or throws a {@link io.rondo.cql.CqlException} if it is invalid. */
-    public static Plan plan(DataStatement statement, int markerCount, PlanContext context) {
-        StatementScope scope = new StatementScope(context, markerCount);
+    public static Plan plan(DataStatement statement, int markerCount, SchemaScope schema) {
+        StatementScope scope = new StatementScope(schema, markerCount);
         return switch (statement) {
             case DataStatement.Select select -> {
                 TermCompiler compiler = scope.createCompiler(select.table());

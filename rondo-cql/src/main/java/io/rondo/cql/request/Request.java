@@ -255,6 +255,11 @@ final class Request implements Execution {
     }
 
     @Override
+    public boolean isUpgradeComplete() {
+        return environment.cluster().isUpgradeComplete();
+    }
+
+    @Override
     public Database getDatabase() {
         return database;
     }

@@ -1,20 +1,21 @@
 package io.rondo.cql.schema;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.plan.PlanContext;
 import io.rondo.cql.syntax.QualifiedName;
 import io.rondo.cql.syntax.TypeName;
 import io.rondo.cql.type.DataType;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of one statement, and records what they referred to. Not thread-safe. */
-public final class SchemaScope implements PlanContext {
+public final class SchemaScope {
     private final Function<String, @Nullable Keyspace> findKeyspace;
     private final @Nullable String sessionKeyspace;
     private final Set<Table> usedTables = new HashSet<>();
+    private final Set<Table> revealedTables = new LinkedHashSet<>();
     private boolean usesSessionKeyspace;
 
     public SchemaScope(Function<String, @Nullable Keyspace> findKeyspace, @Nullable String sessionKeyspace) {
@@ -47,7 +48,6 @@ public final class SchemaScope implements PlanContext {
         return keyspace;
     }
 
-    @Override
     public Table getTable(QualifiedName name) {
         Keyspace keyspace = getKeyspace(getKeyspaceName(name));
         Table table = keyspace.tables().get(name.name());
@@ -58,9 +58,17 @@ public final class SchemaScope implements PlanContext {
         return table;
     }
 
-    @Override
     public DataType resolveType(TypeName type, String keyspace) {
         return TypeResolver.resolve(type, getKeyspace(keyspace));
+    }
+
+    /** Records that the result or the error of a write can show what {@code table} holds. */
+    public void addRevealedTable(Table table) {
+        revealedTables.add(table);
+    }
+
+    public Set<Table> getRevealedTables() {
+        return revealedTables;
     }
 
     public Set<Table> getUsedTables() {

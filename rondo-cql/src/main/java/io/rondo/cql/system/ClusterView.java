@@ -57,6 +57,9 @@ public interface ClusterView {
      */
     long getSchemaFence();
 
+    /** Whether no member runs release 0.4.0, so that commands may use what only later releases can execute. */
+    boolean isUpgradeComplete();
+
     /** Whether each majority of each range is known to have a node with schema {@code version} or a later one. */
     CompletableFuture<Boolean> checkSchemaCoverage(long version);
 

@@ -3,8 +3,8 @@ package io.rondo.cql.term;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.plan.ColumnSpec;
-import io.rondo.cql.plan.PlanContext;
 import io.rondo.cql.row.TableLayout;
+import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,16 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What the parts of one statement share while it is planned: the schema, and the bind markers found so far. */
 public final class StatementScope {
-    private final PlanContext context;
+    private final SchemaScope schema;
     private final @Nullable ColumnSpec[] variables;
 
-    public StatementScope(PlanContext context, int markerCount) {
-        this.context = context;
+    public StatementScope(SchemaScope schema, int markerCount) {
+        this.schema = schema;
         variables = new @Nullable ColumnSpec[markerCount];
     }
 
     public TermCompiler createCompiler(QualifiedName table) {
-        return new TermCompiler(this, TableLayout.create(context.getTable(table)), null);
+        return new TermCompiler(this, TableLayout.create(schema.getTable(table)), null);
     }
 
     /** The bind markers, once every part of the statement has been compiled. */
@@ -36,8 +36,8 @@ public final class StatementScope {
         return list;
     }
 
-    PlanContext getContext() {
-        return context;
+    SchemaScope getSchema() {
+        return schema;
     }
 
     void defineVariable(int index, ColumnSpec variable) {

@@ -6,6 +6,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.syntax.TypeName;
 import io.rondo.cql.type.DataType;
@@ -38,6 +39,10 @@ public final class TermCompiler {
     /** A compiler for selectors, which appends each aggregate call to {@code aggregateCalls}. */
     public TermCompiler forSelectors(List<Aggregate> aggregateCalls) {
         return new TermCompiler(scope, layout, aggregateCalls);
+    }
+
+    public SchemaScope getSchema() {
+        return scope.getSchema();
     }
 
     public TableLayout getLayout() {
@@ -86,7 +91,7 @@ public final class TermCompiler {
         };
     }
 
-    /** Compiles an expression that determines its own type. {@code hint} is the type that the context prefers. */
+    /** Compiles an expression that determines its own type. {@code hint} is the type that the schema prefers. */
     public Term compileInferred(Expression expression, String name, @Nullable DataType hint) {
         return switch (expression) {
             case Expression.Identifier identifier -> Term.ofColumn(resolveColumn(identifier));
@@ -142,7 +147,7 @@ public final class TermCompiler {
     }
 
     private DataType resolveType(TypeName typeName) {
-        return scope.getContext().resolveType(typeName, layout.table().keyspace());
+        return scope.getSchema().resolveType(typeName, layout.table().keyspace());
     }
 
     private Term compileMarker(Expression.Marker marker, String name, DataType type) {

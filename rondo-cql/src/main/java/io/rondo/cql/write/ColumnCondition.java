@@ -33,7 +33,7 @@ record ColumnCondition(ColumnPath subject, Operator operator, RightOperands oper
                 RightOperands.compile(compiler, relation, subject.name(), subject.type()));
     }
 
-    Check bind(Bindings bindings, int statementIndex, int rowIndex) {
+    Check bind(Bindings bindings, int statementIndex, int rowIndex, int mutationCount) {
         List<Operand> bound = new ArrayList<>(1);
         for (byte[] value : operands.evaluate(bindings, subject.name())) {
             if (Term.isUnset(value) && operator == Operator.IN) {
@@ -50,6 +50,6 @@ record ColumnCondition(ColumnPath subject, Operator operator, RightOperands oper
             }
             bound.add(Operand.of(value));
         }
-        return new Check(statementIndex, subject.bindReference(bindings, rowIndex), operator, bound);
+        return new Check(statementIndex, subject.bindReference(bindings, rowIndex), operator, bound, mutationCount);
     }
 }

@@ -66,11 +66,20 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
                 && type != NativeType.COUNTER;
     }
 
-    /** Appends the operation, unless its value is unset. */
+    /** Whether the stored value decides if this update ends in an error, which then reveals it. */
+    boolean revealsStoredValue() {
+        return isArithmetic()
+                || (kind == Operation.Kind.SET_ELEMENT && target.column().type() instanceof ListType);
+    }
+
+    /** Appends the operation, unless its value is unset. A skipped debit would leave the rest of its request free of charge. */
     void bind(Bindings bindings, List<Operation> operations) {
         Operand bound = operand.apply(bindings);
         byte[] constant = bound.constant();
         if (Term.isUnset(constant)) {
+            if (isArithmetic()) {
+                throw invalid("Invalid unset value in arithmetic on column " + target.name() + "; nothing was applied");
+            }
             return;
         }
         if (constant != null) {

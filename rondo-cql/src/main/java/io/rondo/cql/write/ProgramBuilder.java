@@ -13,6 +13,7 @@ import io.rondo.cql.row.TableLayout;
 import io.rondo.protocol.row.Span;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Collects the parts of a {@link WriteProgram} while the statements of a request are bound to their values. */
@@ -40,6 +41,27 @@ final class ProgramBuilder {
 
     void addCheck(Check check) {
         checks.add(check);
+    }
+
+    int getMutationCount() {
+        return mutations.size();
+    }
+
+    /** Whether one of the first {@code mutationCount} mutations writes column {@code columnId} of the row at {@code rowIndex}. */
+    boolean isWritten(int rowIndex, int columnId, int mutationCount) {
+        byte[] key = rows.get(rowIndex).key();
+        for (int index = mutationCount - 1; index >= 0; index--) {
+            boolean writesCell = switch (mutations.get(index)) {
+                case Mutation.Delete delete -> new Slice(delete.start(), delete.end()).contains(key);
+                case Mutation.Update update ->
+                    Arrays.equals(key, rows.get(update.rowIndex()).key())
+                            && update.operations().stream().anyMatch(operation -> operation.columnId() == columnId);
+            };
+            if (writesCell) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void addUpdate(int rowIndex, int ttlSeconds, List<Operation> operations) {

@@ -4,6 +4,7 @@ import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.Murmur3Partitioner;
+import io.rondo.cql.command.Check;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.InputSizeCheck;
 import io.rondo.cql.command.RequestId;
@@ -51,6 +52,13 @@ final class Submitter {
         if (requestId != null && hasVolatilePartitionKey) {
             throw invalid(
                     "A request with an ID cannot generate its partition key, because a retry would reach another partition");
+        }
+        for (Check check : program.checks()) {
+            if (check.mutationCount() > 0 && !execution.isUpgradeComplete()) {
+                throw invalid("Statement " + check.statementIndex()
+                        + " tests and changes a number that an earlier statement writes, "
+                        + "which is refused until the upgrade of every node from release 0.4.0 is complete");
+            }
         }
         int expectedLength = OVERHEAD_BYTES;
         for (byte[] value : execution.getValues()) {

@@ -11,6 +11,7 @@ import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.TableLayout;
+import io.rondo.cql.schema.Column;
 import io.rondo.cql.syntax.DataStatement.Condition;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
@@ -71,6 +72,7 @@ record WriteStatement(
         if (jsonParser != null) {
             bindings.setComputedValues(jsonParser.apply(bindings));
         }
+        int earlierMutationCount = program.getMutationCount();
         int ttlSeconds = bindTtlSeconds(bindings);
         List<Operation> staticOperations = bindOperations(bindings, staticUpdates, false);
         List<Operation> rowOperations = bindOperations(bindings, rowUpdates, kind == Kind.INSERT);
@@ -96,7 +98,7 @@ record WriteStatement(
                     program.addDelete(partition, slice);
                 }
             }
-            addChecks(bindings, program, statementIndex, staticIndex, rowIndex);
+            addChecks(bindings, program, statementIndex, staticIndex, rowIndex, earlierMutationCount);
         }
     }
 
@@ -118,15 +120,34 @@ record WriteStatement(
     }
 
     private void addChecks(
-            Bindings bindings, ProgramBuilder program, int statementIndex, int staticIndex, int rowIndex) {
+            Bindings bindings,
+            ProgramBuilder program,
+            int statementIndex,
+            int staticIndex,
+            int rowIndex,
+            int earlierMutationCount) {
         if (conditionKind == Condition.Kind.EXISTS || conditionKind == Condition.Kind.NOT_EXISTS) {
             program.addCheck(Check.ofPresence(
                     statementIndex, ColumnReference.ofRow(rowIndex), conditionKind == Condition.Kind.EXISTS));
         }
         for (ColumnCondition condition : conditions) {
-            program.addCheck(
-                    condition.bind(bindings, statementIndex, condition.subject().isStatic() ? staticIndex : rowIndex));
+            Column column = condition.subject().column();
+            int subjectIndex = condition.subject().isStatic() ? staticIndex : rowIndex;
+            // The condition of a debit must test the value from which it subtracts.
+            boolean readsEarlierWrites =
+                    hasArithmeticOn(column) && program.isWritten(subjectIndex, column.id(), earlierMutationCount);
+            program.addCheck(condition.bind(
+                    bindings, statementIndex, subjectIndex, readsEarlierWrites ? earlierMutationCount : 0));
         }
+    }
+
+    private boolean hasArithmeticOn(Column column) {
+        for (ColumnUpdate update : column.kind() == Column.Kind.STATIC ? staticUpdates : rowUpdates) {
+            if (update.isArithmetic() && update.target().column().id() == column.id()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private List<Operation> addExactClustering(List<Operation> operations, Bindings bindings, Slice row) {

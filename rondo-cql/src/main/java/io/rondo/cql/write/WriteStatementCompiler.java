@@ -89,6 +89,9 @@ final class WriteStatementCompiler {
                 compileRequestId(compiler, statement.using()),
                 jsonParser);
         checkKeys(compiled);
+        if (compiled.isConditional() || updates.stream().anyMatch(ColumnUpdate::revealsStoredValue)) {
+            compiler.getSchema().addRevealedTable(layout.table());
+        }
         if (compiled.isOnCounterTable()
                 && (kind == WriteStatement.Kind.INSERT || compiled.isConditional() || ttl != null)) {
             throw invalid("A table with counters takes no INSERT, condition or TTL");

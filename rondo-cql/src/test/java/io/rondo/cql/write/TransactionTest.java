@@ -42,11 +42,11 @@ final class TransactionTest {
     }
 
     @Test
-    void arithmeticAccumulatesAndConditionsSeeInitialState() {
+    void arithmeticAccumulatesAndItsConditionSeesThat() {
         assertThat(session.run("""
                 BEGIN BATCH USING REQUEST_ID now()
                   UPDATE wallets SET coins = coins - 30 - 10 WHERE player = 2;
-                  UPDATE wallets SET coins = coins * 2 WHERE player = 2 IF coins = 100;
+                  UPDATE wallets SET coins = coins * 2 WHERE player = 2 IF coins = 60;
                 APPLY BATCH""")).containsExactly("true");
         assertThat(getBalances()).containsExactly("0", "120");
     }

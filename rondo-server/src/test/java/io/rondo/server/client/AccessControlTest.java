@@ -48,7 +48,7 @@ class AccessControlTest {
         run(
                 admin,
                 "CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy'}",
-                "CREATE TABLE ks.t (k int PRIMARY KEY, v int)");
+                "CREATE TABLE ks.t (k int PRIMARY KEY, v int, l list<int>)");
         run(admin, "CREATE ROLE app WITH PASSWORD = 'secret' AND LOGIN = true");
     }
 
@@ -194,6 +194,23 @@ class AccessControlTest {
                     .extracting(Row::getFormattedContents)
                     .containsExactly("[role:'app', username:'app', resource:'<table ks.t>', permission:'SELECT']");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN BATCH USING REQUEST_ID now() UPDATE ks.t SET v = v + 5 WHERE k = 7; UPDATE ks.t SET v = v / 0 WHERE k = 7 APPLY BATCH",
+                "BEGIN TRANSACTION USING REQUEST_ID now() UPDATE ks.t SET v += 2147483647 WHERE k = 7; COMMIT TRANSACTION",
+                "UPDATE ks.t SET l[3] = 1 WHERE k = 7",
+                "DELETE l[3] FROM ks.t WHERE k = 7"
+            })
+    void writeWhoseErrorDependsOnStoredValuesNeedsSelect(String write) throws IOException {
+        run(admin, "INSERT INTO ks.t (k, v, l) VALUES (7, 1, [1])", "GRANT MODIFY ON ks.t TO app");
+        run(user, "UPDATE ks.t SET l = l + [2] WHERE k = 7");
+        assertError(user.query(write), ErrorCode.UNAUTHORIZED, "SELECT");
+
+        run(admin, "GRANT SELECT ON ks.t TO app");
+        assertError(user.query(write), ErrorCode.INVALID, "");
     }
 
     private static Message logIn(RawClient client, String role, String password) throws IOException {

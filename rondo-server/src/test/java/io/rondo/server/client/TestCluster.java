@@ -13,6 +13,7 @@ import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.system.MemoryDatabase;
+import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
@@ -62,6 +63,7 @@ final class TestCluster implements AutoCloseable {
     volatile BiConsumer<Runnable, Callback<?>> interceptor = (operation, _) -> operation.run();
 
     volatile double joinProgress = 1;
+    volatile boolean isUpgradeComplete = true;
 
     /** Whether a schema change reaches the other nodes without their asking. */
     volatile boolean spreadsSchema = true;
@@ -194,6 +196,11 @@ final class TestCluster implements AutoCloseable {
                     .filter(node -> node != this)
                     .map(TestNode::getLocalNode)
                     .toList();
+        }
+
+        @Override
+        public boolean isUpgradeComplete() {
+            return isUpgradeComplete;
         }
 
         @Override
