@@ -11,6 +11,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.OutcomeReplicated;
 import io.rondo.storage.DurableFiles;
 import java.io.File;
 import java.nio.file.CopyOption;
@@ -88,6 +90,20 @@ class ArchitectureTest {
                         "is Files.exists",
                         access -> access.getTargetOwner().isEquivalentTo(Files.class)
                                 && access.getName().equals("exists")))
+                .check(CLASSES);
+    }
+
+    /** The proofs are a single token, a counted majority, a status that only these messages set, and a part without its whole outcome. */
+    @Test
+    void onlyProofOfReplicationConstructsAReplicatedOutcome() {
+        noClasses()
+                .that()
+                .haveNameNotMatching(".*\\.(Evaluation|OutcomeReplicator|TxnState|AppliedOutcomes|OutcomeCodec)")
+                .should()
+                .callConstructorWhere(DescribedPredicate.<JavaAccess<?>>describe(
+                        "claims replication",
+                        access -> belongToAnyOf(Apply.class, OutcomeReplicated.class)
+                                .test(access.getTargetOwner())))
                 .check(CLASSES);
     }
 

@@ -21,7 +21,6 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Backoff;
 import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.BarrierReply;
@@ -39,6 +38,7 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NewerEpoch;
 import io.rondo.protocol.message.NoOutcome;
 import io.rondo.protocol.message.NoticeStored;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.OutcomeQuery;
 import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.Ping;
@@ -140,7 +140,7 @@ public final class Engine implements Database {
         completion = new Completion(context, state, learner, watermarks, resolver);
         readBatcher = new ReadBatcher(context, state, reader);
         barriers = new BarrierRounds(context, state, handshake, watermarks, completion);
-        catchUpSource = new CatchUpSource(context, state, decisions);
+        catchUpSource = new CatchUpSource(context, state);
         catchUp = new CatchUp(context, state, learner, watermarks);
 
         backupSource = new BackupSource(context, state);
@@ -273,10 +273,10 @@ public final class Engine implements Database {
                 acceptor.onPreAccept(sender, preAccept);
                 rowSource.onPreAccept(sender, preAccept);
             }
-            case Apply apply -> {
-                learner.onApply(sender, apply);
-                executor.cancel(apply.id());
-                announceDecision(apply);
+            case Outcome outcome -> {
+                learner.onOutcome(sender, outcome);
+                executor.cancel(outcome.id());
+                announceDecision(outcome);
             }
             case Commit commit -> {
                 learner.onCommit(commit);

@@ -4,9 +4,35 @@ package io.rondo.protocol;
 public final class Invariants {
     private Invariants() {}
 
-    public static void checkState(boolean condition, Object subject, String violation) {
+    /** Throws unless {@code condition} holds. {@code violation} is a format with one {@code %s}. */
+    public static void checkState(boolean condition, String violation, Object value) {
         if (!condition) {
-            throw new IllegalStateException(subject + " " + violation);
+            throw createViolation(violation, value);
         }
+    }
+
+    /** Throws unless {@code condition} holds. {@code violation} is a format with one {@code %s} for each value. */
+    public static void checkState(boolean condition, String violation, Object first, Object second) {
+        if (!condition) {
+            throw createViolation(violation, first, second);
+        }
+    }
+
+    /** The same, without boxing {@code second} unless the check fails. */
+    public static void checkState(boolean condition, String violation, Object first, long second) {
+        if (!condition) {
+            throw createViolation(violation, first, second);
+        }
+    }
+
+    public static void checkState(boolean condition, String violation, long first, long second) {
+        if (!condition) {
+            throw createViolation(violation, first, second);
+        }
+    }
+
+    private static IllegalStateException createViolation(String violation, Object... values) {
+        return new IllegalStateException(
+                "invariant violated: ".concat(violation).formatted(values));
     }
 }

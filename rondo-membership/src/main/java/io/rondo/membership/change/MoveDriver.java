@@ -144,8 +144,9 @@ public final class MoveDriver {
         ClusterState state = context.getState();
         checkState(
                 progress.getEpoch() == state.getEpoch(),
+                "the statuses have epoch %s, but the state has epoch %s",
                 progress.getEpoch(),
-                "is the epoch of the statuses, but not of the state");
+                state.getEpoch());
         StateEditor editor = new StateEditor(state, context.clock.getClusterMicros());
         new MoveRules(editor, progress, liveness, maxLearnersPerNode).advance(this::isJointStalled);
         if (arePendingNodesDue()) {

@@ -202,10 +202,10 @@ public final class BackupSource {
         int outcomeCount = positions.size();
         int startIndex = Math.min(outcomeCount, cursor.skipCount());
         int endIndex = Math.min(outcomeCount, startIndex + MAX_OUTCOMES_PER_CHUNK);
-        state.readApplied(positions.subList(startIndex, endIndex).toLongArray(), outcomes -> {
+        state.readParts(positions.subList(startIndex, endIndex).toLongArray(), outcomes -> {
             int nextIndex = startIndex + outcomes.size();
             List<Write> writes = outcomes.stream()
-                    .flatMap(outcome -> outcome.effects().getFirst().writes().stream())
+                    .flatMap(outcome -> outcome.effect().writes().stream())
                     .toList();
             if (nextIndex < outcomeCount) {
                 OutcomeCursor next = new OutcomeCursor(cursor.startMicros(), nextIndex);

@@ -87,7 +87,7 @@ public final class Checkpointer {
         long[] positions = range.findApplied(entry -> entry.getAppliedPosition() < limitPosition).stream()
                 .mapToLong(Entry::getAppliedPosition)
                 .toArray();
-        state.readApplied(positions, outcomes -> {
+        state.readParts(positions, outcomes -> {
             long startPosition = journal.getEndPosition();
             state.relocateApplied(range, outcomes);
             excludeOwnWrites(startPosition);

@@ -1,8 +1,8 @@
 package io.rondo.protocol.barrier;
 
 import io.rondo.protocol.host.Event;
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.BarrierResult;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.runtime.Context;
@@ -144,7 +144,7 @@ public final class Completion {
     private boolean hasOtherRange(TxnId id, int rangeIndex) {
         TxnState txn = state.findTxn(id);
         Definition definition = txn == null ? null : txn.getDefinition();
-        Apply outcome = txn == null ? null : txn.getUnreplicatedOutcome();
+        StoreOutcome outcome = txn == null ? null : txn.getUnreplicatedOutcome();
         long[] tokens = outcome != null ? outcome.tokens() : definition != null ? definition.tokens() : new long[0];
         return LongStream.of(tokens).anyMatch(token -> context.getRing().getRange(token) != rangeIndex);
     }

@@ -1,10 +1,8 @@
 package io.rondo.protocol.catchup;
 
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRefusal;
 import io.rondo.protocol.message.CatchUpRequest;
-import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -17,12 +15,10 @@ import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.TokenDependencies;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -39,15 +35,15 @@ public final class CatchUpSource {
 
     private final Context context;
     private final ReplicaState state;
-    private final DecisionSource decisions;
+
     private final Throttle throttle;
     private final LoadMonitor loadMonitor;
     private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
 
-    public CatchUpSource(Context context, ReplicaState state, DecisionSource decisions) {
+    public CatchUpSource(Context context, ReplicaState state) {
         this.context = context;
         this.state = state;
-        this.decisions = decisions;
+
         this.loadMonitor = new LoadMonitor(context, state);
         // A receiver gives up after a request timeout.
         this.throttle = new Throttle(
@@ -174,14 +170,13 @@ public final class CatchUpSource {
             Bound complete = range.getComplete();
             int drainedEpoch = range.getDrainedEpoch();
             state.readApplied(
+                    range,
                     unsent.subList(0, Math.min(unsentCount, MAX_OUTCOMES_PER_CHUNK))
                             .toLongArray(),
                     applied -> {
-                        unsent.removeElements(0, applied.size());
-                        boolean isLast = nextRowKey == null && applied.size() == unsentCount;
-                        List<Apply> outcomes = new ArrayList<>();
-                        applied.forEach(part -> Optional.ofNullable(decisions.findUnreplicatedOutcome(part))
-                                .ifPresent(outcomes::add));
+                        unsent.removeElements(0, applied.parts().size());
+                        boolean isLast = nextRowKey == null && applied.parts().size() == unsentCount;
+
                         if (isLast) {
                             range.removeApplyListener(applyListener);
                             unsent.clear();
@@ -193,7 +188,6 @@ public final class CatchUpSource {
                                     chunkIndex,
                                     isSnapshot,
                                     watermark,
-                                    outcomes,
                                     applied,
                                     rows,
                                     isLast,

@@ -2,13 +2,15 @@ package io.rondo.protocol.catchup;
 
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.RowFile;
-import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.AppliedOutcomes;
 import io.rondo.protocol.message.CatchUpChunk;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.TokenOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -29,8 +31,7 @@ final class ChunkWriter {
     private final ReplicaState state;
     private final RangeState range;
     private final BooleanSupplier continuationCheck;
-    private final List<Apply> deferredOutcomes = new ArrayList<>();
-    private final List<Apply> deferredApplied = new ArrayList<>();
+    private final List<AppliedOutcomes> deferredOutcomes = new ArrayList<>();
     private long deferredBytes;
     private boolean usesFiles;
     private @Nullable RowFile file;
@@ -81,27 +82,27 @@ final class ChunkWriter {
     }
 
     private void deferOutcomes(CatchUpChunk chunk) {
-        deferredOutcomes.addAll(chunk.outcomes());
-        deferredApplied.addAll(chunk.applied());
-        for (Apply part : chunk.applied()) {
-            deferredBytes += OUTCOME_OVERHEAD_BYTES
-                    + countBytes(part.effects().getFirst().writes());
+        deferredOutcomes.add(chunk.applied());
+        for (TokenOutcome part : chunk.applied().parts()) {
+            deferredBytes += OUTCOME_OVERHEAD_BYTES + countBytes(part.effect().writes());
         }
     }
 
     private void storeOutcomes() {
-        deferredOutcomes.forEach(context::deliverLocally);
-        deferredApplied.forEach(this::storeApplied);
+        deferredOutcomes.forEach(this::storeApplied);
         deferredOutcomes.clear();
-        deferredApplied.clear();
         deferredBytes = 0;
     }
 
     /** A client of this node may still wait for the results, which the other replicas have evicted. */
-    private void storeApplied(Apply part) {
-        state.copyApplied(range, part);
-        if (part.id().getNodeId() == context.getNodeId() && !part.results().isEmpty()) {
-            context.getOutbox().send(Address.ofCoordinator(part.id()), part);
+    private void storeApplied(AppliedOutcomes applied) {
+        state.copyApplied(range, applied);
+        applied.unreplicated().forEach(context::deliverLocally);
+        for (Outcome outcome : applied.toMessages()) {
+            if (outcome.id().getNodeId() == context.getNodeId()
+                    && !outcome.results().isEmpty()) {
+                context.getOutbox().send(Address.ofCoordinator(outcome.id()), outcome);
+            }
         }
     }
 

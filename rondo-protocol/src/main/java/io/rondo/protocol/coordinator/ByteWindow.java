@@ -1,9 +1,9 @@
 package io.rondo.protocol.coordinator;
 
-import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Context;
-import io.rondo.protocol.txn.Effect;
+import io.rondo.protocol.txn.TokenOutcome;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,10 +55,11 @@ final class ByteWindow {
         }
     }
 
-    void recordOutcome(List<Request> batch, Apply outcome) {
+    void recordOutcome(List<Request> batch, Outcome outcome) {
         long growthBytes = 0;
-        for (Effect effect : outcome.effects()) {
-            for (Write write : effect.writes()) {
+        for (long token : outcome.tokens()) {
+            TokenOutcome part = outcome.findPart(token);
+            for (Write write : part == null ? List.<Write>of() : part.effect().writes()) {
                 growthBytes += write.getValueBytes();
             }
         }

@@ -2,7 +2,7 @@ package io.rondo.protocol.coordinator;
 
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
-import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
@@ -76,7 +76,7 @@ final class CommandQueue implements Proposal.Listener {
     }
 
     @Override
-    public void onExecuted(List<Request> batch, Apply outcome, Event path, long waitMicros) {
+    public void onExecuted(List<Request> batch, Outcome outcome, Event path, long waitMicros) {
         List<byte[]> results = outcome.results();
         batcher.byteWindow.recordOutcome(batch, outcome);
         lastWaitMicros = waitMicros;

@@ -4,7 +4,10 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.execution.Executor;
 import io.rondo.protocol.execution.Program;
 import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.recovery.Resolver;
@@ -132,7 +135,7 @@ public final class Coordinator {
         }
     }
 
-    /** Handles a {@link Commit}, {@link Invalidate} or {@link Apply}, whoever made it. */
+    /** Handles a {@link Commit}, {@link Invalidate} or {@link Outcome}, whoever made it. */
     public void onDecision(Message.ForTransaction decision) {
         Proposal proposal = decision.id().getNodeId() == context.getNodeId() ? proposals.get(decision.id()) : null;
         if (proposal != null) {

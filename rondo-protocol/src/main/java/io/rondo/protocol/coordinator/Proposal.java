@@ -7,10 +7,10 @@ import io.rondo.protocol.execution.Program;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Vote;
@@ -37,7 +37,7 @@ final class Proposal {
     /** Receives exactly one of the first three calls. */
     interface Listener {
         /** The requests without a result in {@code outcome} did not run. {@code waitMicros} have passed since the commit. */
-        void onExecuted(List<Request> batch, Apply outcome, Event path, long waitMicros);
+        void onExecuted(List<Request> batch, Outcome outcome, Event path, long waitMicros);
 
         void onInvalidated(List<Request> batch);
 
@@ -179,10 +179,10 @@ final class Proposal {
             context.broadcast(new Invalidate(id, definition.tokens()));
             finish();
             listener.onInvalidated(batch);
-        } else if (decision instanceof Apply apply
-                && (hasTimedOut || !apply.results().isEmpty())) {
+        } else if (decision instanceof Outcome outcome
+                && (hasTimedOut || !outcome.results().isEmpty())) {
             finish();
-            listener.onExecuted(batch, apply, path, context.getNowMicros() - commitMicros);
+            listener.onExecuted(batch, outcome, path, context.getNowMicros() - commitMicros);
         }
     }
 

@@ -3,10 +3,13 @@ package io.rondo.protocol.execution;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Effect;
+import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TokenRows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,7 +65,7 @@ final class Evaluation {
     }
 
     /** @param inputs an element for each token, of which only the label is used */
-    Apply createOutcome(List<TokenRows> inputs) {
+    Outcome createOutcome(List<TokenRows> inputs) {
         long[] tokens = program.getTokens();
         List<List<Write>> writesByToken = Program.createLists(tokens.length);
         workspace.forEachWrite(write -> writesByToken
@@ -72,6 +75,8 @@ final class Evaluation {
         for (int index = 0; index < tokens.length; index++) {
             effects.add(new Effect(tokens[index], inputs.get(index).label(), writesByToken.get(index)));
         }
-        return new Apply(commit.id(), commit.micros(), tokens, effects, results, tokens.length == 1);
+        return tokens.length == 1
+                ? new Apply(new TokenOutcome(commit.id(), commit.micros(), effects.getFirst(), results))
+                : new StoreOutcome(commit.id(), commit.micros(), tokens, effects, results);
     }
 }

@@ -3,10 +3,11 @@ package io.rondo.protocol.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.host.Event;
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.ReadCommandRows;
 import io.rondo.protocol.message.ReadRows;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.runtime.Context;
@@ -347,11 +348,11 @@ final class Execution {
         }
     }
 
-    private void finish(Commit decision, Apply outcome) {
+    private void finish(Commit decision, Outcome outcome) {
         executor.cancel(id);
-        context.getObserver().onExecuted(id, outcome.effects(), outcome.results());
-        if (!outcome.isReplicated()) {
-            executor.replicator.replicate(outcome);
+        context.getObserver().onExecuted(outcome);
+        if (outcome instanceof StoreOutcome whole) {
+            executor.replicator.replicate(whole);
             return;
         }
         context.deliverLocally(outcome);

@@ -1,7 +1,8 @@
 package io.rondo.protocol.execution;
 
-import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.OutcomeReplicated;
 import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
 import io.rondo.protocol.runtime.Address;
@@ -9,7 +10,6 @@ import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.txn.TxnId;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -17,7 +17,7 @@ import java.util.Map;
  * barrier passes the transaction earlier, so no range evicts an outcome that another range still needs.
  */
 public final class OutcomeReplicator {
-    private record Replication(Apply outcome, Tally stored, Scheduler.Timer expiry) {}
+    private record Replication(StoreOutcome outcome, Tally stored, Scheduler.Timer expiry) {}
 
     private final Context context;
     private final Map<TxnId, Replication> replications = new HashMap<>();
@@ -27,7 +27,7 @@ public final class OutcomeReplicator {
     }
 
     /** Sends {@code outcome}, unless that was just done. There is no retry: a barrier that waits for it calls again. */
-    public void replicate(Apply outcome) {
+    public void replicate(StoreOutcome outcome) {
         TxnId id = outcome.id();
         if (!replications.containsKey(id)) {
             Shards[] shards = context.getRing().getShards(outcome.tokens(), id.getEpoch());
@@ -51,9 +51,9 @@ public final class OutcomeReplicator {
         if (replication.stored().hasMajorityOnEveryToken()) {
             replications.remove(reply.id());
             replication.expiry().cancel();
-            Apply outcome = replication.outcome();
-            Apply announcement =
-                    new Apply(outcome.id(), outcome.micros(), outcome.tokens(), List.of(), List.of(), true);
+            StoreOutcome outcome = replication.outcome();
+            context.getObserver().onReplicated(outcome.id());
+            OutcomeReplicated announcement = new OutcomeReplicated(outcome.id(), outcome.micros(), outcome.tokens());
             context.deliverLocally(announcement);
             context.broadcast(announcement);
         }

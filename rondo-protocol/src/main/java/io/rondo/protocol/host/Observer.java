@@ -1,5 +1,6 @@
 package io.rondo.protocol.host;
 
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
@@ -21,7 +22,13 @@ public interface Observer {
     default void onInvalidated(TxnId id) {}
 
     /** This engine executed a transaction. */
-    default void onExecuted(TxnId id, List<Effect> effects, List<byte[]> results) {}
+    default void onExecuted(Outcome outcome) {}
+
+    /** This engine has counted a majority of every shard that synced the outcome of a transaction with several tokens. */
+    default void onReplicated(TxnId id) {}
+
+    /** This replica holds a part of an outcome, or the news of it, without the whole outcome. Not called for journal replay. */
+    default void onReplicationAssumed(TxnId id) {}
 
     /** This replica applied a transaction to one token. Not called for journal replay or catch-up. */
     default void onApplied(TxnId id, Timestamp timestamp, Effect effect) {}

@@ -12,8 +12,7 @@ import java.util.List;
  * Part of a copy of a range. After the last, the receiver's rows equal the source's at one instant.
  *
  * @param copyId identifies the source's state of the session, which a repeated first request can create a second time
- * @param outcomes the whole outcomes of those of {@code applied} that are not yet replicated
- * @param applied outcomes on single tokens, in the order of application
+ * @param applied the next outcomes that the source has applied
  * @param rows the next rows of a snapshot, which are written after {@code applied}
  * @param complete the source's value at that instant, like {@code drainedEpoch}
  */
@@ -23,13 +22,16 @@ public record CatchUpChunk(
         int chunkIndex,
         boolean isSnapshot,
         Bound watermark,
-        List<Apply> outcomes,
-        List<Apply> applied,
+        AppliedOutcomes applied,
         List<Write.Put> rows,
         boolean isLast,
         Bound complete,
         int drainedEpoch)
         implements Message.Reply {
+    @Override
+    public int epoch() {
+        return applied.getEpoch();
+    }
 
     @Override
     public void writeTo(ByteBuf buffer) {
@@ -38,8 +40,7 @@ public record CatchUpChunk(
         buffer.writeInt(chunkIndex);
         buffer.writeBoolean(isSnapshot);
         TxnCodec.writeBound(buffer, watermark);
-        Wire.writeList(buffer, outcomes, (output, element) -> element.writeTo(output));
-        Wire.writeList(buffer, applied, (output, element) -> element.writeTo(output));
+        applied.writeTo(buffer);
         Wire.writeList(buffer, rows, RowCodec::writeWrite);
         buffer.writeBoolean(isLast);
         TxnCodec.writeBound(buffer, complete);
@@ -53,8 +54,7 @@ public record CatchUpChunk(
                 buffer.readInt(),
                 buffer.readBoolean(),
                 TxnCodec.readBound(buffer),
-                Wire.readList(buffer, Apply::readFrom),
-                Wire.readList(buffer, Apply::readFrom),
+                AppliedOutcomes.readFrom(buffer),
                 Wire.readList(buffer, input -> (Write.Put) RowCodec.readWrite(input)),
                 buffer.readBoolean(),
                 TxnCodec.readBound(buffer),

@@ -3,6 +3,7 @@ package io.rondo.protocol.message;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The wire format of messages: a type byte, then the fields. */
 public final class MessageCodec {
@@ -24,7 +25,7 @@ public final class MessageCodec {
             new Type(Refusal.class, Refusal::readFrom),
             new Type(Commit.class, Commit::readFrom),
             new Type(Invalidate.class, Invalidate::readFrom),
-            new Type(Apply.class, Apply::readFrom),
+            new Type(Outcome.class, OutcomeCodec::readOutcome),
             new Type(OutcomeStored.class, OutcomeStored::readFrom),
             new Type(Fetch.class, Fetch::readFrom),
             new Type(ReadRows.class, ReadRows::readFrom),
@@ -57,7 +58,10 @@ public final class MessageCodec {
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override
         protected Integer computeValue(Class<?> messageClass) {
-            return TYPES.stream().<Class<?>>map(Type::messageClass).toList().indexOf(messageClass);
+            return IntStream.range(0, TYPES.size())
+                    .filter(index -> TYPES.get(index).messageClass().isAssignableFrom(messageClass))
+                    .findFirst()
+                    .orElseThrow();
         }
     };
 

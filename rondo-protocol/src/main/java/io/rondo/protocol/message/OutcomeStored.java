@@ -5,7 +5,7 @@ import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.TxnId;
 
-/** The answer to an {@link Apply} that is not yet replicated. */
+/** The response to {@link StoreOutcome}. */
 public record OutcomeStored(TxnId id, long[] tokens) implements Message.Reply, Message.Durable {
 
     @Override

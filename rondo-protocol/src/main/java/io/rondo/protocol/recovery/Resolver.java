@@ -4,13 +4,16 @@ import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.execution.OutcomeReplicator;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accepted;
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Fetch;
+import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.OutcomeReplicated;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.ring.NodeSet;
@@ -249,16 +252,14 @@ public final class Resolver implements Waits.Unblocker {
         }
     }
 
-    /** Handles a {@link Commit}, {@link Invalidate} or {@link Apply}, whoever made it. */
+    /** Handles a {@link Commit}, {@link Invalidate} or {@link Outcome}, whoever made it. */
     public void onDecision(Message.ForTransaction decision) {
         Resolution resolution = resolutions.isEmpty() ? null : resolutions.get(decision.id());
         if (resolution == null) {
             return;
         }
         resolution.recovery = null;
-        boolean isWholeOutcome = decision instanceof Apply apply && !apply.isReplicated();
-        boolean isAnnouncement =
-                decision instanceof Apply apply && apply.effects().isEmpty();
+        boolean isWholeOutcome = decision instanceof StoreOutcome;
         if (decision instanceof Commit || isWholeOutcome) {
             if (isWholeOutcome ? resolution.hasWholeOutcome : resolution.isCommitted) {
                 return;
@@ -266,7 +267,7 @@ public final class Resolver implements Waits.Unblocker {
             resolution.isCommitted = true;
             resolution.hasWholeOutcome = isWholeOutcome;
             resolution.task.reset();
-        } else if (isAnnouncement && !resolution.hasWholeOutcome) {
+        } else if (decision instanceof OutcomeReplicated && !resolution.hasWholeOutcome) {
             return;
         } else {
             remove(resolution);

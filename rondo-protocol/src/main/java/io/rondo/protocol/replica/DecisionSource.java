@@ -1,9 +1,9 @@
 package io.rondo.protocol.replica;
 
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.Entry;
@@ -12,10 +12,7 @@ import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.TxnId;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Tells other engines what became of transactions. Applied outcomes come from the journal. */
 public final class DecisionSource {
@@ -60,16 +57,11 @@ public final class DecisionSource {
                 && token.getFrontier().isAfter(fetch.after())) {
             sendApplied(
                     sender,
+                    range,
                     range.findApplied(entry -> entry.getTokenState().getToken() == fetch.token()
                             && entry.getTxn().getTimestamp().isAfter(fetch.after())
                             && !entry.getTxn().getTimestamp().isAfter(fetch.through())));
         }
-    }
-
-    /** The whole outcome of the transaction of {@code part}, if the part must not travel alone. */
-    public @Nullable Apply findUnreplicatedOutcome(Apply part) {
-        TxnState txn = state.findTxn(part.id());
-        return txn == null ? null : txn.getUnreplicatedOutcome();
     }
 
     private void sendCommitted(Address receiver, TxnState txn, long[] tokens) {
@@ -78,31 +70,26 @@ public final class DecisionSource {
             context.getOutbox().send(receiver, whole);
             return;
         }
-        List<Entry> applied = new ArrayList<>();
-        boolean hasPart = false;
+        List<Outcome> unapplied = txn.getStoredOutcomes();
+        unapplied.forEach(part -> context.getOutbox().send(receiver, part));
+        boolean hasPart = !unapplied.isEmpty();
         for (long token : tokens) {
             Entry entry = txn.findEntry(token);
             if (entry != null && entry.isApplied()) {
-                applied.add(entry);
-            } else if (entry != null && entry.getOutcome() != null) {
-                context.getOutbox().send(receiver, entry.getOutcome());
+                sendApplied(receiver, entry.getTokenState().getRange(), List.of(entry));
                 hasPart = true;
             }
         }
-        if (!hasPart && applied.isEmpty()) {
-            context.getOutbox()
-                    .send(
-                            receiver,
-                            new Apply(txn.getId(), txn.getTimestamp().micros(), tokens, List.of(), List.of(), true));
+        if (!hasPart) {
+            context.getOutbox().send(receiver, txn.createAnnouncement(tokens));
         }
-        sendApplied(receiver, applied);
     }
 
-    private void sendApplied(Address receiver, List<Entry> entries) {
-        state.readApplied(entries.stream().mapToLong(Entry::getAppliedPosition).toArray(), parts -> {
-            for (Apply part : parts) {
-                context.getOutbox().send(receiver, Objects.requireNonNullElse(findUnreplicatedOutcome(part), part));
-            }
-        });
+    private void sendApplied(Address receiver, RangeState range, List<Entry> entries) {
+        state.readApplied(
+                range,
+                entries.stream().mapToLong(Entry::getAppliedPosition).toArray(),
+                applied -> applied.toMessages()
+                        .forEach(outcome -> context.getOutbox().send(receiver, outcome)));
     }
 }

@@ -3,10 +3,11 @@ package io.rondo.protocol.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.host.Event;
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.Entry;
@@ -18,6 +19,7 @@ import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TokenOutcome;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -56,18 +58,18 @@ public final class Learner {
         }
     }
 
-    public void onApply(Address sender, Apply apply) {
-        TxnState txn = state.witnessHeld(apply.id(), apply.tokens());
+    public void onOutcome(Address sender, Outcome outcome) {
+        TxnState txn = state.witnessHeld(outcome.id(), outcome.tokens());
         if (txn != null) {
-            state.learnOutcome(txn, apply);
+            state.learnOutcome(txn, outcome);
             advanceTokens(txn);
         }
-        if (!apply.isReplicated()) {
-            long[] heldTokens = LongStream.of(apply.tokens())
+        if (outcome instanceof StoreOutcome) {
+            long[] heldTokens = LongStream.of(outcome.tokens())
                     .filter(token -> state.findRangeOfToken(token) != null)
                     .toArray();
             if (heldTokens.length > 0) {
-                context.getOutbox().send(sender, new OutcomeStored(apply.id(), heldTokens));
+                context.getOutbox().send(sender, new OutcomeStored(outcome.id(), heldTokens));
             }
         }
     }
@@ -112,14 +114,14 @@ public final class Learner {
     private void advanceToken(TokenState token) {
         RangeState range = token.getRange();
         for (Entry next = findLowestOutcome(token); next != null; next = findLowestOutcome(token)) {
-            Apply apply = requireNonNull(next.getOutcome());
-            Timestamp predecessor = apply.effects().getFirst().predecessor();
+            TokenOutcome part = requireNonNull(next.getOutcome());
+            Timestamp predecessor = part.effect().predecessor();
             if (!state.hasReached(range, token.getToken(), predecessor)) {
                 awaitPredecessor(range, token.getToken(), predecessor);
                 break;
             }
-            state.applyOutcome(next, apply);
-            applyListener.accept(apply.effects().getFirst());
+            state.applyOutcome(next, part);
+            applyListener.accept(part.effect());
         }
         waits.wake(token.getToken());
     }

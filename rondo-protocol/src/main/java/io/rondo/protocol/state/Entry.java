@@ -1,6 +1,6 @@
 package io.rondo.protocol.state;
 
-import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnRef;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,7 @@ public final class Entry {
     long voteMicros = NO_VOTE;
 
     @Nullable
-    Apply outcome;
+    TokenOutcome outcome;
 
     long appliedPosition = ReplicaState.NO_POSITION;
 
@@ -42,7 +42,7 @@ public final class Entry {
     }
 
     /** The outcome on this token, from its arrival until it is applied. */
-    public @Nullable Apply getOutcome() {
+    public @Nullable TokenOutcome getOutcome() {
         return outcome;
     }
 

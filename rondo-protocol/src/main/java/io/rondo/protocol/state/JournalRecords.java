@@ -11,12 +11,15 @@ import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowStore;
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.OutcomeCodec;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import java.util.List;
 
@@ -55,7 +58,7 @@ final class JournalRecords {
     }
 
     void appendTransaction(TxnState txn) {
-        Commit commit = txn.unsyncedCommit != null ? txn.unsyncedCommit : txn.commit;
+        Commit commit = txn.commit;
         long position = journal.append(buffer -> {
             TxnCodec.writeId(buffer.writeByte(TRANSACTION), txn.id);
             Wire.writeVarint(buffer, txn.entries.length);
@@ -73,19 +76,19 @@ final class JournalRecords {
         tables.setFirstPosition(txn, Math.min(txn.firstPosition, position));
     }
 
-    /** Appends {@code apply}, which has one token, and writes its rows. */
-    long appendApplied(Apply apply) {
-        long position = journal.append(buffer -> apply.writeTo(buffer.writeByte(APPLIED)));
-        writeRows(position, apply.effects().getFirst().writes());
+    /** Appends {@code part} and writes its rows. */
+    long appendApplied(TokenOutcome part) {
+        long position = journal.append(buffer -> OutcomeCodec.writePart(buffer.writeByte(APPLIED), part));
+        writeRows(position, part.effect().writes());
         return position;
     }
 
-    long appendRelocated(Apply apply) {
-        return journal.append(buffer -> apply.writeTo(buffer.writeByte(RELOCATED)));
+    long appendRelocated(TokenOutcome part) {
+        return journal.append(buffer -> OutcomeCodec.writePart(buffer.writeByte(RELOCATED), part));
     }
 
-    static Apply decodeApplied(byte[] record) {
-        return Apply.readFrom(Unpooled.wrappedBuffer(record).skipBytes(1));
+    static TokenOutcome decodeApplied(byte[] record) {
+        return OutcomeCodec.readPart(Unpooled.wrappedBuffer(record).skipBytes(1));
     }
 
     long appendRange(RangeState range) {
@@ -133,7 +136,7 @@ final class JournalRecords {
             int type = buffer.readByte();
             switch (type) {
                 case TRANSACTION -> replayTransaction(position, buffer);
-                case APPLIED, RELOCATED -> replayApplied(position, Apply.readFrom(buffer), type == APPLIED);
+                case APPLIED, RELOCATED -> replayApplied(position, OutcomeCodec.readPart(buffer), type == APPLIED);
                 case RANGE -> replayRange(buffer);
                 case ROWS -> writeRows(position, Wire.readList(buffer, RowCodec::readWrite));
                 case INGESTION -> rowStore.requireVersion(buffer.readLong());
@@ -162,8 +165,8 @@ final class JournalRecords {
             txn.definition = definition;
             txn.isDefinitionJournaled = true;
         }
-        if (decidedMicros != TxnState.UNDECIDED) {
-            tables.decide(txn, decidedMicros);
+        if (decidedMicros == Acceptance.INVALID) {
+            tables.learnInvalidation(txn);
         }
         List<Dependencies> dependencies = Wire.readList(buffer, TxnCodec::readDependencies);
         if (!dependencies.isEmpty() && txn.definition != null) {
@@ -172,17 +175,20 @@ final class JournalRecords {
             observer.onCommitted(id, commit.getTimestamp(), commit.tokens(), dependencies);
             tables.learnCommit(txn, commit);
         }
-        for (Apply outcome : Wire.readList(buffer, Apply::readFrom)) {
+        List<Outcome> outcomes = Wire.readList(buffer, OutcomeCodec::readOutcome);
+        for (Outcome outcome : outcomes) {
+            txn.forgetDecision();
             tables.learnOutcome(txn, outcome);
-            // A relocated record follows the applied part, which alone would imply that the outcome is replicated.
-            txn.outcome = outcome.isReplicated() ? null : outcome;
+        }
+        if (outcomes.isEmpty() && dependencies.isEmpty() && !txn.isInvalid() && decidedMicros != TxnState.UNDECIDED) {
+            txn.markReplicated(decidedMicros);
         }
     }
 
-    private void replayApplied(long position, Apply apply, boolean shouldWriteRows) {
-        tables.markApplied(getRangeOfToken(apply.tokens()[0]), apply, position);
+    private void replayApplied(long position, TokenOutcome part, boolean shouldWriteRows) {
+        tables.markApplied(getRangeOfToken(part.token()), part, position);
         if (shouldWriteRows) {
-            writeRows(position, apply.effects().getFirst().writes());
+            writeRows(position, part.effect().writes());
         }
     }
 

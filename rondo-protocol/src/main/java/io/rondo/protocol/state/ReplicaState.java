@@ -4,8 +4,10 @@ import static io.rondo.protocol.Invariants.checkState;
 
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.RowFile;
-import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.AppliedOutcomes;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.row.Page;
@@ -18,8 +20,11 @@ import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -152,8 +157,32 @@ public final class ReplicaState {
                         pages -> callback.accept(range.isCurrent() && range.copyCount == copyCount ? pages : null));
     }
 
-    /** Reads applied outcomes from the journal: those at a prefix of {@code positions} that fits one message. */
-    public void readApplied(long[] positions, Consumer<List<Apply>> callback) {
+    /**
+     * Reads applied parts of {@code range} for another replica. Whether each is replicated is judged before the read: a range that is
+     * dropped meanwhile forgets its unreplicated outcomes too.
+     */
+    public void readApplied(RangeState range, long[] positions, Consumer<AppliedOutcomes> callback) {
+        checkState(!range.isDropped, "the outcomes of the dropped range %s are read", range.index);
+        Map<TxnId, StoreOutcome> unreplicatedById = new HashMap<>();
+        for (Entry entry : range.entries) {
+            StoreOutcome whole = entry.txn.getUnreplicatedOutcome();
+            if (whole != null) {
+                unreplicatedById.put(whole.id(), whole);
+            }
+        }
+        readParts(positions, parts -> {
+            List<StoreOutcome> unreplicated = parts.stream()
+                    .map(TokenOutcome::id)
+                    .distinct()
+                    .filter(unreplicatedById::containsKey)
+                    .map(unreplicatedById::get)
+                    .toList();
+            callback.accept(new AppliedOutcomes(unreplicated, parts));
+        });
+    }
+
+    /** Reads applied parts from the journal: those at a prefix of {@code positions} that fits one message. */
+    public void readParts(long[] positions, Consumer<List<TokenOutcome>> callback) {
         if (positions.length == 0) {
             callback.accept(List.of());
             return;
@@ -228,7 +257,7 @@ public final class ReplicaState {
 
     /** Journals a quorum fast-path commit, which takes effect through {@link #learnCommit} after the sync. */
     public void saveCommit(TxnState txn, Commit commit) {
-        txn.unsyncedCommit = commit;
+        txn.markSyncingCommit(commit);
         records.appendTransaction(txn);
     }
 
@@ -237,21 +266,25 @@ public final class ReplicaState {
     }
 
     public void learnInvalidation(TxnState txn) {
-        tables.decide(txn, Acceptance.INVALID);
+        tables.learnInvalidation(txn);
     }
 
-    public void learnOutcome(TxnState txn, Apply apply) {
-        boolean isNew = !txn.hasOutcome;
-        tables.learnOutcome(txn, apply);
-        if (isNew && !apply.isReplicated()) {
+    /** Journals an unreplicated outcome for each token that lacked it, so that it outlasts the drop of the other tokens' ranges. */
+    public void learnOutcome(TxnState txn, Outcome outcome) {
+        if (tables.learnOutcome(txn, outcome) && txn.getStatus() == TxnStatus.EXECUTED) {
             records.appendTransaction(txn);
         }
+        reportIfReplicationAssumed(txn.id, txn);
     }
 
     /** Applies the outcome of {@code entry}, whose predecessor is applied. */
-    public void applyOutcome(Entry entry, Apply apply) {
-        checkState(apply.getTimestamp().isAfter(entry.token.getFrontier()), apply.id(), "is applied out of order");
-        tables.markApplied(entry, apply, records.appendApplied(apply));
+    public void applyOutcome(Entry entry, TokenOutcome part) {
+        checkState(
+                part.getTimestamp().isAfter(entry.token.getFrontier()),
+                "%s is applied out of order on token %s",
+                entry.txn,
+                part.token());
+        tables.markApplied(entry, part, records.appendApplied(part));
         if (entry.token.firstPending != null) {
             entry.token.lastAdvanceMicros = context.getNowMicros();
         }
@@ -259,8 +292,7 @@ public final class ReplicaState {
         for (int index = 0; index < listeners.size(); index++) {
             listeners.get(index).accept(entry.appliedPosition);
         }
-        context.getObserver()
-                .onApplied(apply.id(), apply.getTimestamp(), apply.effects().getFirst());
+        context.getObserver().onApplied(part.id(), part.getTimestamp(), part.effect());
     }
 
     // Ranges
@@ -375,9 +407,19 @@ public final class ReplicaState {
         context.getHost().journal().requestSync();
     }
 
-    /** Writes an outcome that the source of a copy has applied, whatever this replica had. */
-    public void copyApplied(RangeState range, Apply apply) {
-        tables.markApplied(range, apply, records.appendApplied(apply));
+    /** Writes parts that the source of a copy has applied, whatever this replica had. The unreplicated outcomes are journaled first. */
+    public void copyApplied(RangeState range, AppliedOutcomes applied) {
+        for (StoreOutcome whole : applied.unreplicated()) {
+            TxnState txn = witnessHeld(whole.id(), whole.tokens());
+            // Without a state the transaction is below the watermark, which passes only replicated outcomes.
+            if (txn != null) {
+                learnOutcome(txn, whole);
+            }
+        }
+        for (TokenOutcome part : applied.parts()) {
+            tables.markApplied(range, part, records.appendApplied(part));
+            reportIfReplicationAssumed(part.id(), findTxn(part.id()));
+        }
     }
 
     /** Writes rows of a snapshot through the journal. */
@@ -409,13 +451,19 @@ public final class ReplicaState {
     }
 
     /** Journals again those of {@code outcomes}, read from this journal, that are still unevicted. */
-    public void relocateApplied(RangeState range, List<Apply> outcomes) {
-        for (Apply apply : outcomes) {
-            Entry entry = tables.findEntry(apply.id(), apply.tokens()[0]);
+    public void relocateApplied(RangeState range, List<TokenOutcome> outcomes) {
+        for (TokenOutcome part : outcomes) {
+            Entry entry = tables.findEntry(part.id(), part.token());
             if (entry != null && entry.isApplied()) {
-                entry.appliedPosition = records.appendRelocated(apply);
+                entry.appliedPosition = records.appendRelocated(part);
             }
         }
         tables.updateOldestPosition(range);
+    }
+
+    private void reportIfReplicationAssumed(TxnId id, @Nullable TxnState txn) {
+        if (txn == null || txn.getStatus() == TxnStatus.REPLICATED) {
+            context.getObserver().onReplicationAssumed(id);
+        }
     }
 }

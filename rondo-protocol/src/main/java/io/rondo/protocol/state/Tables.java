@@ -4,12 +4,16 @@ import static io.rondo.protocol.Invariants.checkState;
 
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.OutcomeReplicated;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Notice;
+import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -119,60 +123,59 @@ final class Tables {
         }
     }
 
-    /** Records the decision {@code micros}, which may be {@link Acceptance#INVALID}. */
-    void decide(TxnState txn, long micros) {
-        checkState(!txn.isDecided() || txn.decidedMicros == micros, txn.id, "has two decisions");
-        txn.decidedMicros = micros;
-        txn.unsyncedCommit = null;
-        txn.accepted = null;
-        witnessTimestamp(txn, micros);
-        if (txn.isInvalid()) {
-            txn.definition = null;
-            for (Entry entry : txn.entries) {
-                entry.token.removePending(entry);
-            }
+    void learnInvalidation(TxnState txn) {
+        txn.markInvalid();
+        for (Entry entry : txn.entries) {
+            entry.token.removePending(entry);
         }
     }
 
     void learnCommit(TxnState txn, Commit commit) {
-        decide(txn, commit.micros());
-        if (!txn.hasOutcome) {
-            txn.commit = commit;
-            txn.definition = commit.definition();
-        }
+        txn.markCommitted(commit);
+        witnessTimestamp(txn, commit.micros());
     }
 
-    void learnOutcome(TxnState txn, Apply apply) {
-        if (apply.isReplicated() || !txn.hasOutcome) {
-            txn.outcome = apply.isReplicated() ? null : apply;
+    /** Returns whether an entry of {@code txn} has received its part. */
+    boolean learnOutcome(TxnState txn, Outcome outcome) {
+        switch (outcome) {
+            case StoreOutcome whole -> txn.markExecuted(whole);
+            case Apply _, OutcomeReplicated _ -> txn.markReplicated(outcome.micros());
         }
-        markExecuted(txn, apply.micros());
-        if (!apply.effects().isEmpty()) {
-            for (Entry entry : txn.entries) {
-                int index = Arrays.binarySearch(apply.tokens(), entry.token.token);
-                if (index >= 0 && !entry.isApplied() && entry.outcome == null) {
-                    entry.outcome = apply.selectToken(index);
-                }
+        witnessTimestamp(txn, outcome.micros());
+        boolean hasNewPart = false;
+        for (Entry entry : txn.entries) {
+            if (!entry.isApplied() && entry.outcome == null) {
+                entry.outcome = outcome.findPart(entry.token.token);
+                hasNewPart |= entry.outcome != null;
             }
         }
+        return hasNewPart;
     }
 
-    /** Marks the single token of {@code apply} as applied. A transaction below the watermark leaves no entry. */
-    void markApplied(RangeState range, Apply apply, long position) {
-        range.appliedBoundMicros = Math.max(range.appliedBoundMicros, apply.micros() + 1);
-        if (apply.micros() >= range.getWatermarkMicros(apply.tokens()[0])) {
-            markApplied(getOrCreateEntry(range, apply.id(), apply.tokens()[0]), apply, position);
+    /**
+     * Marks {@code part} as applied by a replay or a copy, in both of which an unreplicated outcome comes with its parts. A
+     * transaction below the watermark leaves no entry.
+     */
+    void markApplied(RangeState range, TokenOutcome part, long position) {
+        range.appliedBoundMicros = Math.max(range.appliedBoundMicros, part.micros() + 1);
+        if (part.micros() >= range.getWatermarkMicros(part.token())) {
+            Entry entry = getOrCreateEntry(range, part.id(), part.token());
+            if (!entry.txn.hasOutcome()) {
+                entry.txn.markReplicated(part.micros());
+                witnessTimestamp(entry.txn, part.micros());
+            }
+            markApplied(entry, part, position);
         }
     }
 
-    void markApplied(Entry entry, Apply apply, long position) {
+    void markApplied(Entry entry, TokenOutcome part, long position) {
+        checkState(entry.txn.decidedMicros == part.micros(), "%s is applied at %s", entry.txn, part.micros());
         TokenState token = entry.token;
-        markExecuted(entry.txn, apply.micros());
         entry.outcome = null;
         entry.appliedPosition = position;
         token.removePending(entry);
-        token.raiseLastApplied(apply.getTimestamp());
-        token.range.appliedBoundMicros = Math.max(token.range.appliedBoundMicros, apply.micros() + 1);
+        token.raiseLastApplied(part.getTimestamp());
+        token.range.appliedBoundMicros = Math.max(token.range.appliedBoundMicros, part.micros() + 1);
         token.range.oldestPosition = Math.min(token.range.oldestPosition, position);
     }
 
@@ -221,13 +224,6 @@ final class Tables {
         return List.of(new Write.DeleteInterval(
                 Keys.getTokenStart(ranges.getFirstToken(range.index)),
                 Keys.getTokenEnd(ranges.getLastToken(range.index))));
-    }
-
-    private void markExecuted(TxnState txn, long micros) {
-        decide(txn, micros);
-        txn.hasOutcome = true;
-        txn.commit = null;
-        txn.definition = null;
     }
 
     private void removeEntries(RangeState range, Predicate<Entry> filter) {

@@ -1,27 +1,32 @@
 package io.rondo.protocol.state;
 
+import static io.rondo.protocol.Invariants.checkState;
+
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.OutcomeReplicated;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one engine knows of a transaction. It exists while the transaction has an {@link Entry} here.
  *
- * <p>Its status only advances: undecided (with any promise and acceptance), then either invalid or committed. A committed
- * transaction holds its {@code Commit} until the outcome is known, and its outcome until that is replicated.
  */
 public final class TxnState {
     static final Entry[] NO_ENTRIES = {};
     static final long UNDECIDED = Long.MAX_VALUE;
 
     final TxnId id;
+    private TxnStatus status = TxnStatus.UNDECIDED;
     Entry[] entries = NO_ENTRIES;
 
     @Nullable
@@ -38,16 +43,13 @@ public final class TxnState {
     long witnessedMicros;
     long decidedMicros = UNDECIDED;
 
+    /** Present in the statuses {@code SYNCING_COMMIT} and {@code COMMITTED}. */
     @Nullable
     Commit commit;
-    /** A quorum fast-path commit whose record is not yet synced. Nothing about it may be revealed. */
-    @Nullable
-    Commit unsyncedCommit;
 
-    @Nullable
-    Apply outcome;
+    /** Present in the status {@code EXECUTED}. */
+    private @Nullable StoreOutcome outcome;
 
-    boolean hasOutcome;
     boolean isDefinitionJournaled;
     long firstPosition = ReplicaState.NO_POSITION;
 
@@ -91,16 +93,20 @@ public final class TxnState {
         return accepted;
     }
 
+    public TxnStatus getStatus() {
+        return status;
+    }
+
     public boolean isDecided() {
-        return decidedMicros != UNDECIDED;
+        return status != TxnStatus.UNDECIDED && status != TxnStatus.SYNCING_COMMIT;
     }
 
     public boolean isInvalid() {
-        return decidedMicros == Acceptance.INVALID;
+        return status == TxnStatus.INVALID;
     }
 
     public boolean isCommitted() {
-        return isDecided() && !isInvalid();
+        return status == TxnStatus.COMMITTED || hasOutcome();
     }
 
     /** The commit timestamp of a committed transaction. */
@@ -110,34 +116,90 @@ public final class TxnState {
 
     /** The decision with its dependencies, while the transaction still has to be executed. */
     public @Nullable Commit getCommit() {
-        return commit;
+        return status == TxnStatus.COMMITTED ? commit : null;
     }
 
     public boolean hasUnsyncedCommit() {
-        return unsyncedCommit != null;
+        return status == TxnStatus.SYNCING_COMMIT;
     }
 
     /** Whether the transaction is known to have been executed. */
     public boolean hasOutcome() {
-        return hasOutcome;
+        return status == TxnStatus.EXECUTED || status == TxnStatus.REPLICATED;
     }
 
     /** The whole outcome of a transaction over several tokens, until it is known to be replicated. */
-    public @Nullable Apply getUnreplicatedOutcome() {
+    public @Nullable StoreOutcome getUnreplicatedOutcome() {
         return outcome;
     }
 
-    /** The whole outcome if it is held, and otherwise the parts that are not yet applied. */
-    public List<Apply> getStoredOutcomes() {
-        if (!hasOutcome || outcome != null) {
+    /** The whole outcome if it is unreplicated, and otherwise the parts that are not yet applied. */
+    public List<Outcome> getStoredOutcomes() {
+        if (status != TxnStatus.REPLICATED) {
             return outcome == null ? List.of() : List.of(outcome);
         }
         return Stream.of(entries)
-                .<Apply>mapMulti((entry, parts) -> {
-                    if (entry.outcome != null) {
-                        parts.accept(entry.outcome);
-                    }
-                })
+                .map(Entry::getOutcome)
+                .filter(Objects::nonNull)
+                .<Outcome>map(Apply::new)
                 .toList();
+    }
+
+    public OutcomeReplicated createAnnouncement(long[] tokens) {
+        checkState(status == TxnStatus.REPLICATED, "%s is announced as replicated", this);
+        return new OutcomeReplicated(id, decidedMicros, tokens);
+    }
+
+    void markSyncingCommit(Commit decision) {
+        advanceTo(TxnStatus.SYNCING_COMMIT);
+        commit = decision;
+    }
+
+    /** Does nothing but check the timestamp if the outcome is known. */
+    void markCommitted(Commit decision) {
+        decide(hasOutcome() ? status : TxnStatus.COMMITTED, decision.micros());
+        if (!hasOutcome()) {
+            commit = decision;
+            definition = decision.definition();
+        }
+    }
+
+    /** Does nothing but check the timestamp if the outcome is known to be replicated. */
+    void markExecuted(StoreOutcome whole) {
+        decide(hasOutcome() ? status : TxnStatus.EXECUTED, whole.micros());
+        outcome = status == TxnStatus.EXECUTED ? whole : null;
+    }
+
+    void markReplicated(long micros) {
+        decide(TxnStatus.REPLICATED, micros);
+        outcome = null;
+    }
+
+    void markInvalid() {
+        decide(TxnStatus.INVALID, Acceptance.INVALID);
+    }
+
+    /** A replay takes a transaction for replicated if it starts at an applied part, until it reaches the relocated whole outcome. */
+    void forgetDecision() {
+        status = TxnStatus.UNDECIDED;
+    }
+
+    private void decide(TxnStatus next, long micros) {
+        checkState(!isDecided() || decidedMicros == micros, "%s gets a second decision: %s", this, micros);
+        advanceTo(next);
+        decidedMicros = micros;
+        accepted = null;
+        commit = null;
+        definition = null;
+    }
+
+    private void advanceTo(TxnStatus next) {
+        checkState(status.canAdvanceTo(next), "%s cannot advance to %s", this, next);
+        status = next;
+    }
+
+    @Override
+    public String toString() {
+        return id + " (" + status + (isCommitted() ? " at " + decidedMicros : "") + ")";
     }
 }

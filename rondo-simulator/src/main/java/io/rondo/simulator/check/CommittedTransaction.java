@@ -25,6 +25,9 @@ final class CommittedTransaction {
     @Nullable
     List<byte[]> results;
 
+    /** Whether an engine has counted a majority of every shard that synced the outcome. */
+    boolean isReplicated;
+
     CommittedTransaction(TxnId id, Timestamp timestamp, long[] tokens) {
         this.id = id;
         this.timestamp = timestamp;

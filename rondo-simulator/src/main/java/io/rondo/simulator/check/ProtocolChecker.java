@@ -144,6 +144,18 @@ public final class ProtocolChecker {
         }
     }
 
+    public void recordReplication(TxnId id) {
+        getCommit(id).isReplicated = true;
+    }
+
+    /** {@code replica} relies on the other tokens of {@code id} having their outcome. */
+    public void checkReplication(Object replica, TxnId id) {
+        CommittedTransaction transaction = getCommit(id);
+        if (transaction.tokens.length > 1 && !transaction.isReplicated && !predatesAnyLoss(id)) {
+            throw createViolation(Invariant.REPLICATION, id, "is not replicated, but", replica, "assumes that");
+        }
+    }
+
     /** Lets {@code replica}, which has dropped a range and may receive it again, apply transactions a second time. */
     public void forgetApplies(Object replica) {
         lastApplied.keySet().removeIf(key -> key.replica().equals(replica));

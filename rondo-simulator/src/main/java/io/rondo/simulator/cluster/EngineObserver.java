@@ -1,7 +1,10 @@
 package io.rondo.simulator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
@@ -11,6 +14,7 @@ import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Trace;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Passes the events of one engine to the trace, the checker and the fault triggers. */
 final class EngineObserver implements Observer {
@@ -59,9 +63,23 @@ final class EngineObserver implements Observer {
     }
 
     @Override
-    public void onExecuted(TxnId id, List<Effect> effects, List<byte[]> results) {
-        trace.log(loop, "executes", id, effects);
-        checker.checkExecution(id, effects, results);
+    public void onReplicated(TxnId id) {
+        trace.log(loop, "has replicated", id);
+        checker.recordReplication(id);
+    }
+
+    @Override
+    public void onReplicationAssumed(TxnId id) {
+        checker.checkReplication(loop, id);
+    }
+
+    @Override
+    public void onExecuted(Outcome outcome) {
+        List<Effect> effects = LongStream.of(outcome.tokens())
+                .mapToObj(token -> requireNonNull(outcome.findPart(token)).effect())
+                .toList();
+        trace.log(loop, "executes", outcome.id(), effects);
+        checker.checkExecution(outcome.id(), effects, outcome.results());
         cluster.reportStep(process.getMachine(), Step.EXECUTION);
     }
 

@@ -13,6 +13,8 @@ public enum Invariant {
     ORDER,
     /** Nothing commits, or remains unexecuted, below a bound up to which a replica is complete. */
     COMPLETENESS,
+    /** No replica holds a part of an outcome without the whole before a majority of every shard has synced that. */
+    REPLICATION,
     /** Every execution of a transaction has the same writes and results. */
     EQUAL_EXECUTIONS,
     /** One serial order that respects real time explains every answer that a client received. */

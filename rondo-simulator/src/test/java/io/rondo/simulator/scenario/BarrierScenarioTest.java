@@ -14,10 +14,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.host.Event;
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRequest;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.ring.NodeSet;
@@ -140,7 +140,7 @@ class BarrierScenarioTest {
     @Test
     void relocatedOutcomeStaysAvailableToItsOtherRange() {
         Scenario disjoint = new Scenario(2, NodeSet.of(1), NodeSet.of(2));
-        disjoint.block(ofType(Apply.class).and(sentTo(2)));
+        disjoint.block(ofType(Outcome.class).and(sentTo(2)));
         disjoint.awaitSuccess(disjoint.append(1, TOKEN_A, TOKEN_B));
         for (int index = 1; index <= 300; index++) {
             disjoint.awaitSuccess(disjoint.append(1, TOKEN_A2));

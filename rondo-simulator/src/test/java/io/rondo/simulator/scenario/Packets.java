@@ -1,12 +1,12 @@
 package io.rondo.simulator.scenario;
 
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.simulator.cluster.Packet;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Selectors of packets. */
 final class Packets {
@@ -28,11 +28,11 @@ final class Packets {
     }
 
     static Predicate<Packet> ofType(Class<?>... types) {
-        return packet -> List.of(types).contains(packet.payload().getClass());
+        return packet -> Stream.of(types).anyMatch(type -> type.isInstance(packet.payload()));
     }
 
     /** Every packet that reveals a decision. */
     static Predicate<Packet> decisions() {
-        return ofType(Commit.class, Invalidate.class, Apply.class);
+        return ofType(Commit.class, Invalidate.class, Outcome.class);
     }
 }

@@ -13,8 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Barrier;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Vote;
@@ -107,7 +107,7 @@ class RecoveryScenarioTest {
 
     @Test
     void delayedRowReadAfterApplyGivesSameOutcome() {
-        scenario.block(ofType(Rows.class).or(ofType(Apply.class)).and(sentTo(4)));
+        scenario.block(ofType(Rows.class).or(ofType(Outcome.class)).and(sentTo(4)));
         Operation write = scenario.append(4, TOKEN_A);
         scenario.runFor(MILLISECOND);
         scenario.awaitSuccess(scenario.append(1, TOKEN_A));

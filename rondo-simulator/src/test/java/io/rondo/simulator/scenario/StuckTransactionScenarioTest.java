@@ -12,10 +12,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
-import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
@@ -146,7 +146,7 @@ class StuckTransactionScenarioTest {
     }
 
     private void leaveUnreplicatedOutcome() {
-        scenario.block(ofType(Apply.class).and(sentTo(4, 5, 6)));
+        scenario.block(ofType(Outcome.class).and(sentTo(4, 5, 6)));
         scenario.append(7, TOKEN_A, TOKEN_B);
         scenario.runFor(2 * MILLISECOND);
         IntStream.of(4, 5, 6, 7).forEach(scenario::crash);

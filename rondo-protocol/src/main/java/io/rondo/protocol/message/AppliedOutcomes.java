@@ -1,0 +1,44 @@
+package io.rondo.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.txn.TokenOutcome;
+import io.rondo.protocol.txn.TxnId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Parts that one replica has applied, in a form that another may receive.
+ *
+ * @param unreplicated the whole outcome for each of {@code parts} that was not replicated when the read of the parts began
+ * @param parts in the order of their application
+ */
+public record AppliedOutcomes(List<StoreOutcome> unreplicated, List<TokenOutcome> parts) {
+    public static final AppliedOutcomes NONE = new AppliedOutcomes(List.of(), List.of());
+
+    /** For each part, the message that conveys it. */
+    public List<Outcome> toMessages() {
+        Map<TxnId, Outcome> wholeById = new HashMap<>();
+        unreplicated.forEach(whole -> wholeById.put(whole.id(), whole));
+        return parts.stream()
+                .map(part -> wholeById.getOrDefault(part.id(), new Apply(part)))
+                .toList();
+    }
+
+    /** The topology epoch that the receiver needs in order to finish the replication of {@code unreplicated}. */
+    public int getEpoch() {
+        return unreplicated.stream().mapToInt(StoreOutcome::epoch).max().orElse(0);
+    }
+
+    void writeTo(ByteBuf buffer) {
+        Wire.writeList(buffer, unreplicated, (output, whole) -> whole.writeTo(output));
+        Wire.writeList(buffer, parts, OutcomeCodec::writePart);
+    }
+
+    static AppliedOutcomes readFrom(ByteBuf buffer) {
+        return new AppliedOutcomes(
+                Wire.readList(buffer, input -> (StoreOutcome) OutcomeCodec.readOutcome(input)),
+                Wire.readList(buffer, OutcomeCodec::readPart));
+    }
+}

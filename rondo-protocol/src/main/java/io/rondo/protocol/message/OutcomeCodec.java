@@ -1,0 +1,62 @@
+package io.rondo.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.codec.Wire;
+import io.rondo.protocol.txn.Effect;
+import io.rondo.protocol.txn.TokenOutcome;
+import io.rondo.protocol.txn.TxnId;
+import java.util.List;
+
+/** The encoding that the {@link Outcome} messages and stored parts share. */
+public final class OutcomeCodec {
+    private OutcomeCodec() {}
+
+    public static Outcome readOutcome(ByteBuf buffer) {
+        TxnId id = TxnCodec.readId(buffer);
+        long micros = buffer.readLong();
+        long[] tokens = Wire.readLongs(buffer);
+        List<Effect> effects = Wire.readList(buffer, TxnCodec::readEffect);
+        List<byte[]> results = Wire.readList(buffer, Wire::readBytes);
+        if (!buffer.readBoolean()) {
+            return new StoreOutcome(id, micros, tokens, effects, results);
+        }
+        return effects.isEmpty()
+                ? new OutcomeReplicated(id, micros, tokens)
+                : new Apply(new TokenOutcome(id, micros, effects.getFirst(), results));
+    }
+
+    public static void writePart(ByteBuf buffer, TokenOutcome part) {
+        writeFields(
+                buffer,
+                part.id(),
+                part.micros(),
+                new long[] {part.token()},
+                List.of(part.effect()),
+                part.results(),
+                true);
+    }
+
+    public static TokenOutcome readPart(ByteBuf buffer) {
+        if (readOutcome(buffer) instanceof Apply apply) {
+            return apply.part();
+        }
+        throw new IllegalArgumentException("expected the outcome of one token");
+    }
+
+    static void writeFields(
+            ByteBuf buffer,
+            TxnId id,
+            long micros,
+            long[] tokens,
+            List<Effect> effects,
+            List<byte[]> results,
+            boolean isPartial) {
+        TxnCodec.writeId(buffer, id);
+        buffer.writeLong(micros);
+        Wire.writeLongs(buffer, tokens);
+        Wire.writeList(buffer, effects, TxnCodec::writeEffect);
+        Wire.writeList(buffer, results, Wire::writeBytes);
+        buffer.writeBoolean(isPartial);
+    }
+}

@@ -1,0 +1,28 @@
+package io.rondo.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.txn.Effect;
+import io.rondo.protocol.txn.TokenOutcome;
+import io.rondo.protocol.txn.TxnId;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole outcome of a transaction with several tokens, which is not known to be replicated. The response is {@link OutcomeStored}.
+ *
+ * @param effects one for each of {@code tokens}
+ */
+public record StoreOutcome(TxnId id, long micros, long[] tokens, List<Effect> effects, List<byte[]> results)
+        implements Outcome {
+    @Override
+    public @Nullable TokenOutcome findPart(long token) {
+        int index = Arrays.binarySearch(tokens, token);
+        return index < 0 ? null : new TokenOutcome(id, micros, effects.get(index), List.of());
+    }
+
+    @Override
+    public void writeTo(ByteBuf buffer) {
+        OutcomeCodec.writeFields(buffer, id, micros, tokens, effects, results, false);
+    }
+}
