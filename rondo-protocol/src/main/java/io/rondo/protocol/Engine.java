@@ -11,6 +11,7 @@ import io.rondo.protocol.barrier.Completion;
 import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.catchup.CatchUp;
 import io.rondo.protocol.catchup.CatchUpSource;
+import io.rondo.protocol.catchup.RowRepair;
 import io.rondo.protocol.coordinator.Batcher;
 import io.rondo.protocol.coordinator.Coordinator;
 import io.rondo.protocol.execution.Executor;
@@ -113,6 +114,7 @@ public final class Engine implements Database {
     private final Completion completion;
     private final CatchUpSource catchUpSource;
     private final CatchUp catchUp;
+    private final RowRepair rowRepair;
     private final BackupSource backupSource;
     private final Maintenance maintenance;
     private final Scrubber scrubber;
@@ -131,12 +133,16 @@ public final class Engine implements Database {
         StallDetector stalls = new StallDetector(context, waits);
         acceptor = new Acceptor(context, state, handshake, decisions, stalls);
         rowSource = new RowSource(context, state, waits, decisions);
-        learner = new Learner(context, state, waits, rowSource::onApplied);
+        reader = new Reader(context, state, handshake, waits, watermarks);
+        rowRepair = new RowRepair(context, state, reader);
+        learner = new Learner(context, state, waits, effect -> {
+            rowSource.onApplied(effect);
+            rowRepair.onApplied(effect);
+        });
         executor = new Executor(context, state, rowSource, replicator);
         outcomeSearch = new OutcomeSearch(context, state, decisions, executor::dropCommands);
         coordinator = new Coordinator(context, state, handshake, stalls, executor, resolver);
         batcher = new Batcher(context, state, coordinator);
-        reader = new Reader(context, state, handshake, waits, watermarks);
         completion = new Completion(context, state, learner, watermarks, resolver);
         readBatcher = new ReadBatcher(context, state, reader);
         barriers = new BarrierRounds(context, state, handshake, watermarks, completion);
@@ -147,8 +153,8 @@ public final class Engine implements Database {
         scrubber = new Scrubber(context, state);
         storageGuard = new StorageGuard(context);
         Checkpointer checkpointer = new Checkpointer(context, state, catchUpSource);
-        maintenance =
-                new Maintenance(context, state, barriers, completion, watermarks, catchUp, checkpointer, storageGuard);
+        maintenance = new Maintenance(
+                context, state, barriers, completion, watermarks, catchUp, rowRepair, checkpointer, storageGuard);
     }
 
     /** Replays the journal and starts the restart handshake. */
@@ -407,6 +413,7 @@ public final class Engine implements Database {
             int lossEpoch = context.getRing().getLossEpoch(index);
             if (range != null && range.getFenceEpoch() < lossEpoch) {
                 if (placement.source().contains(host.nodeId())) {
+                    rowRepair.deleteDamagedRows(index);
                     state.acceptLoss(range, lossEpoch);
                 } else {
                     // This copy may have writes that the survivor lacks, so it cannot be caught up.

@@ -5,6 +5,7 @@ import io.rondo.protocol.barrier.Checkpointer;
 import io.rondo.protocol.barrier.Completion;
 import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.catchup.CatchUp;
+import io.rondo.protocol.catchup.RowRepair;
 import io.rondo.protocol.replica.StorageGuard;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
@@ -26,6 +27,7 @@ final class Maintenance {
     private final Completion completion;
     private final Watermarks watermarks;
     private final CatchUp catchUp;
+    private final RowRepair rowRepair;
     private final Checkpointer checkpointer;
     private final StorageGuard storageGuard;
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
@@ -40,6 +42,7 @@ final class Maintenance {
             Completion completion,
             Watermarks watermarks,
             CatchUp catchUp,
+            RowRepair rowRepair,
             Checkpointer checkpointer,
             StorageGuard storageGuard) {
         this.context = context;
@@ -48,6 +51,7 @@ final class Maintenance {
         this.completion = completion;
         this.watermarks = watermarks;
         this.catchUp = catchUp;
+        this.rowRepair = rowRepair;
         this.checkpointer = checkpointer;
         this.storageGuard = storageGuard;
     }
@@ -76,6 +80,7 @@ final class Maintenance {
             needsCatchUp |= !range.isCurrent();
         }
         hasWork |= needsCatchUp && catchUp.startSessions();
+        rowRepair.startPassIfDue(nowMicros);
         activeTickCount = hasWork ? TICKS_PER_PASS : Math.max(0, activeTickCount - 1);
         checkpointer.checkpointIfDue(activeTickCount == 0);
         scheduleTick();

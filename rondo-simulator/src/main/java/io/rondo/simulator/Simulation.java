@@ -18,6 +18,7 @@ import io.rondo.simulator.run.FaultInjector;
 import io.rondo.simulator.run.FinalChecks;
 import io.rondo.simulator.workload.History;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,15 +92,15 @@ public final class Simulation {
             long durationMicros = parameters.getRoundMicros() * random.nextLogUniform(500, 3_000);
             RingChanger changer = new RingChanger(cluster, ring, random.nextInt(3, 16), durationMicros);
             changer.start();
-            runFaults(durationMicros);
+            runFaults(durationMicros, changer::hasLostNode);
             changer.stop();
             hasLostNode = changer.hasLostNode();
         } else {
             environment.trace().log("ring", "is", cluster.getControlPlane().getTopology());
-            runFaults(parameters.getRoundMicros() * random.nextLogUniform(100, 1_500));
+            runFaults(parameters.getRoundMicros() * random.nextLogUniform(100, 1_500), () -> false);
         }
         Machine downMachine = random.choose(cluster.getMachines());
-        if (parameters.replicationFactor() > 1 && !hasLostNode && random.nextBoolean()) {
+        if (parameters.replicationFactor() > 1 && !hasLostNode && !cluster.hasDamagedRows() && random.nextBoolean()) {
             downMachine.crash(Machine.CrashKind.TORN_WRITES);
         }
         // Without this traffic, the replicas must find out by themselves what they have missed.
@@ -114,8 +115,9 @@ public final class Simulation {
         }
     }
 
-    private void runFaults(long durationMicros) {
-        FaultInjector faults = new FaultInjector(cluster, (int) random.nextLogUniform(4, 120), durationMicros);
+    private void runFaults(long durationMicros, BooleanSupplier hasLostNode) {
+        FaultInjector faults =
+                new FaultInjector(cluster, (int) random.nextLogUniform(4, 120), durationMicros, hasLostNode);
         clients.start((int) random.nextLogUniform(50, 500), durationMicros);
         faults.start();
         environment.queue().runFor(durationMicros);

@@ -66,6 +66,7 @@ public final class RowSource {
         RangeState range = state.findRangeOfToken(token);
         return range != null
                         && range.isCurrent()
+                        && !state.getDamage().intersectsToken(token)
                         && context.getRing()
                                 .getShards(range.getIndex())
                                 .voters()

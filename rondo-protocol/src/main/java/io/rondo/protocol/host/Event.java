@@ -60,6 +60,8 @@ public enum Event {
     SNAPSHOT_BYTES,
     /** Sorted files of snapshot rows that the row store took over. */
     SNAPSHOT_FILE_INGESTED,
+    /** Rows copied from a peer in place of damaged ones. */
+    ROWS_REPAIRED,
     /** Tokens whose rows a scrub compared with another replica's. */
     SCRUB_COMPARED,
     CHECKPOINT,

@@ -1,10 +1,12 @@
 package io.rondo.protocol.host;
 
+import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one engine's tokens. It has no log of its own: the engine repeats writes when it replays the journal. */
 public interface RowStore {
@@ -16,14 +18,20 @@ public interface RowStore {
 
     /**
      * Reads one page for each span, all at one instant between this call and the callback. Never blocks on the disk.
-     * The callback may run before the call returns.
+     * The callback may run before the call returns. It gets null if the read needs a {@linkplain #getDamage damaged} key.
      */
-    default void read(List<Span> spans, Consumer<List<Page>> callback) {
+    default void read(List<Span> spans, Consumer<@Nullable List<Page>> callback) {
         read(spans, Long.MAX_VALUE, callback);
     }
 
     /** Like {@link #read(List, Consumer)}, but passes no pages once it has loaded more than {@code maxBytes} from the disk. */
-    void read(List<Span> spans, long maxBytes, Consumer<List<Page>> callback);
+    void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback);
+
+    /**
+     * The keys whose rows are lost, which may include those of other engines. A key stays damaged, across restarts, until a
+     * {@link Write.DeleteInterval} covers it. Cheap enough to call for each request.
+     */
+    KeyIntervals getDamage();
 
     /**
      * Calls {@code onFlushed} later, once the writes up to {@code writePosition} are durable and a replay would skip them.

@@ -13,6 +13,7 @@ import io.rondo.protocol.message.ReadRefusal;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
@@ -31,9 +32,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica reads by collecting the dependencies of a majority, itself included, waiting until it has applied them, and
- * reading its own rows. Any other engine forwards the read to a replica.
+ * reading its own rows. Any other engine forwards the read to a replica, as does one whose rows are damaged.
  */
 public final class Reader {
+    private enum Mode {
+        FORWARDABLE,
+        LOCAL,
+        /** Like {@link #LOCAL}, but returns no rows. */
+        WAIT_ONLY
+    }
+
     private final Context context;
     private final ReplicaState state;
     private final RestartHandshake handshake;
@@ -52,13 +60,18 @@ public final class Reader {
     }
 
     public void read(List<Span> spans, Callback<ReadResult> callback) {
-        startRead(spans, true, callback, context.getNowMicros());
+        startRead(spans, Mode.FORWARDABLE, callback, context.getNowMicros());
+    }
+
+    /** Succeeds, without pages, once this replica has applied all that was committed on {@code span} before this call. */
+    public void awaitCommitted(Span span, Callback<ReadResult> callback) {
+        startRead(List.of(span), Mode.WAIT_ONLY, callback, context.getNowMicros());
     }
 
     public void onForwardedRead(Address sender, ForwardedRead request) {
         startRead(
                 request.spans(),
-                false,
+                Mode.LOCAL,
                 new Callback<>() {
                     @Override
                     public void onSuccess(ReadResult result) {
@@ -119,13 +132,13 @@ public final class Reader {
         List.copyOf(reads.values()).forEach(Read::restartIfEpochChanged);
     }
 
-    private void startRead(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
+    private void startRead(List<Span> spans, Mode mode, Callback<ReadResult> callback, long startMicros) {
         if (reads.size() >= context.getSettings().maxRequests()
                 || shedder.shouldRefuse(spans.getFirst().getFirstToken(), reads.size())) {
             context.fail(callback, Failure.OVERLOADED);
             return;
         }
-        Read read = new Read(spans, mayForward, callback, startMicros);
+        Read read = new Read(spans, mode, callback, startMicros);
         reads.put(read.id, read);
         read.startUnlessCongested();
     }
@@ -163,7 +176,7 @@ public final class Reader {
         final long id = context.createRequestId();
         final long startMicros;
         final List<Span> spans;
-        final boolean mayForward;
+        final Mode mode;
         final Callback<ReadResult> callback;
         final int rangeIndex;
         final List<TokenDependencies> dependencies = new ArrayList<>(0);
@@ -182,11 +195,11 @@ public final class Reader {
         boolean hasQuorum;
         boolean isFinished;
 
-        Read(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
+        Read(List<Span> spans, Mode mode, Callback<ReadResult> callback, long startMicros) {
             this.startMicros = startMicros;
             this.requestMicros = startMicros;
             this.spans = spans;
-            this.mayForward = mayForward;
+            this.mode = mode;
             this.callback = callback;
             this.rangeIndex = context.getRing().getRange(spans.getFirst().getFirstToken());
             this.shards = context.getRing().getShards(rangeIndex);
@@ -217,7 +230,7 @@ public final class Reader {
                     askAnotherReplica();
                 }
                 countReply(context.getNodeId(), answerProbe(range, probe));
-            } else if (mayForward) {
+            } else if (mode == Mode.FORWARDABLE) {
                 askAnotherReplica();
             } else {
                 finish();
@@ -227,7 +240,12 @@ public final class Reader {
 
         private @Nullable RangeState findServingReplica() {
             RangeState local = state.findRange(rangeIndex);
-            return local != null && local.isCurrent() && handshake.isVoter(local) ? local : null;
+            return local != null && local.isCurrent() && handshake.isVoter(local) && !needsDamagedRows() ? local : null;
+        }
+
+        private boolean needsDamagedRows() {
+            KeyIntervals damage = state.getDamage();
+            return !damage.isEmpty() && mode != Mode.WAIT_ONLY && spans.stream().anyMatch(damage::intersects);
         }
 
         private int getOwnMask() {
@@ -308,7 +326,7 @@ public final class Reader {
             long committedMicros = isScan
                     ? replica.getWatermark().getLowestMicros()
                     : state.getFrontier(replica, probe.firstToken()).micros();
-            state.readRows(replica, spans, pages -> {
+            state.readRows(replica, mode == Mode.WAIT_ONLY ? List.of() : spans, pages -> {
                 if (pages == null) {
                     restart();
                     return;
@@ -325,7 +343,7 @@ public final class Reader {
         private void restart() {
             if (!isFinished) {
                 finish();
-                startRead(spans, mayForward, callback, startMicros);
+                startRead(spans, mode, callback, startMicros);
             }
         }
 

@@ -1,5 +1,7 @@
 package io.rondo.protocol.ring;
 
+import io.rondo.protocol.row.Keys;
+
 /**
  * The division of the token ring into equal ranges, fixed when the cluster is created. The range with index
  * {@code dataRangeCount} holds {@link #METADATA_TOKEN} alone.
@@ -38,6 +40,16 @@ public record Ranges(int dataRangeCount) {
 
     public long getLastToken(int range) {
         return range == dataRangeCount ? METADATA_TOKEN : (((range + 1L) << getShift()) - 1) ^ Long.MIN_VALUE;
+    }
+
+    /** The inclusive lower bound of the keys of {@code range}. */
+    public byte[] getStartKey(int range) {
+        return Keys.getTokenStart(getFirstToken(range));
+    }
+
+    /** The exclusive upper bound of the keys of {@code range}. */
+    public byte[] getEndKey(int range) {
+        return Keys.getTokenEnd(getLastToken(range));
     }
 
     /** The event loop that owns {@code range} in a node with {@code loopCount} loops. */

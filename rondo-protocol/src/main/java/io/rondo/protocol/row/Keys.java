@@ -38,6 +38,14 @@ public final class Keys {
         return key;
     }
 
+    public static byte[] min(byte[] first, byte[] second) {
+        return ORDER.compare(first, second) <= 0 ? first : second;
+    }
+
+    public static byte[] max(byte[] first, byte[] second) {
+        return ORDER.compare(first, second) >= 0 ? first : second;
+    }
+
     /** The lowest key above {@code key}. */
     public static byte[] getSuccessor(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);

@@ -9,4 +9,9 @@ import java.util.List;
  */
 public record Page(List<Row> rows, boolean isTruncated) {
     public static final Page EMPTY = new Page(List.of(), false);
+
+    /** The key below which this page has every row of an ascending span that ends at {@code spanEnd}. */
+    public byte[] getEndKey(byte[] spanEnd) {
+        return isTruncated ? Keys.getSuccessor(rows.getLast().key()) : spanEnd;
+    }
 }

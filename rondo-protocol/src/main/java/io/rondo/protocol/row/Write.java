@@ -26,6 +26,6 @@ public sealed interface Write {
 
     record Delete(byte[] key) implements Write {}
 
-    /** Deletes from {@code key} inclusive to the higher {@code end} exclusive: part of a token, or a whole range. */
+    /** Deletes from {@code key} inclusive to the higher {@code end} exclusive, within one range. */
     record DeleteInterval(byte[] key, byte[] end) implements Write {}
 }

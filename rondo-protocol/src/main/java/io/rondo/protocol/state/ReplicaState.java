@@ -10,6 +10,7 @@ import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
+import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -137,7 +138,12 @@ public final class ReplicaState {
                 : new RangeStatus(range.index, false, false, 0, 0, range.pendingCount);
     }
 
-    /** Reads rows of {@code range}. The result is null unless the replica was current throughout. */
+    /** The keys whose rows this node has lost. */
+    public KeyIntervals getDamage() {
+        return context.getHost().rowStore().getDamage();
+    }
+
+    /** Reads rows of {@code range}. The result is null unless they are undamaged and the replica was current throughout. */
     public void readRows(RangeState range, List<Span> spans, Consumer<@Nullable List<Page>> callback) {
         readRows(range, spans, Long.MAX_VALUE, callback);
     }
@@ -425,6 +431,11 @@ public final class ReplicaState {
     /** Writes rows of a snapshot through the journal. */
     public void copyRows(List<Write.Put> rows) {
         records.appendRows(List.copyOf(rows));
+    }
+
+    /** Changes rows of a range outside any transaction. A later file must wait for the flush, as after an erasure. */
+    public void replaceRows(int rangeIndex, List<Write> writes) {
+        tables.erasurePositions[rangeIndex] = records.appendRows(writes);
     }
 
     // Checkpoints

@@ -59,6 +59,14 @@ public final class Cluster {
                 .toList();
     }
 
+    /** Whether a node that will run again has rows that await their repair. */
+    public boolean hasDamagedRows() {
+        return machines.stream()
+                .filter(Machine::isEnabled)
+                .flatMap(machine -> machine.getDataDirectory().getDamage())
+                .anyMatch(damage -> !damage.isEmpty());
+    }
+
     /** The machine that last ran {@code nodeId}, or null if none has. */
     public @Nullable Machine findMachine(int nodeId) {
         return machinesByNodeId.get(nodeId);

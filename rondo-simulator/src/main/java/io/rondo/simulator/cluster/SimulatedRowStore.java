@@ -2,6 +2,7 @@ package io.rondo.simulator.cluster;
 
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
@@ -11,6 +12,7 @@ import io.rondo.simulator.disk.RowTable;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A row store that answers a read at once, or at a random instant with a later callback. */
 final class SimulatedRowStore implements RowStore {
@@ -34,7 +36,7 @@ final class SimulatedRowStore implements RowStore {
     }
 
     @Override
-    public void read(List<Span> spans, long maxBytes, Consumer<List<Page>> callback) {
+    public void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
         if (!environment.random().nextChance(environment.parameters().delayedReadShare())) {
             callback.accept(readPages(spans, maxBytes));
             return;
@@ -43,6 +45,11 @@ final class SimulatedRowStore implements RowStore {
             List<Page> pages = readPages(spans, maxBytes);
             runLater(() -> callback.accept(pages));
         });
+    }
+
+    @Override
+    public KeyIntervals getDamage() {
+        return table.getDamage();
     }
 
     @Override
@@ -94,7 +101,10 @@ final class SimulatedRowStore implements RowStore {
         return process.getMachine().isBacklogged();
     }
 
-    private List<Page> readPages(List<Span> spans, long maxBytes) {
+    private @Nullable List<Page> readPages(List<Span> spans, long maxBytes) {
+        if (spans.stream().anyMatch(table.getDamage()::intersects)) {
+            return null;
+        }
         List<Page> pages =
                 spans.stream().map(span -> span.readFrom(table.getRows())).toList();
         return pages.stream().mapToLong(page -> Row.countBytes(page.rows())).sum() > maxBytes ? List.of() : pages;

@@ -1,6 +1,7 @@
 package io.rondo.simulator.disk;
 
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import java.util.HashMap;
@@ -19,6 +20,22 @@ public record DataDirectory(SimulatedDirectory journal, List<RowTable> rowTables
 
     public int getLoopCount() {
         return rowTables.size();
+    }
+
+    /** The damaged keys of each event loop, both now and after a crash. */
+    public Stream<KeyIntervals> getDamage() {
+        return rowTables.stream().flatMap(table -> Stream.of(table.getDamage(), table.getFlushedDamage()));
+    }
+
+    /** Loses the rows from {@code start} inclusive to {@code end} exclusive, in any number of {@code ranges}. */
+    public void addDamage(Ranges ranges, byte[] start, byte[] end) {
+        KeyIntervals damage = KeyIntervals.EMPTY.union(start, end);
+        for (int range = 0; range < ranges.getCount(); range++) {
+            RowTable table = rowTables.get(Ranges.getLoopIndex(range, getLoopCount()));
+            damage.intersect(ranges.getStartKey(range), ranges.getEndKey(range))
+                    .toDeletions()
+                    .forEach(interval -> table.addDamage(interval.key(), interval.end()));
+        }
     }
 
     /** The current rows in {@code span}, which lies in one of {@code ranges}. */

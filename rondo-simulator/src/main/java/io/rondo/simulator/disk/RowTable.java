@@ -1,5 +1,6 @@
 package io.rondo.simulator.disk;
 
+import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Invariant;
@@ -13,14 +14,51 @@ import java.util.TreeMap;
 public final class RowTable {
     private record Batch(long journalPosition, List<Write> writes) {}
 
-    private final NavigableMap<byte[], byte[]> flushedRows = new TreeMap<>(Keys.ORDER);
-    private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+    private static final class Contents {
+        final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+        KeyIntervals damage = KeyIntervals.EMPTY;
+
+        void apply(List<Write> writes) {
+            for (Write write : writes) {
+                write.applyTo(rows);
+                if (write instanceof Write.DeleteInterval interval) {
+                    damage = damage.subtract(interval.key(), interval.end());
+                }
+            }
+        }
+
+        void copyFrom(Contents other) {
+            rows.clear();
+            rows.putAll(other.rows);
+            damage = other.damage;
+        }
+    }
+
+    private final Contents flushed = new Contents();
+    private final Contents current = new Contents();
     private final Deque<Batch> unflushedBatches = new ArrayDeque<>();
     private long flushedPosition;
     private long writtenPosition;
 
     public NavigableMap<byte[], byte[]> getRows() {
-        return rows;
+        return current.rows;
+    }
+
+    public KeyIntervals getDamage() {
+        return current.damage;
+    }
+
+    /** The damage after a crash, until the journal is replayed. */
+    public KeyIntervals getFlushedDamage() {
+        return flushed.damage;
+    }
+
+    /** Loses the rows from {@code start} inclusive to {@code end} exclusive. */
+    public void addDamage(byte[] start, byte[] end) {
+        for (Contents contents : List.of(current, flushed)) {
+            contents.rows.subMap(start, end).clear();
+            contents.damage = contents.damage.union(start, end);
+        }
     }
 
     /** Like the production row store, it skips the replay of writes below the last flushed position. */
@@ -31,7 +69,7 @@ public final class RowTable {
         }
         writtenPosition = journalPosition;
         if (journalPosition >= flushedPosition) {
-            writes.forEach(write -> write.applyTo(rows));
+            current.apply(writes);
             unflushedBatches.add(new Batch(journalPosition, List.copyOf(writes)));
         }
     }
@@ -43,7 +81,7 @@ public final class RowTable {
     /** Makes the rows written at {@code journalPosition} durable ahead of earlier writes, as an ingested file is. */
     public void persistOutOfOrder(long journalPosition, List<Write> writes) {
         if (flushedPosition < journalPosition) {
-            writes.forEach(write -> write.applyTo(flushedRows));
+            flushed.apply(writes);
         }
     }
 
@@ -51,7 +89,7 @@ public final class RowTable {
     public void flush(long syncedPosition) {
         while (getUnflushedPosition() < syncedPosition) {
             Batch batch = unflushedBatches.remove();
-            batch.writes().forEach(write -> write.applyTo(flushedRows));
+            flushed.apply(batch.writes());
             flushedPosition = batch.journalPosition();
         }
     }
@@ -65,8 +103,7 @@ public final class RowTable {
 
     public void discardUnflushed() {
         unflushedBatches.clear();
-        rows.clear();
-        rows.putAll(flushedRows);
+        current.copyFrom(flushed);
         writtenPosition = 0;
     }
 }

@@ -190,6 +190,7 @@ public final class RingChanger {
         NodeProcess process = machine.getProcess();
         if (environment.parameters().replicationFactor() == 1
                 || hasLostNode()
+                || cluster.hasDamagedRows()
                 || process == null
                 || process.getNodeId() != node.id()) {
             return null;

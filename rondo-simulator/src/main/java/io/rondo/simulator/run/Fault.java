@@ -24,6 +24,8 @@ public enum Fault {
     /** A sync fails, and the process runs on without a journal until it is restarted. */
     DISK_FAILURE,
     ROW_STORE_BACKLOG,
+    /** A node loses the rows of a key interval in which no other node has damage. */
+    ROW_DAMAGE,
     /** A clock jumps by up to a few barrier intervals. */
     /** One node raises the schema fence, which spreads with its messages. */
     SCHEMA_CHANGE,

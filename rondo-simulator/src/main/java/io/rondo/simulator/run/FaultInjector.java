@@ -1,5 +1,6 @@
 package io.rondo.simulator.run;
 
+import io.rondo.protocol.row.Keys;
 import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.cluster.Machine;
 import io.rondo.simulator.cluster.NetworkRule;
@@ -8,6 +9,7 @@ import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.cluster.Step;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.SeededRandom;
+import io.rondo.simulator.workload.TestRows;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -25,6 +28,7 @@ public final class FaultInjector {
     private static final long YEAR_MICROS = 365L * 24 * 3600 * 1_000_000;
 
     private final Cluster cluster;
+    private final BooleanSupplier hasLostNode;
     private final Environment environment;
     private final SeededRandom random;
     private final long roundMicros;
@@ -37,8 +41,9 @@ public final class FaultInjector {
     private boolean isRunning;
 
     /** Plans about {@code faultCount} faults in {@code durationMicros}. */
-    public FaultInjector(Cluster cluster, int faultCount, long durationMicros) {
+    public FaultInjector(Cluster cluster, int faultCount, long durationMicros, BooleanSupplier hasLostNode) {
         this.cluster = cluster;
+        this.hasLostNode = hasLostNode;
         this.environment = cluster.getEnvironment();
         this.random = environment.random().split();
         this.roundMicros = environment.parameters().getRoundMicros();
@@ -165,6 +170,7 @@ public final class FaultInjector {
                 machine.setBacklogged(true);
                 scheduleRepair(() -> machine.setBacklogged(false));
             }
+            case ROW_DAMAGE -> damageRows(machine);
             case SCHEMA_CHANGE -> {
                 long version = environment.getNowMicros();
                 machine.raiseSchemaFence(version);
@@ -192,6 +198,27 @@ public final class FaultInjector {
             addOutage(packet ->
                     packet.sender().equals(machine) && environment.getNowMicros() < endMicros && random.nextBoolean());
         }
+    }
+
+    /** With a lost node, the damaged replica could be the only other one that has a write. */
+    private void damageRows(Machine machine) {
+        byte[] firstKey = drawRowKey();
+        byte[] secondKey = drawRowKey();
+        byte[] start = Keys.min(firstKey, secondKey);
+        byte[] end = Keys.getSuccessor(Keys.max(firstKey, secondKey));
+        if (environment.parameters().replicationFactor() > 1
+                && !hasLostNode.getAsBoolean()
+                && cluster.getServingProcesses().contains(machine.getProcess())
+                && cluster.getMachines().stream()
+                        .filter(other -> !other.equals(machine))
+                        .flatMap(other -> other.getDataDirectory().getDamage())
+                        .noneMatch(damage -> damage.intersects(start, end))) {
+            machine.getDataDirectory().addDamage(environment.parameters().ranges(), start, end);
+        }
+    }
+
+    private byte[] drawRowKey() {
+        return TestRows.getKey(random.choose(environment.parameters().tokens()), random.nextInt(TestRows.ROW_COUNT));
     }
 
     private void skewClock(Machine machine, long maxOffsetMicros) {

@@ -180,6 +180,11 @@ public final class FinalChecks {
     }
 
     private static void checkEngines(NodeProcess process) {
+        Invariant.CONVERGENCE.require(
+                process.getMachine().getDataDirectory().rowTables().stream()
+                        .allMatch(table -> table.getDamage().isEmpty()),
+                "n%d has damaged rows",
+                process.getNodeId());
         for (EngineLoop loop : process.getLoops()) {
             Engine engine = loop.getEngine();
             Invariant.PROGRESS.require(engine.isReady(), "%s is not ready", loop);

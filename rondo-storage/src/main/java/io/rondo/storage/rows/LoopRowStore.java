@@ -2,6 +2,7 @@ package io.rondo.storage.rows;
 
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -87,8 +88,13 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
-    public void read(List<Span> spans, long maxBytes, Consumer<List<Page>> callback) {
+    public void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
         reader.read(spans, maxBytes, callback);
+    }
+
+    @Override
+    public KeyIntervals getDamage() {
+        return KeyIntervals.EMPTY;
     }
 
     @Override

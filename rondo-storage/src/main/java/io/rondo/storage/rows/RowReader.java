@@ -43,7 +43,7 @@ final class RowReader {
 
     private static final class PendingRead {
         final List<SpanRead> spanReads;
-        final Consumer<List<Page>> callback;
+        final Consumer<@Nullable List<Page>> callback;
         /** The last change that the database held when the read began. */
         final long writtenSequence;
 
@@ -55,7 +55,11 @@ final class RowReader {
 
         boolean isFinished;
 
-        PendingRead(List<SpanRead> spanReads, long maxBytes, Consumer<List<Page>> callback, long writtenSequence) {
+        PendingRead(
+                List<SpanRead> spanReads,
+                long maxBytes,
+                Consumer<@Nullable List<Page>> callback,
+                long writtenSequence) {
             this.spanReads = spanReads;
             this.remainingBytes = maxBytes;
             this.callback = callback;
@@ -80,11 +84,12 @@ final class RowReader {
         this.completionListener = completionListener;
     }
 
-    void read(List<Span> spans, long maxBytes, Consumer<List<Page>> callback) {
+    void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
         read(spans, maxBytes, callback, true);
     }
 
-    private void read(List<Span> spans, long maxBytes, Consumer<List<Page>> callback, boolean isFirstAttempt) {
+    private void read(
+            List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback, boolean isFirstAttempt) {
         // Read before the database is, so that it does not cover a batch that the reads below have missed.
         long writtenSequence = queue.getWrittenSequence();
         List<Page> pages = new ArrayList<>(spans.size());
@@ -126,12 +131,13 @@ final class RowReader {
     }
 
     /** Caches all rows of the token of {@code spans}, which costs about two lookups, and then reads them again. */
-    private void prefetchToken(List<Span> spans, long maxBytes, Consumer<List<Page>> callback, long writtenSequence) {
+    private void prefetchToken(
+            List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback, long writtenSequence) {
         long token = spans.getFirst().getFirstToken();
         Span tokenSpan = new Span(
                 Keys.getTokenStart(token), Keys.getTokenEnd(token), false, MAX_PREFETCH_ROWS, MAX_PREFETCH_BYTES);
-        Consumer<List<Page>> continuation = pages -> {
-            if (pages.getFirst().isTruncated()) {
+        Consumer<@Nullable List<Page>> continuation = pages -> {
+            if (pages != null && pages.getFirst().isTruncated()) {
                 cache.markLarge(token);
             }
             read(spans, maxBytes, callback, false);

@@ -1,0 +1,184 @@
+package io.rondo.protocol.catchup;
+
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.read.Reader;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.Effect;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Replaces damaged rows with those of a peer. The replica stays current meanwhile: it votes, and applies outcomes, which
+ * need no read. Each chunk takes three steps:
+ *
+ * <ol>
+ *   <li>A linearizable read at a peer returns rows that include all that this replica had applied before.
+ *   <li>This replica waits until it has applied all that those rows can include.
+ *   <li>It stores the rows, updated with the writes that it has applied since step 1. Writes are blind, so it does not
+ *       matter which of them the peer had.
+ * </ol>
+ */
+public final class RowRepair {
+    private static final int MAX_CONCURRENT_CHUNKS = 4;
+
+    private final Context context;
+    private final ReplicaState state;
+    private final Reader reader;
+    /** The rest of this pass over the damage, each interval within one range. One that fails waits for the next pass. */
+    private final ArrayDeque<Write.DeleteInterval> queue = new ArrayDeque<>();
+
+    private final List<Chunk> chunks = new ArrayList<>();
+    private long nextPassMicros;
+
+    public RowRepair(Context context, ReplicaState state, Reader reader) {
+        this.context = context;
+        this.state = state;
+        this.reader = reader;
+    }
+
+    public void startPassIfDue(long nowMicros) {
+        if (state.getDamage().isEmpty() || !chunks.isEmpty() || nowMicros < nextPassMicros) {
+            return;
+        }
+        nextPassMicros = nowMicros + context.getSettings().barrierIntervalMicros();
+        for (int index = 0; index < context.getRing().getRanges().getCount(); index++) {
+            if (state.findRange(index) != null) {
+                queue.addAll(findDamage(index));
+            } else if (context.ownsRange(index)) {
+                deleteDamagedRows(index);
+            }
+        }
+        startChunks();
+    }
+
+    /** Gives up the damaged rows of a range that this engine does not hold, or that has no other replica left. */
+    public void deleteDamagedRows(int rangeIndex) {
+        List<Write> deletions = List.copyOf(findDamage(rangeIndex));
+        if (!deletions.isEmpty()) {
+            state.replaceRows(rangeIndex, deletions);
+        }
+    }
+
+    public void onApplied(Effect effect) {
+        for (int index = 0; index < chunks.size(); index++) {
+            chunks.get(index).recordWrites(effect);
+        }
+    }
+
+    private List<Write.DeleteInterval> findDamage(int rangeIndex) {
+        Ranges ranges = context.getRing().getRanges();
+        return state.getDamage()
+                .intersect(ranges.getStartKey(rangeIndex), ranges.getEndKey(rangeIndex))
+                .toDeletions();
+    }
+
+    private void startChunks() {
+        while (chunks.size() < MAX_CONCURRENT_CHUNKS && !queue.isEmpty()) {
+            Write.DeleteInterval interval = queue.remove();
+            RangeState range = state.findRangeOfToken(Keys.getToken(interval.key()));
+            if (range != null && mayRepair(range)) {
+                Chunk chunk = new Chunk(range, interval);
+                chunks.add(chunk);
+                chunk.readFromPeer();
+            }
+        }
+    }
+
+    /** Only a voter receives every transaction. */
+    private boolean mayRepair(RangeState range) {
+        return range.isCurrent()
+                && context.getRing().getShards(range.getIndex()).voters().contains(context.getNodeId())
+                && !context.getHost().rowStore().isBacklogged();
+    }
+
+    /** The repair of the first rows of an interval. */
+    private final class Chunk {
+        final RangeState range;
+        final int copyCount;
+        final Write.DeleteInterval interval;
+        final Span span;
+        final List<Write> laterWrites = new ArrayList<>();
+
+        Chunk(RangeState range, Write.DeleteInterval interval) {
+            this.range = range;
+            this.copyCount = range.getCopyCount();
+            this.interval = interval;
+            this.span = new Span(
+                    interval.key(),
+                    interval.end(),
+                    false,
+                    Span.UNLIMITED,
+                    context.getSettings().chunkBytes());
+        }
+
+        void readFromPeer() {
+            reader.read(
+                    List.of(span),
+                    continueWith(result -> reader.awaitCommitted(
+                            span, continueWith(_ -> storeRows(result.pages().getFirst())))));
+        }
+
+        void recordWrites(Effect effect) {
+            if (span.getFirstToken() <= effect.token() && effect.token() <= span.getLastToken()) {
+                laterWrites.addAll(effect.writes());
+            }
+        }
+
+        private void storeRows(Page page) {
+            byte[] end = page.getEndKey(interval.end());
+            NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+            page.rows().forEach(row -> rows.put(row.key(), row.value()));
+            laterWrites.forEach(write -> write.applyTo(rows));
+            List<Write> writes = new ArrayList<>(List.of(new Write.DeleteInterval(interval.key(), end)));
+            rows.subMap(interval.key(), end).forEach((key, value) -> writes.add(new Write.Put(key, value)));
+            state.replaceRows(range.getIndex(), writes);
+            context.getObserver().onEvent(Event.ROWS_REPAIRED, writes.size() - 1);
+            state.getDamage().intersect(end, interval.end()).toDeletions().forEach(queue::addFirst);
+            context.getOutbox().runAfterSync(this::finish);
+        }
+
+        private Callback<ReadResult> continueWith(Consumer<ReadResult> nextStep) {
+            return new Callback<>() {
+                @Override
+                public void onSuccess(ReadResult result) {
+                    if (isValid()) {
+                        nextStep.accept(result);
+                    } else {
+                        onFailure(Failure.UNAVAILABLE);
+                    }
+                }
+
+                @Override
+                public void onFailure(Failure failure) {
+                    context.getScheduler().defer(Chunk.this::finish);
+                }
+            };
+        }
+
+        /** Whether the rows are still damaged, and have changed by {@link #laterWrites} alone. */
+        private boolean isValid() {
+            return range.isCurrent()
+                    && range.getCopyCount() == copyCount
+                    && state.getDamage().intersects(span);
+        }
+
+        private void finish() {
+            chunks.remove(this);
+            startChunks();
+        }
+    }
+}

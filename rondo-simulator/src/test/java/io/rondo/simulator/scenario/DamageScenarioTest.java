@@ -1,0 +1,118 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.decisions;
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.ForwardedRead;
+import io.rondo.protocol.message.ForwardedResult;
+import io.rondo.protocol.message.Probe;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.KeyIntervals;
+import io.rondo.protocol.row.Keys;
+import io.rondo.simulator.workload.Operation;
+import io.rondo.simulator.workload.TestRows;
+import org.junit.jupiter.api.Test;
+
+/** Replicas that lose some of their rows. */
+class DamageScenarioTest {
+    private final Scenario scenario = Scenario.withThreeReplicas(4);
+    private final Operation firstWrite = scenario.awaitSuccess(scenario.append(1, TOKEN_A2, TOKEN_A, TOKEN_B));
+
+    DamageScenarioTest() {
+        scenario.runFor(2 * SECOND);
+    }
+
+    @Test
+    void onlyDamagedRowsAreCopied() {
+        damageToken(1, TOKEN_A);
+        awaitRepair(1);
+        assertThat(scenario.getEventCount(Event.ROWS_REPAIRED)).isEqualTo(2);
+        assertThat(scenario.getEventCount(Event.SNAPSHOT_BYTES)).isZero();
+        scenario.finish();
+    }
+
+    @Test
+    void damagedReplicaCompletesMajorityBeforeItsRepair() {
+        scenario.crash(3);
+        Interception repairProbes = scenario.block(ofType(Probe.class).and(sentTo(2)));
+        damageToken(1, TOKEN_A);
+        scenario.runUntil(repairProbes::hasPackets);
+
+        Operation write = scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
+
+        assertThat(scenario.readVersion(1, TOKEN_A)).isEqualTo(write.getId());
+        assertThat(scenario.readVersion(4, TOKEN_A)).isEqualTo(write.getId());
+        assertThat(scenario.getEventCount(Event.ROWS_REPAIRED)).isZero();
+        scenario.finish();
+    }
+
+    @Test
+    void lostNodeIsRebuiltFromTwoDamagedReplicas() {
+        scenario.loseNodes(3);
+        damageToken(1, TOKEN_A);
+        damageToken(2, TOKEN_A2);
+
+        scenario.moveRange(NodeSet.of(1, 2, 4), 1, 2, 4);
+
+        assertThat(scenario.readVersion(4, TOKEN_A)).isEqualTo(firstWrite.getId());
+        assertThat(scenario.readVersion(4, TOKEN_A2)).isEqualTo(firstWrite.getId());
+    }
+
+    @Test
+    void repairKeepsWriteThatThePeersRowsLack() {
+        Interception rows = scenario.block(ofType(ForwardedResult.class));
+        damageToken(1, TOKEN_A);
+        scenario.runUntil(rows::hasPackets);
+        Operation write = scenario.awaitSuccess(scenario.append(2, TOKEN_A));
+        scenario.runFor(MILLISECOND);
+        rows.release();
+        awaitRepair(1);
+
+        assertThat(scenario.readVersion(1, TOKEN_A)).isEqualTo(write.getId());
+        scenario.finish();
+    }
+
+    @Test
+    void repairWaitsForWriteThatThePeersRowsInclude() {
+        Interception requests = scenario.block(ofType(ForwardedRead.class));
+        damageToken(1, TOKEN_A);
+        scenario.runUntil(requests::hasPackets);
+        scenario.block(decisions().and(sentTo(1)));
+        scenario.awaitSuccess(scenario.append(2, TOKEN_A));
+        requests.release();
+        scenario.runFor(20 * MILLISECOND);
+
+        assertThat(scenario.getEventCount(Event.ROWS_REPAIRED)).isZero();
+        scenario.finish();
+    }
+
+    @Test
+    void forcedRecoveryGivesUpOnlyDamagedRows() {
+        scenario.loseNodes(2, 3);
+        damageToken(1, TOKEN_A);
+        scenario.forceRange(1, 1, 4);
+
+        assertThat(scenario.readVersion(1, TOKEN_A)).isEqualTo(TestRows.NO_WRITER);
+        assertThat(scenario.readVersion(1, TOKEN_A2)).isEqualTo(firstWrite.getId());
+    }
+
+    private void damageToken(int nodeId, long token) {
+        scenario.getMachine(nodeId)
+                .getDataDirectory()
+                .addDamage(new Ranges(2), Keys.getTokenStart(token), Keys.getTokenEnd(token));
+    }
+
+    private void awaitRepair(int nodeId) {
+        scenario.runUntil(
+                () -> scenario.getMachine(nodeId).getDataDirectory().getDamage().allMatch(KeyIntervals::isEmpty));
+    }
+}
