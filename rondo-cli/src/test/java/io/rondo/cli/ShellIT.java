@@ -136,6 +136,62 @@ class ShellIT {
         assertThat(Files.readString(file)).contains("\"=1+1\"");
     }
 
+    @Test
+    void exportAndImportPreserveExtremeValuesInsideCollections() {
+        String definition = """
+                (k int PRIMARY KEY, t timestamp, day date, times list<timestamp>, days map<date, frozen<set<time>>>,
+                 p tuple<double, float, decimal, duration, blob, inet, uuid, boolean, text, frozen<map<int, int>>>);""";
+        run("CREATE TABLE extremes " + definition + "CREATE TABLE extremes_copy " + definition + """
+                INSERT INTO extremes (k, t, day, times, days, p) VALUES (1, 9223372036854775807, 4294967295,
+                  ['0001-01-01', '1582-10-10', -9223372036854775808], {0: {'23:59:59.999999999'}, '0001-01-01': {}},
+                  (-Infinity, NaN, 1e30, -1mo2ns, 0x, '::1', 123e4567-e89b-12d3-a456-426614174000, false, 'a\\\\b', {}));
+                INSERT INTO extremes (k, t, day, p) VALUES (2, -99999999999999, 0, (-0.0, 1e-40));""");
+        Path file = directory.resolve("extremes.csv");
+
+        run("COPY extremes TO '" + file + "'; COPY extremes_copy FROM '" + file + "'");
+
+        assertThat(run("SELECT JSON * FROM extremes_copy")).isEqualTo(run("SELECT JSON * FROM extremes"));
+        assertThat(run("SELECT times FROM extremes")).contains("['0001-01-01T00:00:00.000Z', ");
+    }
+
+    @Test
+    void exportAndImportPreserveTextThatResemblesLayout() throws IOException {
+        Path file = directory.resolve("names.csv");
+        run("CREATE TABLE names (name text PRIMARY KEY);"
+                + Stream.of(" ", "\t", "\n", "name", "Name", "\\\\host\\\"")
+                        .map("INSERT INTO names (name) VALUES ('%s');"::formatted)
+                        .collect(Collectors.joining()));
+        String expected = run("SELECT JSON * FROM names");
+
+        run("COPY names TO '" + file + "'; TRUNCATE names; COPY names FROM '" + file + "'");
+
+        assertThat(run("SELECT JSON * FROM names")).isEqualTo(expected);
+        assertThat(run("COPY names FROM '" + write("name\nName\n  \n\" \"\n") + "'"))
+                .contains("Imported 2 rows");
+        assertThat(runShell(
+                                "-e",
+                                "COPY names FROM '"
+                                        + write(Files.readString(file).repeat(2)) + "'")
+                        .output())
+                .contains("this row is a header");
+        assertThat(runShell("-e", "COPY names FROM '" + write("name\na\n\"\"\n") + "'")
+                        .output())
+                .contains("line 3: the primary key column name is empty");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            \\ | 1,"a\\\\b, \\"c\\"" | a\\b, "c"
+            '' | 1,a\\\\b            | a\\\\b
+            """)
+    void escapeOptionDefinesBackslashes(String escape, String row, String expected) throws IOException {
+        run("COPY people FROM '" + write("id,name\n" + row) + "' WITH ESCAPE = '" + escape + "'");
+        try (CqlSession session = cluster.connect(1)) {
+            assertThat(session.execute("SELECT name FROM shop.people").map(found -> found.getString(0)))
+                    .containsExactly(expected);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -156,7 +212,9 @@ class ShellIT {
             id,name,born/1,a,/,b,           | line 3: the primary key column id is empty
             id,name,born/1,a,/2,b,,c        | line 3: expected 3 fields, but found 4
             id,name,born/1,a,/2,"b,         | line 3:
-            id;name;born/1;a;               | DELIMITER
+            id,name/1,a/2,b\\\\c            | line 3: a backslash may be text or an escape
+            id,name/"1","b\\\\c"/2,a        | line 2: a backslash may be text or an escape
+            id,name/1,"a, \\"b\\""          | ESCAPE
             id, name/1, a                   | TRIM = true
             name/a                          | must include the primary key (id)
             """)

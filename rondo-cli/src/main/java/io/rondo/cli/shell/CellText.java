@@ -1,15 +1,11 @@
 package io.rondo.cli.shell;
 
-import com.datastax.oss.driver.api.core.ProtocolVersion;
 import com.datastax.oss.driver.api.core.cql.ColumnDefinitions;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.type.DataType;
-import com.datastax.oss.driver.api.core.type.codec.TypeCodec;
-import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
 import com.datastax.oss.protocol.internal.util.Bytes;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.syntax.StatementParser;
-import io.rondo.cql.type.Literals;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.ValueText;
 import java.nio.ByteBuffer;
@@ -25,12 +21,10 @@ final class CellText {
 
     private final DataType type;
     private final @Nullable NativeType scalarType;
-    private final TypeCodec<Object> codec;
 
     CellText(DataType type) {
         this.type = type;
         scalarType = LiteralEncoder.findScalarType(type);
-        codec = CodecRegistry.DEFAULT.codecFor(type);
     }
 
     static List<CellText> forColumns(ColumnDefinitions columns) {
@@ -50,7 +44,7 @@ final class CellText {
             return null;
         }
         return scalarType == null
-                ? codec.format(codec.decode(value, ProtocolVersion.V4))
+                ? LiteralFormatter.format(Bytes.getArray(value), type)
                 : ValueText.format(scalarType, Bytes.getArray(value));
     }
 
@@ -64,7 +58,8 @@ final class CellText {
             byte[] value = LiteralEncoder.encode(StatementParser.parseExpression(text), type);
             return value == null ? null : ByteBuffer.wrap(value);
         }
-        return ByteBuffer.wrap(Literals.parse(scalarType, isText() ? text : toLiteralText(scalarType, text.strip())));
+        return ByteBuffer.wrap(
+                LiteralEncoder.parseScalar(scalarType, isText() ? text : toLiteralText(scalarType, text.strip())));
     }
 
     private static String toLiteralText(NativeType type, String text) {

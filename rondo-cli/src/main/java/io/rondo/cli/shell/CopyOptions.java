@@ -8,12 +8,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.QuoteMode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The options of COPY.
  *
  * @param skippedLineCount lines before the header or the first row
  * @param escapesFormulas whether the file has {@link FormulaEscapes}
+ * @param hasEscapeOption whether the statement says what a backslash means
  */
 record CopyOptions(
         CSVFormat format,
@@ -21,9 +23,10 @@ record CopyOptions(
         boolean hasHeader,
         int skippedLineCount,
         boolean overwrites,
-        boolean escapesFormulas) {
+        boolean escapesFormulas,
+        boolean hasEscapeOption) {
     private static final Set<String> IMPORT_OPTIONS =
-            Set.of("header", "delimiter", "null", "encoding", "skiprows", "trim", "spreadsheet");
+            Set.of("header", "delimiter", "null", "encoding", "skiprows", "trim", "spreadsheet", "escape");
     private static final Set<String> EXPORT_OPTIONS =
             Set.of("header", "delimiter", "null", "encoding", "overwrite", "spreadsheet");
 
@@ -40,6 +43,7 @@ record CopyOptions(
                     .builder()
                     .setDelimiter(options.getOrDefault("delimiter", ",").replace("\\t", "\t"))
                     .setNullString(options.getOrDefault("null", ""))
+                    .setEscape(parseEscape(options.getOrDefault("escape", "")))
                     .setQuoteMode(QuoteMode.ALL_NON_NULL)
                     .setIgnoreEmptyLines(false)
                     .setIgnoreSurroundingSpaces(parseFlag(options, "trim", false))
@@ -50,10 +54,18 @@ record CopyOptions(
                     parseFlag(options, "header", true),
                     Integer.parseUnsignedInt(options.getOrDefault("skiprows", "0")),
                     parseFlag(options, "overwrite", false),
-                    parseFlag(options, "spreadsheet", true));
+                    parseFlag(options, "spreadsheet", true),
+                    options.containsKey("escape"));
         } catch (IllegalArgumentException e) {
             throw new CommandException("invalid COPY options " + options + ": " + e.getMessage(), e);
         }
+    }
+
+    private static @Nullable Character parseEscape(String text) {
+        if (text.length() > 1) {
+            throw new IllegalArgumentException("escape must be one character, or '' for none");
+        }
+        return text.isEmpty() ? null : text.charAt(0);
     }
 
     private static boolean parseFlag(Map<String, String> options, String name, boolean defaultValue) {

@@ -14,7 +14,9 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
+import org.apache.commons.csv.QuoteMode;
 
 /** {@code COPY TO}. The file appears only once it is complete. */
 final class CsvExport {
@@ -64,9 +66,14 @@ final class CsvExport {
 
     private void writeTable(CSVPrinter printer, CopyProgress progress) throws IOException {
         if (options.hasHeader()) {
-            printer.printRecord(target.columns().stream()
-                    .map(column -> escapeFormula(column.getName().asInternal()))
-                    .toList());
+            // Unlike a row, the header is unquoted, so that an import finds the second header of concatenated files.
+            CSVFormat headerFormat =
+                    options.format().builder().setQuoteMode(QuoteMode.MINIMAL).get();
+            headerFormat.printRecord(
+                    printer.getOut(),
+                    target.columns().stream()
+                            .map(column -> escapeFormula(column.getName().asInternal()))
+                            .toArray());
         }
         for (TableScan scan = new TableScan(session, target); scan.hasNext(); ) {
             writeRows(scan.next(), printer, progress);

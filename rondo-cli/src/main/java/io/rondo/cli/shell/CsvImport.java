@@ -91,10 +91,13 @@ final class CsvImport {
                 boolean isStaticOnly = hasStaticColumn && partitionColumns.containsAll(values.keySet());
                 List<@Nullable ByteBuffer> key = new ArrayList<>();
                 for (ColumnMetadata column : isStaticOnly ? target.table().getPartitionKey() : primaryKey) {
-                    if (!values.containsKey(column)) {
+                    ByteBuffer value = values.get(column);
+                    if (value == null
+                            || (!value.hasRemaining()
+                                    && target.table().getPartitionKey().equals(List.of(column)))) {
                         throw rows.createError("the primary key column " + column.getName() + " is empty");
                     }
-                    key.add(values.get(column));
+                    key.add(value);
                 }
                 // All rows of a partition write its static columns, so they must keep their order.
                 List<@Nullable ByteBuffer> orderingKey = hasStaticColumn

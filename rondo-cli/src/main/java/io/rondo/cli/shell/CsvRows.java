@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVParser;
@@ -24,12 +26,15 @@ import org.jspecify.annotations.Nullable;
 /** Reads the rows of a CSV file as serialized values. Every error is a {@link CommandException} that names the line. */
 final class CsvRows implements AutoCloseable {
     private static final char BYTE_ORDER_MARK = '\uFEFF';
-    private static final String LAYOUT_HINT = "see the options HEADER, DELIMITER, SKIPROWS and ENCODING";
+    private static final String LAYOUT_HINT = "see the options HEADER, DELIMITER, SKIPROWS, ESCAPE and ENCODING";
+    private static final Pattern BACKSLASH_ESCAPE = Pattern.compile("\\\\[\\\\\"]");
 
     private final Path file;
     private final CopyOptions options;
     private final CopyTarget target;
     private final BufferedReader reader;
+    private final BufferedReader quotingReader;
+    private final CsvQuoting quoting;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
     private final List<ColumnMetadata> columns = new ArrayList<>();
@@ -38,20 +43,34 @@ final class CsvRows implements AutoCloseable {
     /** The field that holds each column. Other fields have no heading, and must be empty. */
     private final List<Integer> fieldIndexes = new ArrayList<>();
 
+    /** The text of each column's heading, as a repeated header would have it. */
+    private final List<String> headings = new ArrayList<>();
+
     private long lineNumber = 1;
+
+    /** Whether the last record read has the quoting of an export, which marks it as literal data. */
+    private boolean isQuoted;
+
+    private boolean hasUnquotedRow;
+
+    /** The first line with a {@link #BACKSLASH_ESCAPE}, or 0. */
+    private long escapeLineNumber;
 
     CsvRows(Path file, CopyOptions options, CopyTarget target) throws IOException {
         this.file = file;
         this.options = options;
         this.target = target;
         reader = Files.newBufferedReader(file, options.encoding());
+        quotingReader = Files.newBufferedReader(file, options.encoding());
+        quoting = new CsvQuoting(quotingReader, options.format());
         parser = options.format().parse(reader);
         records = parser.iterator();
     }
 
     /** Reads up to the first row, and returns the columns in the order of each row's values. */
     List<ColumnMetadata> readHeader() {
-        skipPreamble();
+        skipPreamble(reader);
+        skipPreamble(quotingReader);
         if (options.hasHeader()) {
             CSVRecord header = readRecord();
             if (header == null) {
@@ -64,11 +83,13 @@ final class CsvRows implements AutoCloseable {
             }
             for (int index = 0; index < header.size(); index++) {
                 if (!isEmpty(header.get(index))) {
-                    addColumn(findColumn(unescapeFormula(header.get(index))), index);
+                    addColumn(findColumn(unescapeFormula(header.get(index))), index, header.get(index));
                 }
             }
         } else {
-            target.columns().forEach(column -> addColumn(column, columns.size()));
+            target.columns()
+                    .forEach(column ->
+                            addColumn(column, columns.size(), column.getName().asInternal()));
         }
         if (!columns.containsAll(target.table().getPrimaryKey())) {
             throw createError("the columns must include the primary key ("
@@ -88,9 +109,11 @@ final class CsvRows implements AutoCloseable {
             throw createError("expected " + (fieldIndexes.getLast() + 1) + " fields, but found " + record.size() + "; "
                     + LAYOUT_HINT);
         }
-        if (IntStream.range(0, columns.size())
-                .allMatch(index -> isHeading(record.get(fieldIndexes.get(index)), columns.get(index)))) {
-            throw createError("this row is a header; remove it, or see the option HEADER");
+        if (!isQuoted && headings.equals(fieldIndexes.stream().map(record::get).toList())) {
+            throw createError("this row is a header; remove it, see the option HEADER, or quote it if it is data");
+        }
+        if (!options.hasEscapeOption()) {
+            refuseAmbiguousEscapes(record);
         }
         List<@Nullable ByteBuffer> values = new ArrayList<>(columns.size());
         for (int index = 0; index < columns.size(); index++) {
@@ -116,21 +139,23 @@ final class CsvRows implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        parser.close();
+        try (quotingReader) {
+            parser.close();
+        }
     }
 
     private String unescapeFormula(String field) {
         return options.escapesFormulas() ? FormulaEscapes.unescape(field) : field;
     }
 
-    private void skipPreamble() {
+    private void skipPreamble(BufferedReader source) {
         try {
-            reader.mark(1);
-            if (reader.read() != BYTE_ORDER_MARK) {
-                reader.reset();
+            source.mark(1);
+            if (source.read() != BYTE_ORDER_MARK) {
+                source.reset();
             }
             int skippedCount = 0;
-            while (skippedCount < options.skippedLineCount() && reader.readLine() != null) {
+            while (skippedCount < options.skippedLineCount() && source.readLine() != null) {
                 skippedCount++;
             }
         } catch (IOException e) {
@@ -146,12 +171,39 @@ final class CsvRows implements AutoCloseable {
                     return null;
                 }
                 CSVRecord record = records.next();
-                if (!record.stream().allMatch(CsvRows::isEmpty)) {
+                isQuoted = quoting.isFullyQuoted(record);
+                if (!isEmptyRow(record)) {
                     return record;
                 }
             }
         } catch (UncheckedIOException e) {
             throw createReadError(requireNonNull(e.getCause()));
+        } catch (IOException e) {
+            throw createReadError(e);
+        }
+    }
+
+    /** Quoted blank text is a value wherever it can be a key. */
+    private boolean isEmptyRow(CSVRecord record) {
+        return record.stream().allMatch(isQuoted && hasTextKey() ? Objects::isNull : CsvRows::isEmpty);
+    }
+
+    private boolean hasTextKey() {
+        int index = columns.indexOf(target.table().getPartitionKey().getFirst());
+        return index >= 0 && cells.get(index).isText();
+    }
+
+    /** Only an export is known to have no escapes: cqlsh writes them, and spreadsheets do not. */
+    private void refuseAmbiguousEscapes(CSVRecord record) {
+        hasUnquotedRow |= !isQuoted;
+        if (escapeLineNumber == 0
+                && record.stream().filter(Objects::nonNull).anyMatch(BACKSLASH_ESCAPE.asPredicate())) {
+            escapeLineNumber = lineNumber;
+        }
+        if (hasUnquotedRow && escapeLineNumber > 0) {
+            lineNumber = escapeLineNumber;
+            throw createError("a backslash may be text or an escape; add WITH ESCAPE = '\\' for a file from cqlsh,"
+                    + " or WITH ESCAPE = '' to keep every backslash");
         }
     }
 
@@ -181,13 +233,14 @@ final class CsvRows implements AutoCloseable {
                 : LAYOUT_HINT;
     }
 
-    private void addColumn(ColumnMetadata column, int fieldIndex) {
+    private void addColumn(ColumnMetadata column, int fieldIndex, String heading) {
         if (columns.contains(column)) {
             throw createError("column " + column.getName() + " occurs twice");
         }
         columns.add(column);
         cells.add(new CellText(column.getType()));
         fieldIndexes.add(fieldIndex);
+        headings.add(heading);
     }
 
     private boolean hasUnexpectedField(CSVRecord record) {
