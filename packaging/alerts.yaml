@@ -9,7 +9,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Its ranges tolerate no further failure."
       - alert: RondoNodeUnhealthy
-        expr: rondo_healthy == 0
+        expr: rondo_healthy == 0 unless rondo_remaining_moves > 0
         for: 5m
         labels: {severity: warning}
         annotations:

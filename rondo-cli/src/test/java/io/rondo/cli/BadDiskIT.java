@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import io.rondo.cli.admin.AdminClient;
 import io.rondo.server.admin.ClusterStatus;
+import io.rondo.server.metrics.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.assertj.core.api.ThrowingConsumer;
@@ -101,6 +104,7 @@ class BadDiskIT {
             Files.delete(cluster.getNodeDirectory(3).resolve("node.log"));
             cluster.run("restart --node 2,3");
 
+            assertHoldsAllRangesOnceHealthy(cluster, 3);
             await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> {
                 ClusterStatus status = cluster.getStatus(2);
                 assertThat(status.isStable()).isTrue();
@@ -112,6 +116,23 @@ class BadDiskIT {
                 counters.assertNothingLost(session, null);
             }
         }
+    }
+
+    /** A rolling restart stops the next node as soon as this one is healthy. */
+    private static void assertHoldsAllRangesOnceHealthy(TestCluster cluster, int nodeNumber) throws IOException {
+        AdminClient client = new AdminClient(null);
+        NodeStatus status = await().atMost(TestCluster.TIMEOUT)
+                .until(
+                        () -> client.findNodeStatus(cluster.getAdminAddress(nodeNumber))
+                                .filter(found -> found.isHealthy()
+                                        || (found.phase() == NodeStatus.Phase.SERVING
+                                                && found.laggingRangeCount() == 0)),
+                        Optional::isPresent)
+                .orElseThrow();
+        assertThat(cluster.getStatus(nodeNumber).nodes())
+                .filteredOn(member -> member.id() == status.nodeId())
+                .map(ClusterStatus.Member::rangeCount)
+                .containsExactly(64);
     }
 
     private static void copyDirectory(Path source, Path target) throws IOException {

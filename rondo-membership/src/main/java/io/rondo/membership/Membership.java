@@ -35,6 +35,7 @@ import io.rondo.membership.register.Registers;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.runtime.Files;
 import io.rondo.membership.runtime.Identity;
+import io.rondo.membership.state.AcceptedLoss;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
@@ -212,11 +213,11 @@ public final class Membership {
     }
 
     /**
-     * Lists the ranges that have no majority without the nodes {@code lostIds}. With {@code isLossAccepted}, each of them
+     * Lists the ranges that have no majority without the nodes {@code lostIds}. If {@code acceptedLoss} covers their losses, each of them
      * continues from one survivor, and those nodes are removed.
      */
-    public void recoverRanges(NodeSet lostIds, boolean isLossAccepted, Consumer<LossReport> callback) {
-        rangeRecovery.recoverRanges(lostIds, isLossAccepted, callback);
+    public void recoverRanges(NodeSet lostIds, AcceptedLoss acceptedLoss, Consumer<LossReport> callback) {
+        rangeRecovery.recoverRanges(lostIds, acceptedLoss, callback);
     }
 
     /** Runs with the first input, so that the constructor calls no listener. */

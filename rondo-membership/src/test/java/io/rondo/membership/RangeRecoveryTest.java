@@ -7,6 +7,7 @@ import io.rondo.membership.fake.Answer;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.state.AcceptedLoss;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.LossReport;
@@ -33,7 +34,7 @@ class RangeRecoveryTest {
         loseNodes(cluster, 2);
         assertRefused(cluster, "start it, or name it too", 1);
 
-        LossReport preview = recover(cluster, 3, false, 1, 2);
+        LossReport preview = recover(cluster, 3, AcceptedLoss.NOTHING, 1, 2);
         assertThat(preview.result().isAccepted()).isFalse();
         assertThat(preview.ranges()).isNotEmpty();
         assertThat(cluster.getNewestState().getEpoch()).isEqualTo(1);
@@ -45,7 +46,25 @@ class RangeRecoveryTest {
         int[] replicas = cluster.getNewestState().getReplicas(0).stream().toArray();
         loseNodes(cluster, replicas);
         int contact = cluster.getRunningNodes().getFirst().nodeId;
-        assertThat(recover(cluster, contact, true, replicas).result().message()).contains("no survivor");
+        assertThat(recover(cluster, contact, AcceptedLoss.RECENT_WRITES, replicas)
+                        .result()
+                        .message())
+                .contains("no survivor");
+    }
+
+    @Test
+    void partialCopyIsReportedAndNeedsItsOwnConsent() {
+        FakeCluster cluster = FakeCluster.start(3);
+        loseNodes(cluster, 1, 2);
+        cluster.getNode(3).hasPartialCopies = true;
+
+        assertThat(recover(cluster, 3, AcceptedLoss.NOTHING, 1, 2).ranges())
+                .isNotEmpty()
+                .allMatch(LossReport.RangeLoss::isPartial);
+        assertRefused(cluster, "--accept-partial-copies", 1, 2);
+        assertThat(cluster.getNewestState().getEpoch()).isEqualTo(1);
+        assertThat(recover(cluster, 3, AcceptedLoss.ANY_ROWS, 1, 2).result().isAccepted())
+                .isTrue();
     }
 
     @Test
@@ -55,7 +74,7 @@ class RangeRecoveryTest {
         loseNodes(cluster, 1, 2);
         cluster.getRunningNodes().forEach(node -> node.isStalled = true);
 
-        LossReport report = recover(cluster, 4, true, 1, 2);
+        LossReport report = recover(cluster, 4, AcceptedLoss.RECENT_WRITES, 1, 2);
 
         assertThat(report.result().isAccepted()).isTrue();
         assertThat(report.ranges())
@@ -65,7 +84,10 @@ class RangeRecoveryTest {
                                 && before.getReplicas(range).contains(2))
                         .boxed()
                         .toList());
-        assertThat(recover(cluster, 4, true, 1, 2).result().message()).contains("already");
+        assertThat(recover(cluster, 4, AcceptedLoss.RECENT_WRITES, 1, 2)
+                        .result()
+                        .message())
+                .contains("already");
         assertThat(cluster.request(cluster.getNode(4), (membership, callback) -> membership.cancel(1, callback))
                         .isAccepted())
                 .isFalse();
@@ -86,8 +108,14 @@ class RangeRecoveryTest {
         cluster.database.isAvailable = false;
         cluster.database.rows.clear();
 
-        assertThat(recover(cluster, 4, true, 1, 2).result().message()).contains("only node 3");
-        assertThat(recover(cluster, 3, true, 1, 2).result().isAccepted()).isTrue();
+        assertThat(recover(cluster, 4, AcceptedLoss.RECENT_WRITES, 1, 2)
+                        .result()
+                        .message())
+                .contains("only node 3");
+        assertThat(recover(cluster, 3, AcceptedLoss.RECENT_WRITES, 1, 2)
+                        .result()
+                        .isAccepted())
+                .isTrue();
         cluster.database.isAvailable = true;
         writeSchema(cluster, 3, 2);
         cluster.getNode(1).wipe();
@@ -117,15 +145,16 @@ class RangeRecoveryTest {
     }
 
     private static void assertRefused(FakeCluster cluster, String reason, int... lostIds) {
-        AdminResult result = recover(cluster, 3, true, lostIds).result();
+        AdminResult result =
+                recover(cluster, 3, AcceptedLoss.RECENT_WRITES, lostIds).result();
         assertThat(result.isAccepted()).isFalse();
         assertThat(result.message()).contains(reason);
     }
 
-    private static LossReport recover(FakeCluster cluster, int nodeNumber, boolean isLossAccepted, int... lostIds) {
+    private static LossReport recover(FakeCluster cluster, int nodeNumber, AcceptedLoss acceptedLoss, int... lostIds) {
         List<LossReport> reports = new ArrayList<>();
         FakeNode node = cluster.getNode(nodeNumber);
-        node.run(() -> node.membership.recoverRanges(NodeSet.of(lostIds), isLossAccepted, reports::add));
+        node.run(() -> node.membership.recoverRanges(NodeSet.of(lostIds), acceptedLoss, reports::add));
         cluster.waitUntil(30 * SECOND, () -> !reports.isEmpty());
         return reports.getFirst();
     }

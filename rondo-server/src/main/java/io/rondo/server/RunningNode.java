@@ -55,8 +55,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -367,14 +369,22 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 : List.of();
         ClusterState state = membership.getState();
         Node self = state == null ? null : state.findNode(membership.getHostId());
+        Set<Integer> laggingRanges = new HashSet<>();
+        statuses.forEach(status -> laggingRanges.addAll(status.laggingRanges()));
+        if (state != null && self != null) {
+            state.findMissingRanges(self).forEach(laggingRanges::add);
+        }
         return new NodeStatus(
                 phase,
                 ProcessHandle.current().pid(),
                 self == null ? 0 : self.id(),
-                phase == Phase.SERVING && statuses.stream().allMatch(EngineStatus::isReady),
+                phase == Phase.SERVING
+                        && self != null
+                        && !self.state().isJoining()
+                        && statuses.stream().allMatch(EngineStatus::isReady),
                 clients == null ? 0 : clients.getConnectionCount(),
                 statuses.stream().mapToInt(EngineStatus::transactionCount).sum(),
-                statuses.stream().mapToInt(EngineStatus::laggingRangeCount).sum(),
+                laggingRanges.size(),
                 loopMetrics.stream()
                         .mapToLong(loop -> loop.getEventCount(Event.SNAPSHOT_BYTES))
                         .sum(),
@@ -384,12 +394,13 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 membership.getClock().getOffsetMicros());
     }
 
-    private record EngineStatus(boolean isReady, int transactionCount, int laggingRangeCount) {
+    private record EngineStatus(boolean isReady, int transactionCount, List<Integer> laggingRanges) {
         static EngineStatus of(Engine engine) {
-            long laggingRangeCount = engine.getRangeStatuses().stream()
+            List<Integer> laggingRanges = engine.getRangeStatuses().stream()
                     .filter(status -> !status.isCurrent())
-                    .count();
-            return new EngineStatus(engine.isReady(), engine.getTransactionCount(), (int) laggingRangeCount);
+                    .map(RangeStatus::range)
+                    .toList();
+            return new EngineStatus(engine.isReady(), engine.getTransactionCount(), laggingRanges);
         }
     }
 }

@@ -149,11 +149,17 @@ public final class AdminCommand {
                             description = "Every node that is permanently lost.")
                     List<String> lostNodes,
             @Option(names = "--accept-data-loss", description = "Without it, the command only lists what may be lost.")
-                    boolean isLossAccepted)
+                    boolean isLossAccepted,
+            @Option(
+                            names = "--accept-partial-copies",
+                            description = "Also continue from survivors whose copy was interrupted.")
+                    boolean arePartialCopiesAccepted)
             throws IOException {
         LossReport report = target.options
                 .createClient()
-                .recoverRanges(target.getAddress(), new RecoverRangeRequest(lostNodes, isLossAccepted));
+                .recoverRanges(
+                        target.getAddress(),
+                        new RecoverRangeRequest(lostNodes, isLossAccepted, arePartialCopiesAccepted));
         if (target.isJson) {
             getOutput().println(Json.format(report));
         } else if (!report.ranges().isEmpty()) {
@@ -216,11 +222,18 @@ public final class AdminCommand {
                     loss.lastToken(),
                     loss.survivorId(),
                     loss.droppedCount(),
-                    loss.completeMicros() == 0
-                            ? "any write"
-                            : "writes after " + Instant.EPOCH.plus(loss.completeMicros(), ChronoUnit.MICROS));
+                    describeLoss(loss));
         }
         table.print(getOutput());
+    }
+
+    private static String describeLoss(LossReport.RangeLoss loss) {
+        if (loss.isPartial()) {
+            return "any row (partial copy)";
+        }
+        return loss.completeMicros() == 0
+                ? "any write"
+                : "writes after " + Instant.EPOCH.plus(loss.completeMicros(), ChronoUnit.MICROS);
     }
 
     private static String readPassword(@Nullable Path file) throws IOException {

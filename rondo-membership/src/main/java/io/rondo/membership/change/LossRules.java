@@ -24,9 +24,6 @@ record LossRules(ClusterState state, NodeSet lostIds) {
     /** Longer than any request, so that no transaction that had the votes of the lost nodes is still being decided. */
     static final long MIN_DOWN_MICROS = 5_000_000;
 
-    private static final Comparator<RangeLoss> SURVIVOR_ORDER =
-            Comparator.comparingLong(RangeLoss::completeMicros).thenComparingInt(loss -> -loss.survivorId());
-
     /** The reason why the ranges must not be forced through the node {@code selfId} now, or null. */
     @Nullable
     String findRefusal(Liveness liveness, int selfId) {
@@ -72,22 +69,29 @@ record LossRules(ClusterState state, NodeSet lostIds) {
         return ranges;
     }
 
-    /** Chooses the most complete replica of each range that lacks a majority. {@code replies} are by node ID. */
+    /**
+     * Chooses the most complete replica of each range that lacks a majority. A joiner or leaver is chosen only if no
+     * replica has a whole copy. {@code replies} are by node ID.
+     */
     List<RangeLoss> selectSurvivors(Map<Integer, SurveyReply> replies) {
         Ranges ranges = state.topology().ranges();
+        Comparator<RangeLoss> survivorOrder = Comparator.comparing((RangeLoss loss) -> !loss.isPartial())
+                .thenComparing(loss -> state.getReplicas(loss.range()).contains(loss.survivorId()))
+                .thenComparingLong(RangeLoss::completeMicros)
+                .thenComparingInt(loss -> -loss.survivorId());
         Map<Integer, RangeLoss> losses = new TreeMap<>();
         replies.forEach((nodeId, reply) -> {
             for (RangeStatus status : reply.statuses()) {
                 int range = status.range();
-                if (state.getReplicas(range).contains(nodeId) && lacksMajority(range)) {
+                if (state.topology().getPlacement(range).isHolder(nodeId) && lacksMajority(range)) {
                     RangeLoss loss = new RangeLoss(
                             range,
                             ranges.getFirstToken(range),
                             ranges.getLastToken(range),
                             nodeId,
-                            status.completeMicros(),
+                            status.hasRows() ? status.completeMicros() : RangeLoss.PARTIAL,
                             status.pendingCount());
-                    losses.merge(range, loss, BinaryOperator.maxBy(SURVIVOR_ORDER));
+                    losses.merge(range, loss, BinaryOperator.maxBy(survivorOrder));
                 }
             }
         });

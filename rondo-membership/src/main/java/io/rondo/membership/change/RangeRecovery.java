@@ -6,6 +6,7 @@ import io.rondo.membership.message.Envelope;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.register.Registers;
 import io.rondo.membership.runtime.Context;
+import io.rondo.membership.state.AcceptedLoss;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Liveness;
@@ -34,7 +35,7 @@ public final class RangeRecovery {
     private record Survey(
             long requestId,
             NodeSet lostIds,
-            boolean isLossAccepted,
+            AcceptedLoss acceptedLoss,
             Consumer<LossReport> callback,
             long deadlineMicros,
             Map<Integer, SurveyReply> replies) {}
@@ -52,7 +53,7 @@ public final class RangeRecovery {
         this.updater = new StateUpdater(context, registers.get(RegisterName.CLUSTER));
     }
 
-    public void recoverRanges(NodeSet lostIds, boolean isLossAccepted, Consumer<LossReport> callback) {
+    public void recoverRanges(NodeSet lostIds, AcceptedLoss acceptedLoss, Consumer<LossReport> callback) {
         if (!context.isReady()) {
             callback.accept(LossReport.refuse("this node has not started its engines"));
         } else if (survey != null) {
@@ -61,7 +62,7 @@ public final class RangeRecovery {
             survey = new Survey(
                     context.host.random().nextLong(),
                     lostIds,
-                    isLossAccepted,
+                    acceptedLoss,
                     callback,
                     context.getNowMicros() + TIMEOUT_MICROS,
                     new TreeMap<>());
@@ -118,7 +119,7 @@ public final class RangeRecovery {
     }
 
     private void finishSurvey(Survey finished, LossRules rules) {
-        if (!finished.isLossAccepted) {
+        if (finished.acceptedLoss == AcceptedLoss.NOTHING) {
             List<RangeLoss> losses = rules.selectSurvivors(finished.replies);
             String reason = losses.size()
                     + " ranges have no majority. Nothing was changed; --accept-data-loss rebuilds them from their survivors";
@@ -157,6 +158,12 @@ public final class RangeRecovery {
                     || losses.isEmpty()
                     || losses.size() != rules.findRanges().cardinality()) {
                 return AdminResult.refuse("the ring has changed meanwhile; repeat the command");
+            }
+            long partialCount = losses.stream().filter(RangeLoss::isPartial).count();
+            if (partialCount > 0 && finished.acceptedLoss != AcceptedLoss.ANY_ROWS) {
+                return AdminResult.refuse(
+                        "the survivors of " + partialCount + " ranges were copying them, and lack rows of any age."
+                                + " Nothing was changed; restore a backup, or add --accept-partial-copies");
             }
             rules.forceRanges(editor, losses);
         }

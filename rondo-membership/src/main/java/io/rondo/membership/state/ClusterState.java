@@ -7,6 +7,8 @@ import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Topology;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +88,20 @@ public record ClusterState(
 
     public Node getNode(int nodeId) {
         return requireNonNull(findNode(nodeId), () -> "node " + nodeId + " is not in epoch " + getEpoch());
+    }
+
+    /**
+     * The ranges that {@code node} is to replicate and does not yet. Until its join is planned, they are estimated as those of
+     * the nodes of its zone that are being removed.
+     */
+    public IntStream findMissingRanges(Node node) {
+        IntPredicate isPredecessor = nodeId -> node.state() == NodeState.PENDING
+                && getNode(nodeId).state() == NodeState.REMOVING
+                && getNode(nodeId).getZone().equals(node.getZone());
+        return IntStream.range(0, topology.ranges().getCount())
+                .filter(range -> !topology.getPlacement(range).source().contains(node.id()))
+                .filter(range -> plan.goals().get(range).contains(node.id())
+                        || getReplicas(range).stream().anyMatch(isPredecessor));
     }
 
     /** The replicas that serve {@code range}: the source set of a move until its joint phase has ended. */

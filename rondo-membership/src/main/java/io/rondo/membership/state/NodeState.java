@@ -14,8 +14,13 @@ public enum NodeState {
     /** Its join was cancelled, and it is returning the ranges that it had received. */
     CANCELLED;
 
+    /** Whether the node has yet to receive some of its ranges. */
+    public boolean isJoining() {
+        return this == PENDING || this == JOINING;
+    }
+
     /** Whether the node is to own ranges once all moves have finished. */
     public boolean isOwner() {
-        return this == PENDING || this == JOINING || this == ACTIVE;
+        return isJoining() || this == ACTIVE;
     }
 }

@@ -33,7 +33,7 @@ final class FakeEngines {
         topology = newTopology;
     }
 
-    List<RangeStatus> getStatuses(boolean isStalled) {
+    List<RangeStatus> getStatuses(boolean isStalled, boolean hasPartialCopies) {
         long nowMicros = cluster.events.getNowMicros();
         for (int range = 0; range < topology.ranges().getCount(); range++) {
             Placement placement = topology.getPlacement(range);
@@ -49,6 +49,9 @@ final class FakeEngines {
                 steps.put(range, new Step(placement, nowMicros + cluster.random.nextLong(MAX_STEP_MICROS)));
             } else if (step.finishMicros <= nowMicros && !isStalled) {
                 statuses.put(range, new RangeStatus(range, true, true, placement.epoch(), nowMicros, 0));
+            }
+            if (hasPartialCopies) {
+                statuses.put(range, new RangeStatus(range, false, false, 0, 0, 0));
             }
             cluster.checker.recordStatus(nodeId, topology.epoch(), statuses.get(range));
         }

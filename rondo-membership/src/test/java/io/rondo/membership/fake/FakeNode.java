@@ -29,6 +29,9 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     /** Whether copies and drains make no progress. */
     public boolean isStalled;
 
+    /** Whether every range reports an unfinished copy. */
+    public boolean hasPartialCopies;
+
     public boolean isRemoved;
     /** Keeps the node running after its removal. */
     public boolean isDraining;
@@ -63,7 +66,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
                 (address, message) -> cluster.send(this, address, message),
                 this,
                 cluster.database.connect(() -> !cluster.isolatedNodes.contains(this)),
-                callback -> callback.accept(engines.getStatuses(isStalled)),
+                callback -> callback.accept(engines.getStatuses(isStalled, hasPartialCopies)),
                 this);
         process[0] = new Membership(
                 host,

@@ -148,7 +148,7 @@ public final class AdminApi {
                                 : getNode(state, name).id())
                 .toArray());
         CompletableFuture<LossReport> report = new CompletableFuture<>();
-        membershipExecutor.execute(() -> membership.recoverRanges(lostIds, request.isLossAccepted(), report::complete));
+        membershipExecutor.execute(() -> membership.recoverRanges(lostIds, request.toAcceptedLoss(), report::complete));
         return HttpAnswer.ofJson(
                 HttpResponseStatus.OK,
                 report.completeOnTimeout(

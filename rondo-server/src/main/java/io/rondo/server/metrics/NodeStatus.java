@@ -4,8 +4,8 @@ package io.rondo.server.metrics;
  * The body of {@code /health}.
  *
  * @param nodeId 0 until the node is a member
- * @param isHealthy whether the node serves clients and has finished the restart handshake of all its ranges
- * @param laggingRangeCount the ranges that the node holds but cannot yet serve from its own rows
+ * @param isHealthy whether the node serves clients, has received all its ranges, and has finished their restart handshake
+ * @param laggingRangeCount the ranges that the node is still to receive, or cannot yet serve from its own rows
  * @param streamedBytes the rows that the node has copied from peers since it started
  * @param replicaDifferenceCount how often the scrub has found that a peer holds other rows
  */
