@@ -12,6 +12,7 @@ versions are measured against it.
 - [The client pipeline](client-pipeline.md)
 - [The garbage collector](collector.md)
 - [Admission of conflicting transactions](contention.md)
+- [Removing a damaged block from RocksDB](damaged-table-files.md)
 - [Event loops and the peer transport](event-loops.md)
 - [Fixed ranges instead of per-node random tokens](fixed-ranges.md)
 - [Gossip, registers and the cluster clock](gossip-and-clock.md)

@@ -143,7 +143,9 @@ public final class Storage implements Closeable {
                 THREAD_IDLE_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                createThreadBuilder().name(namePrefix, 0).factory());
+                createThreadBuilder().name(namePrefix, 0).factory(),
+                // RocksDB's threads may submit tasks until it is closed, which follows the pools.
+                new ThreadPoolExecutor.DiscardPolicy());
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }

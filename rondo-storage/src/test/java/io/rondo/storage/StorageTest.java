@@ -221,41 +221,23 @@ class StorageTest implements StorageHost {
     }
 
     @Test
-    void anyMissingRowFileIsCorruption() throws Exception {
+    void anyMissingRowFileCostsTheRowsButNotTheJournal() throws Exception {
         createStorage("original", 10);
         for (String namePart : List.of("CURRENT", "MANIFEST", ".sst")) {
-            copySubdirectory("original", "copy", "journal");
-            copySubdirectory("original", "copy", "rows");
-            for (Path file : listFiles("copy", "rows")) {
+            copySubdirectory("original", namePart, "journal");
+            copySubdirectory("original", namePart, "rows");
+            for (Path file : listFiles(namePart, "rows")) {
                 if (file.getFileName().toString().contains(namePart)) {
                     Files.delete(file);
                 }
             }
-            assertThatThrownBy(() -> openStorage("copy")).as(namePart).isInstanceOf(CorruptStorageException.class);
-        }
-    }
-
-    @Test
-    void damagedTableFileIsFatalAndGivesNoAnswer() throws Exception {
-        createStorage("node", 1000);
-        for (Path file : listFiles("node", "rows")) {
-            if (file.toString().endsWith(".sst")) {
-                byte[] bytes = Files.readAllBytes(file);
-                bytes[100] ^= 1;
-                Files.write(file, bytes);
+            try (Storage storage = openStorage(namePart)) {
+                replayJournals(storage);
+                assertThat(storage.getRecoveredOffset()).isGreaterThan(10L * VALUE_BYTES);
+                assertThat(storage.getRowStore(0).getDamage().intersectsToken(4))
+                        .as(namePart)
+                        .isTrue();
             }
-        }
-        try (Storage storage = openStorage("node")) {
-            storage.getRowStore(0).read(List.of(Span.ofKey(Keys.getTokenStart(0))), pages -> {
-                throw new AssertionError("unexpected answer " + pages);
-            });
-            while (failures.isEmpty()) {
-                Runnable task = tasks.poll(10, TimeUnit.MILLISECONDS);
-                if (task != null) {
-                    task.run();
-                }
-            }
-            assertThat(failures).singleElement().isInstanceOf(CorruptStorageException.class);
         }
     }
 

@@ -42,7 +42,7 @@ public interface RowStore {
 
     RowFile createFile();
 
-    /** During a replay, throws if the store has lost the file whose ingestion gave {@code version}. */
+    /** During a replay, marks all keys as damaged if the store has lost the file whose ingestion gave {@code version}. */
     void requireVersion(long version);
 
     /** Whether unwritten data is over its memory limit. The engine then refuses new writes and pauses catch-up. */

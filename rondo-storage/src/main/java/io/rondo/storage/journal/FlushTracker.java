@@ -13,9 +13,9 @@ public interface FlushTracker {
     /** Starts a flush without waiting for it. Called while unflushed writes retain too many released segments. */
     void requestFlush() throws IOException;
 
-    /**
-     * A count that never decreases, not even in a crash. The journal stores it when it deletes records, and refuses to
-     * open with a row store that reports less. A store that cannot be rolled back may return a constant.
-     */
+    /** A count that never decreases, not even in a crash. A store that cannot be rolled back may return a constant. */
     long getFlushedWriteCount() throws IOException;
+
+    /** Gets, at opening, the count with which the journal last deleted records. A store that has less has lost its rows. */
+    default void requireFlushedWriteCount(long writeCount) throws IOException {}
 }

@@ -74,7 +74,7 @@ public final class SharedJournal implements Closeable {
      *
      * @param random the source of salts, which clients must not be able to predict
      * @param scanExecutor verifies segments, in parallel if it can
-     * @throws CorruptStorageException if synced records, or flushed rows whose records are deleted, are lost
+     * @throws CorruptStorageException if synced records are lost
      */
     public static SharedJournal open(
             JournalDirectory directory,
@@ -85,11 +85,7 @@ public final class SharedJournal implements Closeable {
             Executor scanExecutor)
             throws IOException {
         Manifest manifest = Recovery.loadManifest(directory, options.loopCount());
-        long flushedWriteCount = flushTracker.getFlushedWriteCount();
-        if (flushedWriteCount < manifest.flushedWriteCount()) {
-            throw new CorruptStorageException("the row store holds %d writes, but had flushed %d"
-                    .formatted(flushedWriteCount, manifest.flushedWriteCount()));
-        }
+        flushTracker.requireFlushedWriteCount(manifest.flushedWriteCount());
         SegmentList segments = new SegmentList(directory, options, random);
         long[] endPositions;
         try {

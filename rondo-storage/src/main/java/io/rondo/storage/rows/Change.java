@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The writes of one {@code RowStore.write} call.
  *
  * @param sequence counts the changes of a loop, across restarts
+ * @param repairs the writes that deleted damaged keys
  * @param file a finished {@link SortedFile} that the database ingests
  * @param sizeBytes an estimate of the heap memory that the change retains
  */
@@ -16,16 +17,17 @@ record Change(
         long sequence,
         long journalPosition,
         List<Write> writes,
+        List<Write.DeleteInterval> repairs,
         @Nullable Path file,
         long sizeBytes) {
     /** The size of the objects around each key and value. */
     private static final int WRITE_OVERHEAD_BYTES = 192;
 
-    static Change of(long sequence, long journalPosition, List<Write> writes) {
+    static Change of(long sequence, long journalPosition, List<Write> writes, List<Write.DeleteInterval> repairs) {
         long sizeBytes = 0;
         for (Write write : writes) {
             sizeBytes += WRITE_OVERHEAD_BYTES + write.key().length + write.getValueBytes();
         }
-        return new Change(sequence, journalPosition, List.copyOf(writes), null, sizeBytes);
+        return new Change(sequence, journalPosition, List.copyOf(writes), repairs, null, sizeBytes);
     }
 }

@@ -2,11 +2,18 @@ package io.rondo.storage.rows;
 
 import io.rondo.protocol.row.Keys;
 import java.util.List;
+import java.util.Properties;
+import java.util.function.Consumer;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.Status;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
 /** The configuration of RocksDB. journal/row-store.md has the measurements behind it. */
@@ -21,10 +28,24 @@ final class DatabaseOptions implements AutoCloseable {
     private static final int MAX_DELETIONS_IN_WINDOW = 4096;
 
     private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
-    private final Options options = new Options();
+    private final Options options = createBaseOptions();
+    private final AbstractEventListener listener;
 
-    DatabaseOptions(RowStoreOptions storeOptions, boolean isNew) {
-        options.setCreateIfMissing(isNew)
+    /** {@code errorListener} runs on RocksDB's threads, and must not block. */
+    DatabaseOptions(RowStoreOptions storeOptions, Consumer<Status> errorListener) {
+        listener = new AbstractEventListener(AbstractEventListener.EnabledEventCallback.ON_BACKGROUND_ERROR) {
+            @Override
+            public void onBackgroundError(BackgroundErrorReason reason, Status status) {
+                errorListener.accept(status);
+            }
+        };
+        options.setCreateIfMissing(true)
+                // Checksums are still verified, but a damaged file neither prevents opening nor stops all writes.
+                .setParanoidChecks(false)
+                .setListeners(List.of(listener))
+                // A write that waited for a compaction would block the removal of the damage that fails it.
+                .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
+                .setHardPendingCompactionBytesLimit(0)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAvoidFlushDuringShutdown(true)
                 .setAllowFAllocate(false)
@@ -56,6 +77,16 @@ final class DatabaseOptions implements AutoCloseable {
                         DELETION_WINDOW_KEYS, MAX_DELETIONS_IN_WINDOW, 0)));
     }
 
+    /** A file with an erased block has fewer records than it states. That option has no setter. */
+    private static Options createBaseOptions() {
+        Properties properties = new Properties();
+        properties.setProperty("compaction_verify_record_count", "false");
+        try (DBOptions databaseOptions = DBOptions.getDBOptionsFromProps(properties);
+                ColumnFamilyOptions familyOptions = new ColumnFamilyOptions()) {
+            return new Options(databaseOptions, familyOptions);
+        }
+    }
+
     Options getOptions() {
         return options;
     }
@@ -63,6 +94,7 @@ final class DatabaseOptions implements AutoCloseable {
     @Override
     public void close() {
         options.close();
+        listener.close();
         filter.close();
     }
 }

@@ -9,6 +9,7 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * every read that began before then has finished.
  */
 public final class LoopRowStore implements RowStore {
+    private final RowDatabase database;
     private final RowStoreHost host;
     private final int loopIndex;
     private final long maxBacklogBytes;
@@ -37,6 +39,7 @@ public final class LoopRowStore implements RowStore {
     private long lastPosition;
 
     LoopRowStore(RowStoreOptions options, RowDatabase database, RowStoreHost host, int loopIndex, Watermark watermark) {
+        this.database = database;
         this.host = host;
         this.loopIndex = loopIndex;
         maxBacklogBytes = options.maxBacklogBytes();
@@ -66,7 +69,8 @@ public final class LoopRowStore implements RowStore {
         if (writes.isEmpty() || (isReplaying && journalPosition < recoveredPosition)) {
             return;
         }
-        Change change = Change.of(++lastSequence, journalPosition, writes);
+        Change change =
+                Change.of(++lastSequence, journalPosition, writes, isReplaying ? List.of() : markRepaired(writes));
         overlay.add(change);
         cache.apply(change.writes());
         changes.add(change);
@@ -76,6 +80,22 @@ public final class LoopRowStore implements RowStore {
         if (isReplaying && isBacklogged()) {
             limitReplayBacklog();
         }
+    }
+
+    /** A replayed deletion repairs nothing, because the files that were ingested after it may be lost. */
+    private List<Write.DeleteInterval> markRepaired(List<Write> writes) {
+        if (getDamage().isEmpty()) {
+            return List.of();
+        }
+        List<Write.DeleteInterval> repairs = new ArrayList<>();
+        for (Write write : writes) {
+            if (write instanceof Write.DeleteInterval deletion
+                    && getDamage().intersects(deletion.key(), deletion.end())) {
+                database.markRepaired(deletion);
+                repairs.add(deletion);
+            }
+        }
+        return repairs;
     }
 
     /** A replaying loop runs no tasks and cannot refuse writes, but it serves nobody either, so it may wait. */
@@ -94,7 +114,7 @@ public final class LoopRowStore implements RowStore {
 
     @Override
     public KeyIntervals getDamage() {
-        return KeyIntervals.EMPTY;
+        return database.getDamage();
     }
 
     @Override
@@ -114,7 +134,7 @@ public final class LoopRowStore implements RowStore {
 
     private long addEmptyChange(long journalPosition, @Nullable Path file) {
         lastPosition = journalPosition;
-        Change change = new Change(++lastSequence, lastPosition, List.of(), file, 0);
+        Change change = new Change(++lastSequence, lastPosition, List.of(), List.of(), file, 0);
         changes.add(change);
         queue.add(change);
         host.requestBatch();

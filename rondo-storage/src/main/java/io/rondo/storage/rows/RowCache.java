@@ -117,16 +117,12 @@ final class RowCache implements AutoCloseable {
                 || (span.end() == null && page.rows().isEmpty())) {
             return;
         }
-        byte[] start = span.start();
-        byte[] end = SpanRead.getEnd(span);
-        if (page.isTruncated()) {
-            byte[] boundary =
-                    SpanRead.getBoundaryAfter(span, page.rows().getLast().key());
-            start = span.isReversed() ? boundary : start;
-            end = span.isReversed() ? end : boundary;
-        }
+        Span covered = SpanRead.getCoveredSpan(span, page);
         cached.load(span.getFirstToken());
-        cached.replaceInterval(start, end, span.isReversed() ? page.rows().reversed() : page.rows());
+        cached.replaceInterval(
+                covered.start(),
+                SpanRead.getEnd(covered),
+                span.isReversed() ? page.rows().reversed() : page.rows());
     }
 
     /**

@@ -1,21 +1,18 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
-import io.rondo.storage.CorruptStorageException;
-import io.rondo.storage.DurableFiles;
+import io.rondo.protocol.row.Write;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
@@ -37,114 +34,53 @@ import org.rocksdb.WriteOptions;
  * of the batches. Thread-safe.
  */
 final class RowDatabase implements AutoCloseable {
-    private static final byte[] FORMAT_VERSION = {1};
-    private static final int FORMAT_VERSION_INDEX = -1;
-    private static final byte[] FORMAT_VERSION_KEY = createMetadataKey(FORMAT_VERSION_INDEX);
+    private static final Duration FLUSH_RETRY_DELAY = Duration.ofMillis(10);
 
-    private final DatabaseOptions options;
-    private final RocksDB database;
-    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final DatabaseDirectory directory;
+    private final GuardedDatabase guarded;
     private final ReadOptions readOptions = new ReadOptions();
     private final ReadOptions flushedReadOptions = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
 
     private final EnvOptions fileOptions = new EnvOptions().setBytesPerSync(1 << 20);
-    private final Path importDirectory;
-    private final AtomicLong importCount = new AtomicLong();
-    private final long recoveredVersion;
+    private final long recoveredFileNumber;
     private volatile long ingestedVersion;
 
-    private RowDatabase(DatabaseOptions options, RocksDB database, Path importDirectory) throws RocksDBException {
-        this.recoveredVersion = findHighestFileNumber(database);
-        this.importDirectory = importDirectory;
-        this.options = options;
-        this.database = database;
+    /** Opens the database. Unless {@code isNew} is set, a missing database means that all rows are lost. */
+    RowDatabase(RowStoreOptions options, RowStoreHost host, boolean isNew) throws IOException {
+        directory = new DatabaseDirectory(options.directory());
+        guarded = GuardedDatabase.open(directory, options, host, isNew);
+        recoveredFileNumber = guarded.execute(RowDatabase::findHighestFileNumber);
     }
 
-    /** Opens the database. Unless {@code isNew} is set, a missing database is corruption. */
-    static RowDatabase open(RowStoreOptions storeOptions, boolean isNew) throws IOException {
-        if (!isNew && !hasManifest(storeOptions.directory())) {
-            throw new CorruptStorageException("the row store in " + storeOptions.directory() + " is missing");
-        }
-        DatabaseOptions options = new DatabaseOptions(storeOptions, isNew);
-        RowDatabase database;
-        try {
-            database = new RowDatabase(
-                    options,
-                    RocksDB.open(options.getOptions(), storeOptions.directory().toString()),
-                    storeOptions.directory().resolve("import"));
-        } catch (RocksDBException e) {
-            options.close();
-            throw translateException(e);
-        }
-        try {
-            database.checkFormatVersion();
-            database.deleteImports();
-            return database;
-        } catch (IOException e) {
-            database.close();
-            throw e;
-        }
+    StoreMetadata getMetadata() {
+        return guarded.getMetadata();
     }
 
-    /** RocksDB reports a missing manifest as an ordinary I/O error. Its file {@code CURRENT} names the manifest. */
-    private static boolean hasManifest(Path directory) throws IOException {
-        Path pointer = directory.resolve("CURRENT");
-        if (!DurableFiles.exists(pointer)) {
-            return false;
-        }
-        String manifestName =
-                Files.readString(pointer, StandardCharsets.ISO_8859_1).strip();
-        return manifestName.matches("MANIFEST-\\d+") && DurableFiles.exists(directory.resolve(manifestName));
+    KeyIntervals getDamage() {
+        return guarded.getDamage();
     }
 
-    private void checkFormatVersion() throws IOException {
-        try {
-            byte[] version = database.get(FORMAT_VERSION_KEY);
-            if (version == null) {
-                database.put(writeOptions, FORMAT_VERSION_KEY, FORMAT_VERSION);
-            } else if (!Arrays.equals(version, FORMAT_VERSION)) {
-                throw new IOException("the row store has format version %s; supported version: %s"
-                        .formatted(Arrays.toString(version), Arrays.toString(FORMAT_VERSION)));
-            }
-        } catch (RocksDBException e) {
-            throw translateException(e);
-        }
+    void markRepaired(Write.DeleteInterval deletion) {
+        guarded.markRepaired(deletion);
     }
 
-    /** Deletes the files of the copies that the last process left unfinished. */
-    private void deleteImports() throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(Files.createDirectories(importDirectory))) {
-            for (Path file : files) {
-                Files.delete(file);
-            }
-        }
-    }
-
-    /** A key above the end of the highest token, where no span reaches. */
-    private static byte[] createMetadataKey(int index) {
-        byte[] prefix = Keys.getTokenEnd(Long.MAX_VALUE);
-        return ByteBuffer.allocate(prefix.length + Integer.BYTES)
-                .put(prefix)
-                .putInt(index)
-                .array();
-    }
-
-    static byte[] getWatermarkKey(int loopIndex) {
-        return createMetadataKey(loopIndex);
+    void declareRollback(long lostCount) throws IOException {
+        guarded.declareRollback(lostCount);
     }
 
     /** The last change of {@code loopIndex} that would survive a crash. */
     Watermark readFlushedWatermark(int loopIndex) throws IOException {
-        try {
-            return Watermark.decode(database.get(flushedReadOptions, getWatermarkKey(loopIndex)));
-        } catch (RocksDBException e) {
-            throw translateException(e);
-        }
+        return guarded.execute(
+                database -> Watermark.decode(database.get(flushedReadOptions, StoreMetadata.createKey(loopIndex))));
     }
 
     /** Reads a span that is a single key without touching a file, or returns null if that is impossible. */
     @Nullable
     Page readKeyFromMemory(Span span) {
+        return guarded.tryExecute(database -> readKeyFromMemory(database, span));
+    }
+
+    private @Nullable Page readKeyFromMemory(RocksDB database, Span span) {
         Holder<byte[]> holder = new Holder<>();
         if (!database.keyMayExist(readOptions, span.start(), holder)) {
             return Page.EMPTY;
@@ -155,60 +91,70 @@ final class RowDatabase implements AutoCloseable {
     }
 
     Page readPage(Span span) throws IOException {
-        byte[] end = span.end();
-        try {
+        return guarded.execute(database -> {
+            byte[] end = span.end();
             if (end == null) {
                 return PageBuilder.createKeyPage(span, database.get(readOptions, span.start()));
             }
-            try (Cursor cursor = new Cursor(span.start(), end, 0)) {
+            try (Cursor cursor = new Cursor(database, span.start(), end, 0)) {
                 return cursor.readPage(span);
             }
-        } catch (RocksDBException e) {
-            throw translateException(e);
-        }
+        });
     }
 
     /** The keys of an interval, or null if it has more than {@code maxKeys} rows, or a run of as many tombstones. */
     @Nullable
     List<byte[]> listKeys(byte[] start, byte[] end, int maxKeys) throws IOException {
-        try (Cursor cursor = new Cursor(start, end, maxKeys)) {
-            return cursor.listKeys(maxKeys);
-        } catch (RocksDBException e) {
-            if (hasCode(e, Status.Code.Incomplete)) {
-                return null;
+        return guarded.<@Nullable List<byte[]>>execute(database -> {
+            try (Cursor cursor = new Cursor(database, start, end, maxKeys)) {
+                return cursor.listKeys(maxKeys);
+            } catch (RocksDBException e) {
+                if (GuardedDatabase.hasCode(e, Status.Code.Incomplete)) {
+                    return null;
+                }
+                throw e;
             }
-            throw translateException(e);
+        });
+    }
+
+    /** Applies the batch of {@code encoder} and the updated metadata atomically. */
+    void write(BatchEncoder encoder, UnaryOperator<StoreMetadata> update) throws IOException {
+        guarded.commit(update, (database, metadata) -> writeBatch(database, encoder, metadata));
+    }
+
+    private static void writeBatch(RocksDB database, BatchEncoder encoder, StoreMetadata metadata)
+            throws RocksDBException {
+        metadata.toRows().forEach(row -> encoder.put(row.key(), row.value()));
+        try (WriteBatch batch = encoder.build();
+                WriteOptions writeOptions = new WriteOptions()) {
+            database.write(writeOptions.setDisableWAL(true), batch);
         }
     }
 
-    /** Applies a batch atomically. Blocks while compaction is too far behind. */
-    void write(WriteBatch batch) throws IOException {
-        try {
-            database.write(writeOptions, batch);
-        } catch (RocksDBException e) {
-            throw translateException(e);
-        }
+    static void writeMetadata(RocksDB database, StoreMetadata metadata) throws RocksDBException {
+        writeBatch(database, new BatchEncoder(), metadata);
+        flush(database, true);
     }
 
     Path createImportPath() {
-        return importDirectory.resolve(importCount.incrementAndGet() + ".sst");
+        return directory.createImportPath();
     }
 
     SstFileWriter createFileWriter() {
-        return new SstFileWriter(fileOptions, options.getOptions());
+        return new SstFileWriter(fileOptions, guarded.getOptions().getOptions());
     }
 
     /** Moves finished files into the database, durably. It first flushes a memtable that has keys within their bounds. */
     void ingestFiles(List<Path> files) throws IOException {
-        try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
-            long version = findHighestFileNumber(database) + 1;
-            database.ingestExternalFile(
-                    files.stream().map(Path::toString).toList(),
-                    ingestOptions.setMoveFiles(true).setSnapshotConsistency(false));
-            ingestedVersion = version;
-        } catch (RocksDBException e) {
-            throw translateException(e);
-        }
+        ingestedVersion = guarded.execute(database -> {
+            try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
+                long fileNumber = findHighestFileNumber(database) + 1;
+                database.ingestExternalFile(
+                        files.stream().map(Path::toString).toList(),
+                        ingestOptions.setMoveFiles(true).setSnapshotConsistency(false));
+                return getMetadata().addGeneration(fileNumber);
+            }
+        });
     }
 
     /**
@@ -221,7 +167,7 @@ final class RowDatabase implements AutoCloseable {
 
     /** The highest file number at the time of opening. RocksDB itself accepts a manifest that has lost its end. */
     long getRecoveredVersion() {
-        return recoveredVersion;
+        return getMetadata().addGeneration(recoveredFileNumber);
     }
 
     /** Names have the form {@code /000123.sst}. */
@@ -248,44 +194,42 @@ final class RowDatabase implements AutoCloseable {
     }
 
     void flush(boolean isBlocking) throws IOException {
-        try (FlushOptions flushOptions = new FlushOptions()) {
-            database.flush(flushOptions.setWaitForFlush(isBlocking).setAllowWriteStall(true));
-        } catch (RocksDBException e) {
-            throw translateException(e);
+        guarded.execute(database -> {
+            flush(database, isBlocking);
+            return true;
+        });
+    }
+
+    /** RocksDB refuses a flush while all its memtables wait for earlier ones. */
+    private static void flush(RocksDB database, boolean isBlocking) throws RocksDBException {
+        while (true) {
+            try (FlushOptions flushOptions = new FlushOptions()) {
+                database.flush(flushOptions.setWaitForFlush(isBlocking).setAllowWriteStall(true));
+                return;
+            } catch (RocksDBException e) {
+                if (!GuardedDatabase.hasCode(e, Status.Code.TryAgain)) {
+                    throw e;
+                }
+                LockSupport.parkNanos(FLUSH_RETRY_DELAY.toNanos());
+            }
         }
     }
 
     long getProperty(String name) throws IOException {
-        try {
-            return database.getLongProperty(name);
-        } catch (RocksDBException e) {
-            throw translateException(e);
-        }
-    }
-
-    private static boolean hasCode(RocksDBException exception, Status.Code code) {
-        return exception.getStatus() != null && exception.getStatus().getCode() == code;
-    }
-
-    static IOException translateException(RocksDBException exception) {
-        return hasCode(exception, Status.Code.Corruption)
-                ? new CorruptStorageException("the row store is damaged: " + exception.getMessage(), exception)
-                : new IOException("the row store failed: " + exception.getMessage(), exception);
+        return guarded.execute(database -> database.getLongProperty(name));
     }
 
     /** Closes the database without flushing it. No other call may be in progress. */
     @Override
     public void close() {
-        database.close();
+        guarded.close();
         flushedReadOptions.close();
         readOptions.close();
-        writeOptions.close();
         fileOptions.close();
-        options.close();
     }
 
     /** An iterator over one interval, with the native objects that must outlive it. */
-    private final class Cursor implements AutoCloseable {
+    private static final class Cursor implements AutoCloseable {
         private final byte[] start;
         private final byte[] end;
         private final Slice lowerBound;
@@ -294,7 +238,7 @@ final class RowDatabase implements AutoCloseable {
         private final RocksIterator iterator;
 
         /** A {@code maxSkippedKeys} of 0 means no limit. */
-        Cursor(byte[] start, byte[] end, int maxSkippedKeys) {
+        Cursor(RocksDB database, byte[] start, byte[] end, int maxSkippedKeys) {
             this.start = start;
             this.end = end;
             lowerBound = new Slice(start);

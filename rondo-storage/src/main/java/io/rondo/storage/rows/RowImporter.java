@@ -1,6 +1,5 @@
 package io.rondo.storage.rows;
 
-import io.rondo.storage.CorruptStorageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -15,11 +14,6 @@ final class RowImporter {
     @FunctionalInterface
     interface ChangeSink {
         long addChange(long journalPosition, @Nullable Path file);
-    }
-
-    @FunctionalInterface
-    interface BlockingTask {
-        void run() throws IOException, RocksDBException;
     }
 
     private record Waiter(long sequence, Runnable task) {}
@@ -60,9 +54,11 @@ final class RowImporter {
 
     void requireVersion(long version) {
         if (database.getRecoveredVersion() < version) {
-            throw new UncheckedIOException(
-                    new CorruptStorageException("the row store ends at file %d, but had ingested file %d or a later one"
-                            .formatted(database.getRecoveredVersion(), version)));
+            try {
+                database.declareRollback(version);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
     }
 
@@ -80,7 +76,7 @@ final class RowImporter {
                 task.run();
                 host.executeOnLoop(loopIndex, continuation);
             } catch (RocksDBException e) {
-                host.onFailure(RowDatabase.translateException(e));
+                host.onFailure(GuardedDatabase.translateException(e));
             } catch (IOException e) {
                 host.onFailure(e);
             }

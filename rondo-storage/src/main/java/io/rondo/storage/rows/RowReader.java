@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,12 +114,22 @@ final class RowReader {
             spanReads.add(page == null && spanRead != null ? spanRead : createSpanRead(span, page));
         }
         if (spanReads == null) {
-            callback.accept(pages);
+            callback.accept(needsDamagedKey(spans::get, pages) ? null : pages);
         } else if (isFirstAttempt && shouldPrefetch(spans)) {
             prefetchToken(spans, maxBytes, callback, writtenSequence);
         } else {
             startRead(new PendingRead(spanReads, maxBytes, callback, writtenSequence));
         }
+    }
+
+    private boolean needsDamagedKey(IntFunction<Span> getSpan, List<Page> pages) {
+        KeyIntervals damage = database.getDamage();
+        for (int index = 0; !damage.isEmpty() && index < pages.size(); index++) {
+            if (damage.intersects(SpanRead.getCoveredSpan(getSpan.apply(index), pages.get(index)))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean shouldPrefetch(List<Span> spans) {
@@ -232,7 +244,7 @@ final class RowReader {
         while (!pendingReads.isEmpty() && pendingReads.getFirst().isFinished) {
             pendingReads.removeFirst();
         }
-        read.callback.accept(pages);
+        read.callback.accept(needsDamagedKey(index -> read.spanReads.get(index).getSpan(), pages) ? null : pages);
     }
 
     /** Collects the reads of one iteration of the event loop. A scan of many tokens is slow, and goes alone. */

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.rocksdb.WriteBatch;
 
 /** The rows of a node. It has no threads of its own; one thread at a time calls {@link #writeBatch}. */
 public final class SharedRowStore implements FlushTracker, AutoCloseable {
@@ -33,9 +32,9 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
         maxBatchBytesPerLoop = Math.min(MAX_BATCH_BYTES_PER_LOOP, options.maxBacklogBytes() / 4 + 1);
     }
 
-    /** Opens the store. Unless {@code isNew} is set, a missing database is corruption. */
+    /** Opens the store. Unless {@code isNew} is set, a missing database means that all rows are lost. */
     public static SharedRowStore open(RowStoreOptions options, RowStoreHost host, boolean isNew) throws IOException {
-        RowDatabase database = RowDatabase.open(options, isNew);
+        RowDatabase database = new RowDatabase(options, host, isNew);
         List<LoopRowStore> loops = new ArrayList<>();
         try {
             for (int loopIndex = 0; loopIndex < options.loopCount(); loopIndex++) {
@@ -78,10 +77,7 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
         try {
             ingestFiles(changesByLoop);
             encodeRows(batch);
-            encodeWatermarks(changesByLoop);
-            try (WriteBatch writeBatch = encoder.build()) {
-                database.write(writeBatch);
-            }
+            database.write(encoder, metadata -> addChanges(metadata, changesByLoop));
         } catch (IOException e) {
             hasFailed = true;
             loops.forEach(loop -> loop.getQueue().markFailed());
@@ -149,14 +145,21 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
         }
     }
 
-    private void encodeWatermarks(List<List<Change>> changesByLoop) {
-        for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
-            if (!changesByLoop.get(loopIndex).isEmpty()) {
-                Change change = changesByLoop.get(loopIndex).getLast();
-                Watermark watermark = new Watermark(change.sequence(), change.journalPosition());
-                encoder.put(RowDatabase.getWatermarkKey(loopIndex), watermark.encode());
+    private static StoreMetadata addChanges(StoreMetadata metadata, List<List<Change>> changesByLoop) {
+        StoreMetadata result = metadata;
+        for (int loopIndex = 0; loopIndex < changesByLoop.size(); loopIndex++) {
+            List<Change> changes = changesByLoop.get(loopIndex);
+            if (!changes.isEmpty()) {
+                result = result.withChanges(
+                        loopIndex,
+                        new Watermark(
+                                changes.getLast().sequence(), changes.getLast().journalPosition()),
+                        changes.stream()
+                                .flatMap(change -> change.repairs().stream())
+                                .toList());
             }
         }
+        return result;
     }
 
     @Override
@@ -182,7 +185,14 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
         for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
             writeCount += database.readFlushedWatermark(loopIndex).sequence();
         }
-        return writeCount;
+        return database.getMetadata().addGeneration(writeCount);
+    }
+
+    @Override
+    public void requireFlushedWriteCount(long writeCount) throws IOException {
+        if (getFlushedWriteCount() < writeCount) {
+            database.declareRollback(writeCount);
+        }
     }
 
     public long getDiskBytes() throws IOException {

@@ -37,6 +37,15 @@ final class SpanRead {
         return Keys.ORDER.compare(span.start(), getEnd(span)) >= 0;
     }
 
+    /** The part of {@code span} whose rows {@code page} lists. */
+    static Span getCoveredSpan(Span span, Page page) {
+        if (!page.isTruncated()) {
+            return span;
+        }
+        byte[] boundary = getBoundaryAfter(span, page.rows().getLast().key());
+        return span.isReversed() ? Span.ofInterval(boundary, getEnd(span)) : Span.ofInterval(span.start(), boundary);
+    }
+
     Span getSpan() {
         return span;
     }

@@ -21,6 +21,7 @@ final class JournalFixture implements JournalHost, FlushTracker {
     final List<IOException> failures = new ArrayList<>();
     final long[] unflushedPositions = {Long.MAX_VALUE, Long.MAX_VALUE};
     long flushedWriteCount;
+    long requiredWriteCount;
     int flushRequestCount;
     SharedJournal journal;
 
@@ -104,6 +105,11 @@ final class JournalFixture implements JournalHost, FlushTracker {
     @Override
     public void requestFlush() {
         flushRequestCount++;
+    }
+
+    @Override
+    public void requireFlushedWriteCount(long writeCount) {
+        requiredWriteCount = writeCount;
     }
 
     @Override

@@ -117,14 +117,12 @@ class JournalRecoveryTest {
     }
 
     @Test
-    void rolledBackRowStoreIsReported() throws IOException {
+    void rowStoreLearnsTheCountWithWhichRecordsWereDeleted() throws IOException {
         JournalFixture fixture = createSealedJournal();
         fixture.flushedWriteCount = 8;
         fixture.releaseAll(0);
-        fixture.flushedWriteCount = 7;
-        assertThatThrownBy(fixture::reopen)
-                .isInstanceOf(CorruptStorageException.class)
-                .hasMessageContaining("row store");
+        fixture.reopen();
+        assertThat(fixture.requiredWriteCount).isEqualTo(8);
     }
 
     @Test

@@ -1,13 +1,11 @@
 package io.rondo.storage.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
-import io.rondo.storage.CorruptStorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,8 +90,15 @@ class RowImportTest {
         fixture.reopen();
 
         fixture.getLoop().requireVersion(versions.getFirst());
-        assertThatThrownBy(() -> fixture.getLoop().requireVersion(versions.getLast()))
-                .hasCauseInstanceOf(CorruptStorageException.class);
+        assertThat(fixture.getLoop().getDamage().isEmpty()).isTrue();
+        fixture.getLoop().requireVersion(versions.getLast());
+        assertThat(fixture.getLoop().getDamage().intersectsToken(2)).isTrue();
+
+        fixture.getLoop().write(30, List.of(ERASURE));
+        fixture.flushWrites();
+        fixture.crash();
+        fixture.getLoop().requireVersion(versions.getLast());
+        assertThat(fixture.getLoop().getDamage().intersectsToken(2)).isFalse();
     }
 
     @Test

@@ -7,13 +7,15 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import org.rocksdb.RocksDB;
 
 /** A row store of one loop over a real database, with a small cache. The test's thread runs all its tasks. */
 final class RowStoreFixture implements RowStoreHost, AutoCloseable {
-    final List<Runnable> tasks = new ArrayList<>();
+    final List<Runnable> tasks = Collections.synchronizedList(new ArrayList<>());
     long syncedPosition;
     boolean isReplaying;
     SharedRowStore store;
@@ -43,7 +45,7 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
 
     void runTasks() {
         while (!tasks.isEmpty()) {
-            tasks.removeFirst().run();
+            tasks.remove(0).run();
         }
     }
 
@@ -57,11 +59,24 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
         runTasks();
     }
 
+    void flushWrites() throws IOException {
+        drainWrites();
+        store.flush();
+    }
+
     Page readPage(Span span) {
-        List<Page> pages = new ArrayList<>();
-        getLoop().read(List.of(span), pages::addAll);
+        return tryReadPage(span).orElseThrow();
+    }
+
+    /** Empty if the read needs a damaged key. */
+    Optional<Page> tryReadPage(Span span) {
+        List<Optional<Page>> results = new ArrayList<>();
+        getLoop()
+                .read(
+                        List.of(span),
+                        pages -> results.add(Optional.ofNullable(pages).map(List::getFirst)));
         runTasks();
-        return pages.getFirst();
+        return results.getFirst();
     }
 
     /** A form of {@code page} that compares by content. */

@@ -78,6 +78,17 @@ class RowStoreTest {
     }
 
     @Test
+    void flushesInQuickSuccessionDoNotFail() {
+        for (int rowIndex = 0; rowIndex < 100; rowIndex++) {
+            write(new Write.Put(createKey(7, rowIndex), new byte[200]));
+            fixture.drainWrites();
+            fixture.store.reclaimSpace();
+            fixture.store.reclaimSpace();
+        }
+        assertThat(fixture.readPage(createTokenSpan(7, 1000)).rows()).hasSize(100);
+    }
+
+    @Test
     void replaySkipsFlushedWrites() throws IOException {
         insertRows(7, 100);
         fixture.drainWrites();

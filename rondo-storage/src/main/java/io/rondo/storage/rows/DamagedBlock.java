@@ -1,0 +1,152 @@
+package io.rondo.storage.rows;
+
+import io.rondo.protocol.row.Keys;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
+
+/**
+ * A data block of a table file that fails its checksum. RocksDB can neither compact such a file nor delete it from level
+ * 0, so the block is replaced in the file by an empty one. journal/damaged-table-files.md has the alternatives.
+ *
+ * @param start an inclusive lower bound of the block's keys
+ * @param end an exclusive upper bound of them
+ */
+record DamagedBlock(Path file, Mismatch mismatch, byte[] start, byte[] end) {
+    /** The compression type, which the checksum follows. */
+    private static final int TYPE_BYTES = 1;
+
+    /** @param checksumError what must be added to the stored checksum to make it match */
+    record Mismatch(long offset, int length, int checksumError) {
+        /** RocksDB reports these values only in its message. */
+        private static final Pattern MESSAGE = Pattern.compile(
+                "block checksum mismatch: stored.*? = (\\d+), computed = (\\d+), .* offset (\\d+) size (\\d+)");
+
+        /** Throws {@code failure} if it is of another kind. */
+        static Mismatch parse(RocksDBException failure) throws RocksDBException {
+            Matcher matcher = MESSAGE.matcher(String.valueOf(failure.getMessage()));
+            if (!matcher.find()) {
+                throw failure;
+            }
+            return new Mismatch(
+                    Long.parseLong(matcher.group(3)),
+                    Integer.parseInt(matcher.group(4)),
+                    Integer.parseUnsignedInt(matcher.group(2)) - Integer.parseUnsignedInt(matcher.group(1)));
+        }
+    }
+
+    /**
+     * The first damaged data block of a file, or null if there is none.
+     *
+     * @throws RocksDBException if another part of the file is damaged, or a read fails
+     */
+    static @Nullable DamagedBlock findFirst(Path file, SstFileMetaData description, Options options)
+            throws RocksDBException {
+        try (TableReader reader = new TableReader(file, options)) {
+            Mismatch mismatch = reader.scanFrom(description.smallestKey());
+            if (mismatch == null) {
+                return null;
+            }
+            // The block's last token, by bisection: a seek to any later one passes the block by.
+            long lowToken = Keys.getToken(reader.lastKey);
+            long highToken = Keys.getToken(description.largestKey());
+            while (lowToken < highToken) {
+                long token = lowToken + ((highToken - lowToken) >>> 1);
+                if (mismatch.equals(reader.seekTo(Keys.getTokenEnd(token)))) {
+                    lowToken = token + 1;
+                } else {
+                    highToken = token;
+                }
+            }
+            return new DamagedBlock(file, mismatch, reader.lastKey, Keys.getTokenEnd(lowToken));
+        }
+    }
+
+    /** Overwrites the block durably with zeros, which are an uncompressed block without keys, and their checksum. */
+    void erase(Options options) throws IOException, RocksDBException {
+        writeZeros(0);
+        try (TableReader reader = new TableReader(file, options)) {
+            Mismatch zerosMismatch = reader.scanFrom(start);
+            if (zerosMismatch != null && zerosMismatch.offset() == mismatch.offset()) {
+                writeZeros(zerosMismatch.checksumError());
+            }
+        }
+    }
+
+    private void writeZeros(int checksum) throws IOException {
+        int checksumOffset = mismatch.length() + TYPE_BYTES;
+        ByteBuffer block = ByteBuffer.allocate(checksumOffset + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rwd")) {
+            output.seek(mismatch.offset());
+            output.write(block.putInt(checksumOffset, checksum).array());
+        }
+    }
+
+    private static final class TableReader implements AutoCloseable {
+        private final SstFileReader reader;
+        private final ReadOptions readOptions;
+
+        /** The last key that {@link #scanFrom} has read, or its argument. */
+        private byte[] lastKey = StoreMetadata.ROWS_START;
+
+        TableReader(Path file, Options options) throws RocksDBException {
+            reader = new SstFileReader(options);
+            try {
+                reader.open(file.toString());
+            } catch (RocksDBException e) {
+                reader.close();
+                throw e;
+            }
+            readOptions = new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
+        }
+
+        @Nullable
+        Mismatch seekTo(byte[] key) throws RocksDBException {
+            try (SstFileReaderIterator iterator = reader.newIterator(readOptions)) {
+                iterator.seek(key);
+                return findMismatch(iterator);
+            }
+        }
+
+        @Nullable
+        Mismatch scanFrom(byte[] key) throws RocksDBException {
+            lastKey = key;
+            try (SstFileReaderIterator iterator = reader.newIterator(readOptions)) {
+                for (iterator.seek(key); iterator.isValid(); iterator.next()) {
+                    lastKey = iterator.key();
+                }
+                return findMismatch(iterator);
+            }
+        }
+
+        private @Nullable Mismatch findMismatch(SstFileReaderIterator iterator) throws RocksDBException {
+            try {
+                iterator.status();
+                return null;
+            } catch (RocksDBException e) {
+                Mismatch mismatch = Mismatch.parse(e);
+                if (mismatch.offset() >= reader.getTableProperties().getDataSize()) {
+                    throw e;
+                }
+                return mismatch;
+            }
+        }
+
+        @Override
+        public void close() {
+            readOptions.close();
+            reader.close();
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.rondo.storage.rows;
+
+import io.rondo.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.rocksdb.SstFileMetaData;
+
+/** The files of the database. A method that cannot tell whether a file is intact throws. */
+final class DatabaseDirectory {
+    private final Path path;
+    private final Path importDirectory;
+    /** Exists while rows may be gone without a record of their keys. */
+    private final Path invalidMarker;
+
+    private final AtomicLong importCount = new AtomicLong();
+
+    DatabaseDirectory(Path path) {
+        this.path = path;
+        importDirectory = path.resolve("import");
+        invalidMarker = path.resolve("INVALID");
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    /** RocksDB reports a missing manifest as an ordinary I/O error. Its file {@code CURRENT} names the manifest. */
+    boolean hasDatabase() throws IOException {
+        Path pointer = path.resolve("CURRENT");
+        if (DurableFiles.exists(invalidMarker) || !DurableFiles.exists(pointer)) {
+            return false;
+        }
+        String manifestName =
+                Files.readString(pointer, StandardCharsets.ISO_8859_1).strip();
+        return manifestName.matches("MANIFEST-\\d+") && DurableFiles.exists(path.resolve(manifestName));
+    }
+
+    void markInvalid() throws IOException {
+        DurableFiles.write(invalidMarker, new byte[0]);
+    }
+
+    void markValid() throws IOException {
+        Files.delete(invalidMarker);
+        DurableFiles.sync(path);
+    }
+
+    /** Moves the database's files into a new subdirectory, which it returns. */
+    Path quarantineFiles() throws IOException {
+        Path target = Files.createTempDirectory(path, "quarantine-");
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(path, file -> !Files.isDirectory(file) && !file.equals(invalidMarker))) {
+            for (Path file : files) {
+                DurableFiles.move(file, target.resolve(file.getFileName()));
+            }
+        }
+        return target;
+    }
+
+    /** Names have the form {@code /000123.sst}. */
+    Path getTableFile(SstFileMetaData description) {
+        return path.resolve(description.fileName().substring(1));
+    }
+
+    /** Whether a table file exists with its full length. */
+    boolean isComplete(SstFileMetaData description) throws IOException {
+        Path file = getTableFile(description);
+        if (!DurableFiles.exists(file)) {
+            return false;
+        }
+        try (FileChannel channel = FileChannel.open(file)) {
+            return channel.size() == description.size();
+        }
+    }
+
+    Path createImportPath() {
+        return importDirectory.resolve(importCount.incrementAndGet() + ".sst");
+    }
+
+    /** Deletes the files that the last process did not ingest. */
+    void deleteImports() throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(Files.createDirectories(importDirectory))) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+    }
+}

@@ -1,0 +1,348 @@
+package io.rondo.storage.rows;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.row.KeyIntervals;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Write;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A RocksDB database that survives damage to its files. It records durably which keys a damaged block or file may have held,
+ * then removes it, and repeats the operation that found it. Other errors are never taken for damage. Thread-safe.
+ */
+final class GuardedDatabase implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GuardedDatabase.class);
+
+    @FunctionalInterface
+    interface Operation<T extends @Nullable Object> {
+        T execute(RocksDB database) throws RocksDBException;
+    }
+
+    /** Writes metadata, and possibly rows, atomically. */
+    @FunctionalInterface
+    interface Commit {
+        void write(RocksDB database, StoreMetadata metadata) throws RocksDBException;
+    }
+
+    private final DatabaseDirectory directory;
+    private final DatabaseOptions options;
+    private final RowStoreHost host;
+
+    /** Operations share it, and the removal of damage holds it alone. */
+    private final ReadWriteLock lock = new StampedLock().asReadWriteLock();
+
+    private final Object commitLock = new Object();
+
+    /** The damage of {@link #metadata}, without the keys that loops have deleted since. */
+    private final AtomicReference<KeyIntervals> damage = new AtomicReference<>(KeyIntervals.EMPTY);
+
+    private volatile @Nullable RocksDB database;
+    private volatile StoreMetadata metadata;
+    private final AtomicLong removalCount = new AtomicLong();
+
+    private GuardedDatabase(DatabaseDirectory directory, RowStoreOptions storeOptions, RowStoreHost host) {
+        this.directory = directory;
+        this.host = host;
+        metadata = StoreMetadata.createEmpty(storeOptions.loopCount());
+        options = new DatabaseOptions(storeOptions, this::onBackgroundError);
+    }
+
+    /** Opens the database. Unless {@code isNew} is set, a missing database means that all rows are lost. */
+    static GuardedDatabase open(DatabaseDirectory directory, RowStoreOptions options, RowStoreHost host, boolean isNew)
+            throws IOException {
+        GuardedDatabase database = new GuardedDatabase(directory, options, host);
+        try {
+            database.recover(isNew);
+            return database;
+        } catch (IOException e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    private synchronized void recover(boolean isNew) throws IOException {
+        directory.deleteImports();
+        if (!isNew && !directory.hasDatabase()) {
+            replaceDatabase("it is missing or incomplete");
+            return;
+        }
+        try {
+            openDatabase();
+            metadata =
+                    StoreMetadata.readFrom(getDatabase(), metadata.watermarks().size());
+            damage.set(metadata.damage());
+        } catch (RocksDBException e) {
+            if (!hasCode(e, Status.Code.Corruption) && (database == null || findIncompleteFile() == null)) {
+                throw translateException(e);
+            }
+            replaceDatabase(String.valueOf(e.getMessage()));
+        }
+        for (SstFileMetaData file = findIncompleteFile(); file != null; file = findIncompleteFile()) {
+            removeDamage(file);
+        }
+    }
+
+    private void openDatabase() throws RocksDBException {
+        database = RocksDB.open(options.getOptions(), directory.getPath().toString());
+    }
+
+    private RocksDB getDatabase() {
+        return requireNonNull(database, "the row store is closed");
+    }
+
+    private @Nullable SstFileMetaData findIncompleteFile() throws IOException {
+        for (SstFileMetaData file : getDatabase().getLiveFilesMetaData()) {
+            if (!directory.isComplete(file)) {
+                return file;
+            }
+        }
+        return null;
+    }
+
+    /** The table file of the database that {@code text} names. */
+    private @Nullable SstFileMetaData findNamedFile(String text) {
+        return getDatabase().getLiveFilesMetaData().stream()
+                .filter(file -> text.contains(file.fileName()))
+                .findAny()
+                .orElse(null);
+    }
+
+    DatabaseOptions getOptions() {
+        return options;
+    }
+
+    StoreMetadata getMetadata() {
+        return metadata;
+    }
+
+    KeyIntervals getDamage() {
+        return damage.get();
+    }
+
+    /** Takes deleted keys out of {@link #getDamage}. The commit of the deletion must do the same to the metadata. */
+    void markRepaired(Write.DeleteInterval deletion) {
+        damage.updateAndGet(keys -> keys.subtract(deletion.key(), deletion.end()));
+    }
+
+    /** Runs {@code operation}, whose result may lack the rows of keys that {@link #getDamage} includes afterwards. */
+    <T extends @Nullable Object> T execute(Operation<T> operation) throws IOException {
+        while (true) {
+            long earlierRemovalCount = removalCount.get();
+            RocksDBException failure;
+            lock.readLock().lock();
+            try {
+                return operation.execute(getDatabase());
+            } catch (RocksDBException e) {
+                failure = e;
+            } finally {
+                lock.readLock().unlock();
+            }
+            removeCause(failure);
+            if (removalCount.get() == earlierRemovalCount) {
+                throw translateException(failure);
+            }
+        }
+    }
+
+    /** Like {@link #execute}, but returns null in place of waiting or failing. */
+    <T> @Nullable T tryExecute(Operation<@Nullable T> operation) {
+        if (!lock.readLock().tryLock()) {
+            return null;
+        }
+        try {
+            return operation.execute(getDatabase());
+        } catch (RocksDBException e) {
+            return null;
+        } finally {
+            lock.readLock().unlock();
+        }
+    }
+
+    /** Passes the updated metadata to {@code commit}. Commits run one at a time. */
+    void commit(UnaryOperator<StoreMetadata> update, Commit commit) throws IOException {
+        execute(openDatabase -> {
+            synchronized (commitLock) {
+                StoreMetadata newMetadata = update.apply(metadata);
+                commit.write(openDatabase, newMetadata);
+                metadata = newMetadata;
+                return newMetadata;
+            }
+        });
+    }
+
+    /** Declares all rows lost, because the database is older than {@code lostCount}, which it had reported. */
+    synchronized void declareRollback(long lostCount) throws IOException {
+        LOGGER.error("The row store in {} is older than the journal; all rows must be copied", directory.getPath());
+        executeAlone(() -> recordLoss(current -> current.withTotalLoss(lostCount)));
+    }
+
+    /** RocksDB repeats a failed compaction every second, so the damage may have been removed already. */
+    private void onBackgroundError(Status status) {
+        RocksDBException failure = new RocksDBException(status);
+        long earlierRemovalCount = removalCount.get();
+        host.executeImport(() -> {
+            try {
+                if (!removeCause(failure) && removalCount.get() == earlierRemovalCount) {
+                    host.onFailure(translateException(failure));
+                }
+            } catch (IOException e) {
+                host.onFailure(e);
+            }
+        });
+    }
+
+    /** Returns whether {@code failure} reports a damaged table file, and if so removes what is left of that damage. */
+    private synchronized boolean removeCause(RocksDBException failure) throws IOException {
+        if (database == null) {
+            return true;
+        }
+        String message = String.valueOf(failure.getMessage());
+        boolean isCorruption = hasCode(failure, Status.Code.Corruption);
+        boolean hasFileName = message.contains(".sst");
+        SstFileMetaData file = isCorruption && !hasFileName ? findUnopenableFile() : findNamedFile(message);
+        if (file != null && (isCorruption || !directory.isComplete(file))) {
+            removeDamage(file);
+            return true;
+        }
+        return isCorruption && hasFileName;
+    }
+
+    private @Nullable SstFileMetaData findUnopenableFile() {
+        for (SstFileMetaData file : getDatabase().getLiveFilesMetaData()) {
+            try (SstFileReader reader = new SstFileReader(options.getOptions())) {
+                reader.open(directory.getTableFile(file).toString());
+            } catch (RocksDBException e) {
+                if (hasCode(e, Status.Code.Corruption)) {
+                    return file;
+                }
+            }
+        }
+        return null;
+    }
+
+    private void removeDamage(SstFileMetaData description) throws IOException {
+        if (!directory.isComplete(description)) {
+            removeFile(description, "it is missing or truncated");
+            return;
+        }
+        Path file = directory.getTableFile(description);
+        try {
+            DamagedBlock block;
+            while ((block = DamagedBlock.findFirst(file, description, options.getOptions())) != null) {
+                removeBlock(block);
+            }
+        } catch (RocksDBException e) {
+            if (hasCode(e, Status.Code.Corruption)) {
+                removeFile(description, String.valueOf(e.getMessage()));
+            } else if (findNamedFile(description.fileName()) != null) {
+                throw translateException(e);
+            }
+        }
+    }
+
+    private void removeBlock(DamagedBlock block) throws IOException {
+        LOGGER.error(
+                "The block at offset {} of {} is damaged; tokens {} to {} must be copied",
+                block.mismatch().offset(),
+                block.file(),
+                Keys.getToken(block.start()),
+                Keys.getToken(block.end()));
+        executeAlone(() -> {
+            recordLoss(current -> current.withDamage(block.start(), block.end()));
+            block.erase(options.getOptions());
+        });
+    }
+
+    /** RocksDB deletes all files within the bounds, which may hold the metadata, but none of level 0. */
+    private void removeFile(SstFileMetaData description, String reason) throws IOException {
+        byte[] start = description.smallestKey();
+        byte[] end = Keys.getSuccessor(description.largestKey());
+        LOGGER.error(
+                "{} is unusable; tokens {} to {} must be copied: {}",
+                directory.getTableFile(description),
+                Keys.getToken(start),
+                Keys.getToken(end),
+                reason);
+        executeAlone(() -> {
+            directory.markInvalid();
+            getDatabase().abortAllCompactions();
+            getDatabase().deleteFilesInRanges(getDatabase().getDefaultColumnFamily(), List.of(start, end), false);
+            getDatabase().resumeAllCompactions();
+            recordLoss(current -> current.withDamage(start, end));
+            directory.markValid();
+        });
+        if (findNamedFile(description.fileName()) != null) {
+            replaceDatabase("RocksDB cannot delete " + description.fileName());
+        }
+    }
+
+    private void replaceDatabase(String reason) throws IOException {
+        executeAlone(() -> {
+            directory.markInvalid();
+            closeDatabase();
+            Path quarantine = directory.quarantineFiles();
+            LOGGER.error("Moved the row store to {}; all rows must be copied: {}", quarantine, reason);
+            openDatabase();
+            recordLoss(current -> current.withTotalLoss(0));
+            directory.markValid();
+        });
+    }
+
+    private void recordLoss(UnaryOperator<StoreMetadata> addLoss) throws RocksDBException {
+        StoreMetadata newMetadata = addLoss.apply(metadata);
+        damage.updateAndGet(
+                keys -> addLoss.apply(new StoreMetadata(0, keys, List.of())).damage());
+        RowDatabase.writeMetadata(getDatabase(), newMetadata);
+        metadata = newMetadata;
+        removalCount.incrementAndGet();
+    }
+
+    private void executeAlone(BlockingTask task) throws IOException {
+        lock.writeLock().lock();
+        try {
+            task.run();
+        } catch (RocksDBException e) {
+            throw translateException(e);
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+
+    static boolean hasCode(RocksDBException exception, Status.Code code) {
+        return exception.getStatus() != null && exception.getStatus().getCode() == code;
+    }
+
+    static IOException translateException(RocksDBException exception) {
+        return new IOException("the row store failed: " + exception.getMessage(), exception);
+    }
+
+    private void closeDatabase() {
+        if (database != null) {
+            getDatabase().close();
+            database = null;
+        }
+    }
+
+    /** No operation may be in progress. */
+    @Override
+    public synchronized void close() {
+        closeDatabase();
+        options.close();
+    }
+}

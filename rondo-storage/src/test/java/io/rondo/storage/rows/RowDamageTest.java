@@ -1,0 +1,315 @@
+package io.rondo.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rondo.protocol.host.RowFile;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Timeout(120)
+class RowDamageTest {
+    private static final int TOKEN_COUNT = 1000;
+    private static final int VALUE_BYTES = 200;
+    /** A block of 4 KiB and its two neighboring keys. */
+    private static final int MAX_TOKENS_PER_BLOCK = 23;
+
+    @TempDir
+    private Path directory;
+
+    private final NavigableMap<byte[], byte[]> expectedRows = new TreeMap<>(Keys.ORDER);
+    private final SplittableRandom valueSource = new SplittableRandom(1);
+    private RowStoreFixture fixture;
+    private long position;
+
+    @BeforeEach
+    void openStore() throws IOException {
+        fixture = new RowStoreFixture(directory);
+    }
+
+    @AfterEach
+    void closeStore() {
+        fixture.close();
+    }
+
+    @Test
+    void damagedBlockCostsItsOwnKeysUntilTheyAreCopied() throws IOException {
+        writeRows(1);
+        Path file = findLargestFile();
+        flipBit(file, 50_000);
+        flipBit(file, 150_000);
+        fixture.crash();
+        assertThat(fixture.tryReadPage(Span.ofInterval(createKey(0), createKey(TOKEN_COUNT))))
+                .isEmpty();
+        List<Long> damagedTokens = listDamagedTokens();
+        assertThat(damagedTokens).hasSizeBetween(2, 2 * MAX_TOKENS_PER_BLOCK);
+
+        writeRows(1);
+        fixture.crash();
+        assertThat(listDamagedTokens()).isEqualTo(damagedTokens);
+
+        copyDamagedRows();
+        assertThat(fixture.getLoop().getDamage().isEmpty()).isTrue();
+        fixture.crash();
+        assertThat(listDamagedTokens()).as("after a crash before the flush").isEqualTo(damagedTokens);
+        assertCopyRepairsAllDamage();
+    }
+
+    @Test
+    void damagedBlockRevealsNeitherOlderNorDeletedRows() throws IOException {
+        writeRows(1);
+        List<Path> olderFiles = listTableFiles();
+        LongStream.range(0, TOKEN_COUNT).forEach(token -> write(List.of(new Write.Delete(createKey(token)))));
+        writeRows(2);
+        flipBit(findLargestFile(olderFiles), 50_000);
+        fixture.crash();
+        assertThat(listDamagedTokens()).hasSizeBetween(1, 2 * MAX_TOKENS_PER_BLOCK);
+        assertCopyRepairsAllDamage();
+    }
+
+    @Test
+    void scanSucceedsUpToTheDamage() throws IOException {
+        writeRows(1);
+        flipBit(findLargestFile(), 100_000);
+        fixture.crash();
+        for (boolean isReversed : List.of(false, true)) {
+            Span allRows = new Span(createKey(0), createKey(TOKEN_COUNT), isReversed, TOKEN_COUNT, Span.UNLIMITED);
+            assertThat(fixture.tryReadPage(allRows)).isEmpty();
+            Span firstRows = new Span(allRows.start(), allRows.end(), isReversed, 100, Span.UNLIMITED);
+            assertThat(fixture.readPage(firstRows).rows()).hasSize(100);
+        }
+    }
+
+    @Test
+    void compactionFindsDamageAndContinues() throws IOException, InterruptedException {
+        writeRows(10);
+        writeRows(1);
+        Path file = findLargestFile();
+        flipBit(file, 50_000);
+        for (int round = 0; Files.exists(file); round++) {
+            if (round < 20) {
+                writeRows(10);
+            } else {
+                Thread.sleep(10);
+                fixture.runTasks();
+            }
+        }
+        assertThat(fixture.getLoop().getDamage().isEmpty()).isFalse();
+        fixture.crash();
+        assertThat(listDamagedTokens()).hasSizeBetween(1, MAX_TOKENS_PER_BLOCK);
+        assertCopyRepairsAllDamage();
+    }
+
+    @Test
+    void missingOrTruncatedFileCostsItsOwnKeys() throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (int firstToken = 0; firstToken < TOKEN_COUNT; firstToken += 250) {
+            ingestRows(firstToken, firstToken + 250);
+            files.add(findLargestFile(files));
+        }
+        fixture.close();
+        Files.delete(files.get(0));
+        Files.write(files.get(1), new byte[10]);
+        flipBit(files.get(2), Files.size(files.get(2)) - 1);
+        fixture.reopen();
+        assertThat(listDamagedTokens()).hasSize(750);
+        assertCopyRepairsAllDamage();
+    }
+
+    @Test
+    void replayedDeletionRepairsNothing() throws IOException {
+        writeRows(1);
+        fixture.close();
+        Files.delete(directory.resolve("CURRENT"));
+        fixture.reopen();
+        fixture.isReplaying = true;
+        copyDamagedRows();
+        fixture.isReplaying = false;
+        fixture.flushWrites();
+        fixture.crash();
+        assertThat(listDamagedTokens()).hasSize(TOKEN_COUNT);
+        assertCopyRepairsAllDamage();
+    }
+
+    @Test
+    void storeOlderThanTheJournalLosesItsRowsOnce() throws IOException {
+        writeRows(1);
+        long writeCount = fixture.store.getFlushedWriteCount();
+        fixture.store.requireFlushedWriteCount(writeCount);
+        assertThat(listDamagedTokens()).isEmpty();
+        fixture.store.requireFlushedWriteCount(writeCount + 1_000_000);
+        fixture.crash();
+        assertThat(listDamagedTokens()).hasSize(TOKEN_COUNT);
+        assertCopyRepairsAllDamage();
+        fixture.store.requireFlushedWriteCount(writeCount + 1_000_000);
+        assertThat(listDamagedTokens()).isEmpty();
+    }
+
+    /** A link to itself fails like a file without permission, and does so for the superuser too. */
+    @Test
+    void inaccessibleFileIsAnErrorAndCostsNothing(@TempDir Path otherDirectory) throws IOException {
+        ingestRows(0, 500);
+        Path tableFile = findLargestFile();
+        writeRows(10);
+        fixture.close();
+        Path manifest =
+                directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+        for (Path file : List.of(directory.resolve("CURRENT"), manifest, tableFile)) {
+            Path original = Files.move(file, otherDirectory.resolve("original"));
+            Files.createSymbolicLink(file, file);
+            assertThatThrownBy(fixture::reopen).isInstanceOf(IOException.class).hasMessageContaining(file.toString());
+            Files.delete(file);
+            Files.move(original, file);
+        }
+        fixture.reopen();
+        assertThat(listDamagedTokens()).isEmpty();
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("rondo.storage.seeds", 60));
+    }
+
+    /** Half of the flips hit the end of a file, where its index, filter, properties and footer are. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void flippedBitInAnyFileGivesNoWrongRow(long seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        ingestRows(0, 500);
+        ingestRows(500, TOKEN_COUNT);
+        write(List.of(new Write.DeleteInterval(createKey(300), createKey(700))));
+        writeRows(3);
+        writeRows(7);
+        List<Path> files = listFiles("CURRENT|MANIFEST.*|.*\\.sst");
+        Path file = files.get(random.nextInt(files.size()));
+        long length = Files.size(file);
+        flipBit(file, length - 1 - random.nextLong(random.nextBoolean() ? length : Math.min(length, 3000)));
+        if (random.nextBoolean()) {
+            listDamagedTokens();
+        }
+        long writeCount = fixture.store.getFlushedWriteCount();
+        fixture.crash();
+        fixture.store.requireFlushedWriteCount(writeCount);
+        listDamagedTokens();
+        fixture.tryReadPage(Span.ofInterval(createKey(0), createKey(TOKEN_COUNT)));
+        assertCopyRepairsAllDamage();
+    }
+
+    private void assertCopyRepairsAllDamage() throws IOException {
+        copyDamagedRows();
+        assertThat(listDamagedTokens()).isEmpty();
+        fixture.flushWrites();
+        fixture.crash();
+        assertThat(listDamagedTokens()).isEmpty();
+        assertThat(fixture.getLoop().getDamage().isEmpty()).isTrue();
+    }
+
+    /** Reads every key, and asserts that each answer is right. */
+    private List<Long> listDamagedTokens() {
+        List<Long> damagedTokens = new ArrayList<>();
+        LongStream.range(0, TOKEN_COUNT).forEach(token -> {
+            Span span = Span.ofKey(createKey(token));
+            fixture.tryReadPage(span)
+                    .ifPresentOrElse(
+                            page -> assertThat(RowStoreFixture.describePage(page))
+                                    .isEqualTo(RowStoreFixture.describePage(span.readFrom(expectedRows))),
+                            () -> damagedTokens.add(token));
+        });
+        assertThat(damagedTokens).allMatch(fixture.getLoop().getDamage()::intersectsToken);
+        return damagedTokens;
+    }
+
+    private void copyDamagedRows() {
+        for (Write.DeleteInterval deletion : fixture.getLoop().getDamage().toDeletions()) {
+            List<Write> writes = new ArrayList<>(List.of(deletion));
+            expectedRows
+                    .subMap(deletion.key(), deletion.end())
+                    .forEach((key, value) -> writes.add(new Write.Put(key, value)));
+            write(writes);
+        }
+    }
+
+    private static byte[] createKey(long token) {
+        return Keys.allocate(token, 1);
+    }
+
+    private Write.Put createPut(long token) {
+        byte[] value = new byte[VALUE_BYTES];
+        valueSource.nextBytes(value);
+        return new Write.Put(createKey(token), value);
+    }
+
+    private void write(List<Write> writes) {
+        writes.forEach(write -> write.applyTo(expectedRows));
+        fixture.getLoop().write(++position, writes);
+    }
+
+    /** Flushes a row for every multiple of {@code tokenStep}. */
+    private void writeRows(int tokenStep) throws IOException {
+        for (long token = 0; token < TOKEN_COUNT; token += tokenStep) {
+            write(List.of(createPut(token)));
+        }
+        fixture.flushWrites();
+    }
+
+    private void ingestRows(long firstToken, long endToken) {
+        List<Write.Put> rows =
+                LongStream.range(firstToken, endToken).mapToObj(this::createPut).toList();
+        rows.forEach(row -> row.applyTo(expectedRows));
+        RowFile file = fixture.getLoop().createFile();
+        file.append(rows, () -> file.finish(() -> file.ingest(++position, _ -> {})));
+        fixture.runTasks();
+        fixture.drainWrites();
+    }
+
+    private List<Path> listFiles(String namePattern) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.getFileName().toString().matches(namePattern))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private List<Path> listTableFiles() throws IOException {
+        return listFiles(".*\\.sst");
+    }
+
+    private Path findLargestFile() throws IOException {
+        return findLargestFile(List.of());
+    }
+
+    private Path findLargestFile(List<Path> excludedFiles) throws IOException {
+        return listTableFiles().stream()
+                .filter(file -> !excludedFiles.contains(file))
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
+    }
+
+    private static void flipBit(Path file, long offset) throws IOException {
+        try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+            bytes.seek(offset);
+            int value = bytes.read();
+            bytes.seek(offset);
+            bytes.write(value ^ (1 << (offset % Byte.SIZE)));
+        }
+    }
+}
