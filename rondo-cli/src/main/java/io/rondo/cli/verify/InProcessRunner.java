@@ -14,7 +14,7 @@ import java.util.concurrent.TimeoutException;
 
 /** Runs commands in this process, which saves a JVM start for each fault. */
 final class InProcessRunner implements CommandRunner {
-    private static final long TIMEOUT_SECONDS = 90;
+    static final long TIMEOUT_SECONDS = 90;
 
     @Override
     public String runCommand(List<String> arguments) throws IOException {

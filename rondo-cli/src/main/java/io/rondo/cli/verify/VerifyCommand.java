@@ -3,6 +3,7 @@ package io.rondo.cli.verify;
 import com.datastax.oss.driver.api.core.DriverException;
 import io.rondo.cli.CommandException;
 import io.rondo.verify.check.HistoryChecker;
+import io.rondo.verify.fault.CommandRunner;
 import io.rondo.verify.fault.LocalCluster;
 import io.rondo.verify.history.History;
 import io.rondo.verify.history.HistoryFile;
@@ -106,6 +107,13 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--datacenter", defaultValue = LocalCluster.DATACENTER, description = "The datacenter of --hosts.")
     private String datacenter;
 
+    @Option(
+            names = "--upgrade-from",
+            paramLabel = "LAUNCHER",
+            description =
+                    "Start the nodes with this bin/rondo of an earlier release, and replace the scenario's faults with a rolling upgrade.")
+    private @Nullable Path earlierLauncher;
+
     @Option(names = "--history", paramLabel = "FILE", description = "Check this saved history, and run nothing.")
     private @Nullable Path historyFile;
 
@@ -125,6 +133,9 @@ public final class VerifyCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ReportPrinter printer = new ReportPrinter(spec.commandLine().getOut(), json);
         List<Run> runs = listRuns();
+        checkArgument(
+                earlierLauncher == null || (hosts == null && historyFile == null),
+                "--upgrade-from excludes --hosts and --history");
         if (historyFile != null) {
             checkArgument(hosts == null, "--history and --hosts exclude each other");
             printer.printReport(HistoryChecker.checkHistory(HistoryFile.read(historyFile)), historyFile);
@@ -136,7 +147,9 @@ public final class VerifyCommand implements Callable<Integer> {
                     baseAddress instanceof Inet4Address && baseAddress.isLoopbackAddress(),
                     "--base-address must be in 127.0.0.0/8: " + baseAddress.getHostAddress());
             printProgress("Starting " + runs.size() + " runs with " + seconds + " s of faults each");
-            new Campaign(new InProcessRunner(), directory, baseAddress, parallelism, keepPassed)
+            CommandRunner runner = new InProcessRunner();
+            CommandRunner initialRunner = earlierLauncher == null ? runner : new LauncherRunner(earlierLauncher);
+            new Campaign(initialRunner, runner, directory, baseAddress, parallelism, keepPassed)
                     .executeRuns(runs, printer::printReport);
         }
         return printer.printSummary() ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -165,8 +178,10 @@ public final class VerifyCommand implements Callable<Integer> {
         checkArgument(
                 seedCount > 0 && parallelism > 0 && seconds > 0 && stepsPerSecond > 0,
                 "--seeds, --parallel, --seconds and --rate must be positive");
-        List<Scenario> scenarios =
-                scenarioNames.stream().flatMap(this::findScenarios).toList();
+        List<Scenario> scenarios = scenarioNames.stream()
+                .flatMap(this::findScenarios)
+                .map(scenario -> earlierLauncher == null ? scenario : scenario.toUpgrade())
+                .toList();
         return LongStream.range(firstSeed, firstSeed + seedCount)
                 .boxed()
                 .flatMap(seed -> scenarios.stream()

@@ -72,12 +72,20 @@ final class ClusterMonitor {
 
     /** Stores the metrics of {@code node} beside its log, and throws if its scrub has found that replicas differ. */
     void checkMetrics(int node) throws IOException {
-        Path file = cluster.getNodeDirectory(node).resolve("metrics.txt");
+        checkMetricIsZero(node, "rondo_replica_differences", "metrics.txt");
+    }
+
+    /** Waits until {@code node} has no lagging range, and stores its metrics in {@code fileName} beside its log. */
+    void waitUntilCaughtUp(int node, String fileName) throws IOException, InterruptedException {
+        retryUntilDone(() -> checkMetricIsZero(node, "rondo_lagging_ranges", fileName));
+    }
+
+    private void checkMetricIsZero(int node, String metricName, String fileName) throws IOException {
+        Path file = cluster.getNodeDirectory(node).resolve(fileName);
         URI uri = URI.create("http://" + cluster.getHost(node) + ":" + HTTP_PORT + "/metrics");
         FileUtils.copyURLToFile(uri.toURL(), file.toFile(), HTTP_TIMEOUT_MILLIS, HTTP_TIMEOUT_MILLIS);
-        if (Files.readAllLines(file).stream()
-                .noneMatch(line -> line.matches("rondo_replica_differences\\w* 0(\\.0)?"))) {
-            throw new IOException("rondo_replica_differences is not 0 in " + file);
+        if (Files.readAllLines(file).stream().noneMatch(line -> line.matches(metricName + "\\w* 0(\\.0)?"))) {
+            throw new IOException(metricName + " is not 0 in " + file);
         }
     }
 

@@ -34,15 +34,21 @@ public final class LocalCluster implements AutoCloseable {
     private static final Set<String> EXCLUSIVE_COMMANDS =
             Set.of("skew", "delay", "loss", "partition", "heal", "pause", "resume");
 
-    private final CommandRunner runner;
+    private final CommandRunner initialRunner;
+    private final CommandRunner upgradedRunner;
     private final Path directory;
     private final InetAddress baseAddress;
     private final NavigableMap<Integer, InetSocketAddress> members = new ConcurrentSkipListMap<>();
     private final AtomicInteger lastNode = new AtomicInteger();
     private final Object faultFileLock = new Object();
+    private volatile CommandRunner runner;
 
-    public LocalCluster(CommandRunner runner, Path directory, InetAddress baseAddress) {
-        this.runner = runner;
+    /** A node runs the release of the runner that has started it. The runners differ only for {@link UpgradeFaults}. */
+    public LocalCluster(
+            CommandRunner initialRunner, CommandRunner upgradedRunner, Path directory, InetAddress baseAddress) {
+        this.initialRunner = initialRunner;
+        this.upgradedRunner = upgradedRunner;
+        this.runner = initialRunner;
         this.directory = directory;
         this.baseAddress = baseAddress;
     }
@@ -84,6 +90,15 @@ public final class LocalCluster implements AutoCloseable {
             runner.runCommand(words);
         }
         appendToLog("finished: " + description);
+    }
+
+    /** Selects the release that runs the following commands. */
+    void selectRelease(boolean isUpgraded) {
+        runner = isUpgraded ? upgradedRunner : initialRunner;
+    }
+
+    boolean isUpgradedReleaseSelected() {
+        return runner.equals(upgradedRunner);
     }
 
     /** The JSON output of {@code rondo admin status} through {@code node}. */

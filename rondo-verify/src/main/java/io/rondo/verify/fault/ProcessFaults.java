@@ -62,7 +62,11 @@ public final class ProcessFaults {
 
     public static void restartNodeGracefully(FaultInjector injector, RandomGenerator random)
             throws IOException, InterruptedException {
-        Set<Integer> nodes = injector.reserveNodes(1, _ -> true, random);
+        restartNodesGracefully(injector, injector.reserveNodes(1, _ -> true, random));
+    }
+
+    static void restartNodesGracefully(FaultInjector injector, Set<Integer> nodes)
+            throws IOException, InterruptedException {
         injector.recordFault(
                 "graceful restart",
                 Fault.Effect.DEGRADED,

@@ -26,11 +26,17 @@ import org.apache.commons.io.FileUtils;
 /**
  * Runs on local clusters, several at a time.
  *
+ * @param initialRunner starts each cluster; the same as {@code runner} unless the runs are upgrades
  * @param outputDirectory gets a directory for each run; those of passed runs are deleted unless {@code keepPassed}
  * @param baseAddress the first loopback address; each concurrent run takes {@link #ADDRESSES_PER_RUN}
  */
 public record Campaign(
-        CommandRunner runner, Path outputDirectory, InetAddress baseAddress, int parallelism, boolean keepPassed) {
+        CommandRunner initialRunner,
+        CommandRunner runner,
+        Path outputDirectory,
+        InetAddress baseAddress,
+        int parallelism,
+        boolean keepPassed) {
     public static final int ADDRESSES_PER_RUN = 256;
     public static final String HISTORY_FILE_NAME = "history.jsonl";
 
@@ -56,7 +62,7 @@ public record Campaign(
             throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory(
                 Files.createDirectories(outputDirectory), run.scenario().name() + "-" + run.seed() + "-");
-        History history = recordRun(run, new LocalCluster(runner, directory, address));
+        History history = recordRun(run, new LocalCluster(initialRunner, runner, directory, address));
         HistoryFile.write(history, directory.resolve(HISTORY_FILE_NAME));
         Report report = HistoryChecker.checkHistory(history);
         listener.accept(report, directory);

@@ -6,6 +6,7 @@ import io.rondo.verify.fault.FaultAction;
 import io.rondo.verify.fault.NetworkFaults;
 import io.rondo.verify.fault.ProcessFaults;
 import io.rondo.verify.fault.RingFaults;
+import io.rondo.verify.fault.UpgradeFaults;
 import io.rondo.verify.workload.WorkloadType;
 import java.util.List;
 import java.util.Optional;
@@ -98,6 +99,17 @@ public record Scenario(
 
     public static Optional<Scenario> findByName(String name) {
         return ALL.stream().filter(scenario -> scenario.name().equals(name)).findAny();
+    }
+
+    /** The same nodes, settings and load, with a rolling upgrade instead of the faults. */
+    public Scenario toUpgrade() {
+        return new Scenario(
+                name + "-upgrade",
+                nodeCount,
+                workloads,
+                List.of(List.of(UpgradeFaults::upgradeCluster)),
+                false,
+                startOptions);
     }
 
     private static Scenario createFixed(

@@ -1,0 +1,68 @@
+package io.rondo.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import io.rondo.verify.fault.UpgradeFaults;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Upgrades a cluster from the previous release under load, with every check of {@code rondo verify}. */
+class RollingUpgradeIT {
+    private static final int MISSING_HISTORY_EXIT_CODE = 3;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    private Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"catch-up, catch_up_from_journal", "snapshot, catch_up_from_snapshot"})
+    void keepsEveryPromiseAndCatchesUpInBothDirections(String scenario, String expectedEvent) throws Exception {
+        String launcher = buildPreviousRelease();
+        try (TestCluster addresses = new TestCluster(directory)) {
+            TestCluster.runSuccessfully(
+                    "verify",
+                    "--upgrade-from=" + launcher,
+                    "--scenario=" + scenario,
+                    "--rate=200",
+                    "--keep",
+                    "--dir=" + directory,
+                    "--base-address=" + addresses.getHost(1));
+        }
+
+        assertThat(readEventCount("node1", 1, expectedEvent))
+                .as("new node, old sources")
+                .isPositive();
+        assertThat(readEventCount("node3", 4, expectedEvent))
+                .as("old node, new sources")
+                .isPositive();
+    }
+
+    private double readEventCount(String node, int stepNumber, String event) throws IOException {
+        String prefix = "rondo_events_total{event=\"" + event + "\"} ";
+        try (Stream<Path> runs = Files.list(directory)) {
+            Path file =
+                    runs.findAny().orElseThrow().resolve(node, UpgradeFaults.METRICS_FILE_FORMAT.formatted(stepNumber));
+            return Files.readAllLines(file).stream()
+                    .filter(line -> line.startsWith(prefix))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                    .sum();
+        }
+    }
+
+    private static String buildPreviousRelease() throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(System.getProperty("rondo.home") + "/bin/build-previous-release")
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assumeFalse(process.waitFor() == MISSING_HISTORY_EXIT_CODE, output);
+        assertThat(process.exitValue()).as(output).isZero();
+        return output.lines().toList().getLast();
+    }
+}
