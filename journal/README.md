@@ -37,6 +37,7 @@ versions are measured against it.
 - [Runs on separate machines](separate-machines.md)
 - [The simulator](simulator.md)
 - [A joiner's load](slow-start.md)
+- [Prepared statements that outlive their table definition](stale-prepared-statements.md)
 - [The rate of streaming to a joiner](streaming-rate.md)
 - [Cold JVMs](warm-up.md)
 - [Watermark exceptions](watermark-exceptions.md)

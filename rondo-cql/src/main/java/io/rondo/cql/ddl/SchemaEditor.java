@@ -56,8 +56,7 @@ public final class SchemaEditor {
                 editTable(
                         alter.table(),
                         alter.isConditional(),
-                        (keyspace, table) ->
-                                keyspace.withTable(TableEditor.alter(table, alter.alteration(), keyspace, warnings)));
+                        (keyspace, table) -> keyspace.withTable(alterTable(keyspace, table, alter)));
             case DropTable drop ->
                 editTable(drop.table(), drop.isConditional(), (keyspace, table) -> keyspace.withoutTable(table.name()));
             case CreateType create ->
@@ -106,6 +105,24 @@ public final class SchemaEditor {
             throw new AlreadyExistsException(keyspace.name(), name);
         }
         return keyspace;
+    }
+
+    private Table alterTable(Keyspace keyspace, Table table, AlterTable statement) {
+        Table altered = TableEditor.alter(table, statement.alteration(), keyspace, warnings);
+        schema.history()
+                .findConflicts(altered)
+                .filter(former ->
+                        former.isDropped() && table.findColumn(former.column().name()) == null)
+                .findAny()
+                .ifPresent(former -> {
+                    throw CqlException.invalid(
+                            "The dropped column '%s' of table %s had type %s, which prepared statements may still send; use that type or another name"
+                                    .formatted(
+                                            former.column().name(),
+                                            table,
+                                            former.column().type()));
+                });
+        return altered;
     }
 
     private static Keyspace createType(Keyspace keyspace, CreateType statement) {

@@ -27,6 +27,7 @@ final class PlannedStatement {
     private final long schemaVersion;
     private final @Nullable Plan plan;
     private final @Nullable Table generatedTable;
+    private final Set<Table> tables;
     private final List<Grant> requiredGrants;
     private final List<ColumnSpec> resultColumns;
     private final RowsMetadata resultMetadata;
@@ -48,7 +49,7 @@ final class PlannedStatement {
             resultColumns = List.of();
         }
         requiredGrants = Grant.getRequired(parsed.statement(), scope);
-        Set<Table> tables = scope.getUsedTables();
+        tables = scope.getUsedTables();
         if (isWrite() && tables.stream().anyMatch(table -> SystemSchema.isSystemKeyspace(table.keyspace()))) {
             throw CqlException.unauthorized("System tables can only be read, with a plain SELECT");
         }
@@ -56,7 +57,7 @@ final class PlannedStatement {
                 tables.stream().filter(SystemSchema::isGenerated).findAny().orElse(null);
         RowsMetadata countOnly = Responses.toSkippedMetadata(resultColumns.size(), null);
         resultMetadata = resultColumns.isEmpty() ? countOnly : Responses.toMetadata(resultColumns, null, null);
-        skippedMetadata = tables.stream().anyMatch(schema.value()::mayBeRedefined) ? null : countOnly;
+        skippedMetadata = tables.stream().anyMatch(schema.value().history()::mayBeRedefined) ? null : countOnly;
     }
 
     PlannedStatement replan(StoredValue.Snapshot<Schema> schema) {
@@ -91,6 +92,19 @@ final class PlannedStatement {
 
     List<Grant> getRequiredGrants() {
         return requiredGrants;
+    }
+
+    Set<Table> getTables() {
+        return tables;
+    }
+
+    boolean hasMarkers() {
+        return parsed.markerCount() > 0;
+    }
+
+    /** Whether an earlier preparation of the statement may have had other result columns. */
+    boolean mayHaveChangedResultColumns() {
+        return skippedMetadata == null && !resultColumns.isEmpty();
     }
 
     boolean isWrite() {

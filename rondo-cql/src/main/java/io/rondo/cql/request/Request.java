@@ -52,6 +52,7 @@ final class Request implements Execution {
     private byte[] @Nullable [] values = NO_VALUES;
     private @Nullable PlannedStatement statement;
     private long schemaVersion = Command.ANY_SCHEMA_VERSION;
+    private long preparedVersion;
     private int restartCount;
     private boolean mayHaveWritten;
     private boolean isAnswered;
@@ -86,6 +87,14 @@ final class Request implements Execution {
         return keyspace;
     }
 
+    /** {@link Session#getPreparedVersion} when the request arrived. */
+    long getPreparedVersion(PreparedStatement prepared) {
+        if (restartCount == 0) {
+            preparedVersion = session.getPreparedVersion(prepared);
+        }
+        return preparedVersion;
+    }
+
     void executeStatement(PlannedStatement planned, Plan plan) {
         statement = planned;
         values = BoundValues.bind(plan.getVariables(), options);
@@ -106,6 +115,10 @@ final class Request implements Execution {
         values = BoundValues.toArrays(batchValues);
         mayHaveWritten = true;
         plan.execute(this);
+    }
+
+    boolean skipsMetadata() {
+        return options.skipMetadata && frame.message instanceof Execute;
     }
 
     /** From now on an unexpected exception is reported as a timeout, because drivers resend after a server error. */
@@ -184,7 +197,7 @@ final class Request implements Execution {
         }
         RowsMetadata metadata = statement == null
                 ? Responses.toMetadata(rows.columns(), rows.pagingState(), null)
-                : statement.getMetadata(rows, options.skipMetadata && frame.message instanceof Execute);
+                : statement.getMetadata(rows, skipsMetadata());
         respond(new RowsMessage(metadata, rows.rows(), mayHaveWritten));
     }
 

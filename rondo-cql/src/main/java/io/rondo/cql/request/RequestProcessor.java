@@ -174,24 +174,43 @@ public final class RequestProcessor {
         });
     }
 
-    private void executePrepared(Request request, byte[] id) {
-        PlannedStatement statement = preparedStatements.find(id);
+    private PreparedStatement getPreparedStatement(byte[] id) {
+        PreparedStatement statement = preparedStatements.find(id);
         if (statement == null) {
-            request.respond(Responses.toUnprepared(id));
-        } else if (statement.getSchemaVersion() == environment.schema().getVersion()) {
-            execute(request, statement);
+            throw new UnpreparedException(id);
+        }
+        return statement;
+    }
+
+    private void executePrepared(Request request, byte[] id) {
+        PreparedStatement statement = getPreparedStatement(id);
+        long preparedVersion = request.getPreparedVersion(statement);
+        if (statement.getPlanned().getSchemaVersion() == environment.schema().getVersion()) {
+            execute(request, checkCurrent(request, id, preparedVersion, statement));
         } else {
-            request.resolve(schema -> replan(id, statement, schema), current -> execute(request, current));
+            request.resolve(
+                    schema -> preparedStatements.replan(statement, schema),
+                    current -> execute(request, checkCurrent(request, id, preparedVersion, current)));
         }
     }
 
-    private PlannedStatement replan(byte[] id, PlannedStatement statement, StoredValue.Snapshot<Schema> schema) {
-        if (statement.getSchemaVersion() == schema.version()) {
-            return statement;
+    /**
+     * Refuses a client that would encode its values, or decode the rows, by outdated metadata. gocql ignores the
+     * metadata of a result if it has asked to skip it, so it must prepare the statement again.
+     */
+    private static PlannedStatement checkCurrent(
+            Request request, byte[] id, long preparedVersion, PreparedStatement statement) {
+        PlannedStatement planned = statement.getPlanned();
+        boolean hasCurrentId = statement.hasId(id);
+        if (preparedVersion < statement.getMetadataVersion()
+                && (!hasCurrentId || (planned.mayHaveChangedResultColumns() && request.skipsMetadata()))) {
+            throw new UnpreparedException(id);
         }
-        PlannedStatement current = statement.replan(schema);
-        preparedStatements.replace(id, current);
-        return current;
+        if (!hasCurrentId) {
+            throw CqlException.invalid(
+                    "A column has changed its type since the statement was prepared; prepare it again in a new session");
+        }
+        return planned;
     }
 
     private void prepare(Request request, String text) {
@@ -199,10 +218,14 @@ public final class RequestProcessor {
             throw CqlException.invalid("The statement has " + text.length()
                     + " characters; the limit for a prepared statement is " + PreparedStatements.MAX_TEXT_LENGTH);
         }
-        planText(
-                request,
-                text,
-                statement -> request.respond(statement.toPrepared(preparedStatements.add(text, statement))));
+        ParsedStatement parsed = StatementParser.parse(text);
+        request.resolve(
+                schema -> preparedStatements.add(
+                        text, new PlannedStatement(parsed, request.getKeyspace(), schema), schema.value()),
+                statement -> {
+                    request.getSession().recordPreparation(statement);
+                    request.respond(statement.getPlanned().toPrepared(statement.getId()));
+                });
     }
 
     private static void planText(Request request, String text, Consumer<PlannedStatement> action) {
@@ -286,12 +309,10 @@ public final class RequestProcessor {
         List<Function<StoredValue.Snapshot<Schema>, PlannedStatement>> planners = new ArrayList<>();
         for (Object entry : batch.queriesOrIds) {
             if (entry instanceof byte[] id) {
-                PlannedStatement statement = preparedStatements.find(id);
-                if (statement == null) {
-                    request.respond(Responses.toUnprepared(id));
-                    return;
-                }
-                planners.add(schema -> replan(id, statement, schema));
+                PreparedStatement statement = getPreparedStatement(id);
+                long preparedVersion = request.getSession().getPreparedVersion(statement);
+                planners.add(schema ->
+                        checkCurrent(request, id, preparedVersion, preparedStatements.replan(statement, schema)));
             } else {
                 ParsedStatement parsed = StatementParser.parse((String) entry);
                 planners.add(schema -> new PlannedStatement(parsed, keyspace, schema));

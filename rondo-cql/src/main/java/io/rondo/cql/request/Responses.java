@@ -28,6 +28,9 @@ final class Responses {
         if (error instanceof AlreadyExistsException exists) {
             return new AlreadyExists(getMessage(error), exists.getKeyspace(), exists.getTable());
         }
+        if (error instanceof UnpreparedException unprepared) {
+            return new Unprepared(error.getMessage(), unprepared.getId());
+        }
         int majority = replicationFactor / 2 + 1;
         return switch (error.getCode()) {
             case ErrorCode.UNAVAILABLE -> new Unavailable(getMessage(error), consistency, majority, majority - 1);
@@ -35,10 +38,6 @@ final class Responses {
             case ErrorCode.WRITE_TIMEOUT -> new WriteTimeout(getMessage(error), consistency, 0, majority, "CAS");
             default -> new com.datastax.oss.protocol.internal.response.Error(error.getCode(), getMessage(error));
         };
-    }
-
-    static Message toUnprepared(byte[] id) {
-        return new Unprepared("This node has no prepared statement with that ID", id);
     }
 
     static RowsMetadata toMetadata(

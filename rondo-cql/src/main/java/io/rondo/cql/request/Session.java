@@ -6,6 +6,8 @@ import com.datastax.oss.protocol.internal.Message;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Identity;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one client connection that statements depend on. Thread-safe. */
@@ -15,7 +17,10 @@ public final class Session {
         void respond(int streamId, Message response, List<String> warnings);
     }
 
+    private static final int MAX_PREPARED_VERSION_COUNT = 4096;
+
     private final Responder responder;
+    private final Map<PreparedStatement.Key, Long> preparedVersions = new ConcurrentHashMap<>();
     private volatile @Nullable String keyspace;
     private volatile @Nullable Identity identity;
 
@@ -39,6 +44,20 @@ public final class Session {
 
     void setIdentity(Identity identity) {
         this.identity = identity;
+    }
+
+    /** The version of the schema under which this connection last prepared {@code statement}, or -1. */
+    long getPreparedVersion(PreparedStatement statement) {
+        return preparedVersions.isEmpty() ? -1 : preparedVersions.getOrDefault(statement.getKey(), -1L);
+    }
+
+    void recordPreparation(PreparedStatement statement) {
+        if (statement.getPlanned().mayHaveChangedResultColumns() || statement.hasRetypedColumn()) {
+            if (preparedVersions.size() >= MAX_PREPARED_VERSION_COUNT) {
+                preparedVersions.clear();
+            }
+            preparedVersions.put(statement.getKey(), statement.getPlanned().getSchemaVersion());
+        }
     }
 
     Responder getResponder() {

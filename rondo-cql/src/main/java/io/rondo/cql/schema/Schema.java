@@ -1,9 +1,7 @@
 package io.rondo.cql.schema;
 
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,14 +14,11 @@ import org.jspecify.annotations.Nullable;
  * The keyspaces that users have created.
  *
  * @param nextTableId above the ID of every table that has ever existed
- * @param redefinedNames a Bloom filter of the table names whose columns have ever changed or been dropped. Not modified.
  * @param fenceVersion the register version of the last change that altered, truncated or dropped a table. A plan from
  *     an earlier version may name retired IDs, and must not run.
  */
-public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, BitSet redefinedNames, long fenceVersion) {
-    public static final Schema EMPTY = new Schema(Map.of(), 1, new BitSet(), 0);
-
-    private static final int FILTER_BIT_COUNT = 1 << 14;
+public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, SchemaHistory history, long fenceVersion) {
+    public static final Schema EMPTY = new Schema(Map.of(), 1, SchemaHistory.EMPTY, 0);
 
     public Schema {
         keyspaces = Collections.unmodifiableMap(new TreeMap<>(keyspaces));
@@ -31,14 +26,6 @@ public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, BitSet re
 
     public Stream<Table> getTables() {
         return keyspaces.values().stream().flatMap(keyspace -> keyspace.tables().values().stream());
-    }
-
-    /**
-     * Whether a client may hold metadata of an earlier definition of {@code table}. Protocol v4 cannot tell it so, and
-     * results must then carry their metadata even when the client asks to skip it.
-     */
-    public boolean mayBeRedefined(Table table) {
-        return redefinedNames.get(getFilterIndex(table));
     }
 
     /** Matches the IDs that DROP and TRUNCATE have retired. No later schema uses them, so their rows are garbage. */
@@ -52,7 +39,7 @@ public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, BitSet re
         Set<Table> tables = getTables().collect(Collectors.toSet());
         return previous.getTables().allMatch(tables::contains)
                 ? this
-                : new Schema(keyspaces, nextTableId, redefinedNames, version);
+                : new Schema(keyspaces, nextTableId, history, version);
     }
 
     public Schema withKeyspace(Keyspace keyspace) {
@@ -67,19 +54,8 @@ public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, BitSet re
         Map<String, Keyspace> newKeyspaces = new HashMap<>(keyspaces);
         Keyspace previous = replacement == null ? newKeyspaces.remove(name) : newKeyspaces.put(name, replacement);
         Map<String, Table> newTables = replacement == null ? Map.of() : replacement.tables();
-        BitSet newRedefinedNames = (BitSet) redefinedNames.clone();
-        for (Table table :
-                previous == null ? List.<Table>of() : previous.tables().values()) {
-            Table newTable = newTables.get(table.name());
-            if (newTable == null || !newTable.columns().equals(table.columns())) {
-                newRedefinedNames.set(getFilterIndex(table));
-            }
-        }
+        SchemaHistory newHistory = previous == null ? history : history.withChange(previous.tables(), newTables);
         int highestId = newTables.values().stream().mapToInt(Table::id).max().orElse(0);
-        return new Schema(newKeyspaces, Math.max(nextTableId, highestId + 1), newRedefinedNames, fenceVersion);
-    }
-
-    private static int getFilterIndex(Table table) {
-        return Math.floorMod(table.toString().hashCode(), FILTER_BIT_COUNT);
+        return new Schema(newKeyspaces, Math.max(nextTableId, highestId + 1), newHistory, fenceVersion);
     }
 }

@@ -64,7 +64,8 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         writer.writeLong(schema.fenceVersion())
                 .writeList(List.copyOf(schema.keyspaces().values()), SchemaCodec::writeKeyspace)
                 .writeVarint(schema.nextTableId())
-                .writeBytes(schema.redefinedNames().toByteArray());
+                .writeBytes(schema.history().redefinedNames().toByteArray())
+                .writeList(schema.history().formerColumns(), SchemaCodec::writeFormerColumn);
     }
 
     @Override
@@ -73,8 +74,33 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         return new Schema(
                 indexByName(reader.readList(SchemaCodec::readKeyspace), Keyspace::name),
                 reader.readVarint(),
-                BitSet.valueOf(reader.readBytes()),
+                readHistory(reader),
                 fenceVersion);
+    }
+
+    static int countBytes(FormerColumn former) {
+        ByteWriter writer = new ByteWriter(64);
+        writeFormerColumn(former, writer);
+        return writer.getLength();
+    }
+
+    /** Releases up to 0.4.0 end the schema before the former columns, and ignore what follows. */
+    private static SchemaHistory readHistory(ByteReader reader) {
+        return new SchemaHistory(
+                BitSet.valueOf(reader.readBytes()),
+                reader.getRemaining() == 0 ? List.of() : reader.readList(SchemaCodec::readFormerColumn));
+    }
+
+    private static void writeFormerColumn(FormerColumn former, ByteWriter writer) {
+        writer.writeString(former.keyspace());
+        writer.writeString(former.table());
+        writeColumn(former.column(), writer);
+        writer.writeBoolean(former.isDropped());
+    }
+
+    private static FormerColumn readFormerColumn(ByteReader reader) {
+        String keyspace = reader.readString();
+        return new FormerColumn(keyspace, reader.readString(), readColumn(reader, keyspace), reader.readBoolean());
     }
 
     private static void writeKeyspace(Keyspace keyspace, ByteWriter writer) {

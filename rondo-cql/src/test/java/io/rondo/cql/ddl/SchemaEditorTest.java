@@ -56,7 +56,7 @@ class SchemaEditorTest {
     void neverReusesIds() {
         Table original = getTable();
         apply("ALTER TABLE t DROP l");
-        apply("ALTER TABLE t ADD l int");
+        apply("ALTER TABLE t ADD l blob");
         assertThat(original.columns())
                 .extracting(Column::id)
                 .doesNotContain(getTable().getColumn("l").id());
@@ -73,9 +73,9 @@ class SchemaEditorTest {
     @Test
     void marksOnlyTablesWhoseColumnsChanged() {
         apply("ALTER TABLE t WITH comment = 'y'");
-        assertThat(schema.mayBeRedefined(getTable())).isFalse();
+        assertThat(schema.history().mayBeRedefined(getTable())).isFalse();
         apply("ALTER TYPE point ADD y int");
-        assertThat(schema.mayBeRedefined(getTable())).isTrue();
+        assertThat(schema.history().mayBeRedefined(getTable())).isTrue();
     }
 
     @Test

@@ -193,7 +193,7 @@ class JavaDriverTest {
         session.execute("ALTER TABLE changing ADD b int");
         assertThat(session.execute(select).one().getFormattedContents()).isEqualTo("[k:1, b:NULL, z:'old']");
         session.execute("ALTER TABLE changing DROP z");
-        session.execute("ALTER TABLE changing ADD z int");
+        session.execute("ALTER TABLE changing ADD z blob");
         assertThat(session.execute(select).one().getFormattedContents()).isEqualTo("[k:1, b:NULL, z:NULL]");
         session.execute("TRUNCATE changing");
         assertThat(session.execute(select).one()).isNull();

@@ -1,0 +1,174 @@
+package io.rondo.server.client;
+
+import static io.rondo.server.client.NativeProtocolTest.assertError;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.BatchStatement;
+import com.datastax.oss.driver.api.core.cql.BatchType;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.request.Execute;
+import com.datastax.oss.protocol.internal.request.Prepare;
+import com.datastax.oss.protocol.internal.request.query.QueryOptions;
+import com.datastax.oss.protocol.internal.response.result.Prepared;
+import com.datastax.oss.protocol.internal.response.result.Rows;
+import com.datastax.oss.protocol.internal.response.result.SchemaChange;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clients that hold the metadata of a statement from before a schema change. */
+class StalePreparedStatementTest {
+    private static final String SELECT = "SELECT * FROM ks.t WHERE k = 1";
+    private static final QueryOptions SKIP_METADATA =
+            new QueryOptions(1, List.of(), Map.of(), true, -1, null, 8, 1, null, Integer.MIN_VALUE);
+
+    private TestCluster cluster;
+    private RawClient client;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new TestCluster(1, TestCluster.DEFAULT_LIMITS);
+        client = connect();
+        client.createTestTable();
+    }
+
+    @AfterEach
+    void stopCluster() throws Exception {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void eachConnectionThatSkipsMetadataIsUnpreparedUntilItPreparesAgain() throws IOException {
+        Execute execute = prepareSelect(client);
+        client.query("ALTER TABLE ks.t ADD a int");
+
+        assertUnprepared(client, execute);
+        assertUnprepared(client, execute);
+        assertThat(client.call(new Execute(execute.queryId, QueryOptions.DEFAULT)))
+                .isInstanceOf(Rows.class);
+        assertThat(client.call(prepareSelect(client))).isInstanceOf(Rows.class);
+        client.query("CREATE TABLE ks.unrelated (k int PRIMARY KEY)");
+        try (RawClient other = connect()) {
+            assertUnprepared(other, execute);
+            assertThat(other.call(prepareSelect(other))).isInstanceOf(Rows.class);
+        }
+        assertThat(client.call(execute)).isInstanceOf(Rows.class);
+        client.query("ALTER TABLE ks.t DROP a");
+        assertUnprepared(client, execute);
+    }
+
+    @Test
+    void requestInFlightDoesNotUseALaterPreparation() throws Exception {
+        Execute execute = prepareSelect(client);
+        CompletableFuture<Runnable> read = new CompletableFuture<>();
+        cluster.interceptor = (operation, _) -> {
+            if (!read.complete(operation)) {
+                operation.run();
+            }
+        };
+        client.send(RawClient.encode(2, execute));
+        Runnable delayedRead = read.get(30, TimeUnit.SECONDS);
+        client.query("ALTER TABLE ks.t ADD a int");
+        prepareSelect(client);
+        delayedRead.run();
+
+        assertError(client.receive().message, ErrorCode.UNPREPARED, "prepare");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            bigint | double | false
+            text | ascii | false
+            list<bigint> | list<double> | false
+            map<int, int> | set<int> | false
+            tuple<int, int> | tuple<int> | false
+            bigint | bigint | true
+            ascii | text | true
+            int | varint | true
+            double | blob | true
+            set<timeuuid> | set<uuid> | true
+            tuple<int> | tuple<int, int> | true
+            """)
+    void droppedColumnReturnsOnlyWithACompatibleType(String oldType, String newType, boolean isCompatible)
+            throws IOException {
+        client.query("ALTER TABLE ks.t ADD c " + oldType);
+        client.query("ALTER TABLE ks.t DROP c");
+        client.query("TRUNCATE ks.t");
+
+        var response = client.query("ALTER TABLE ks.t ADD c " + newType);
+
+        if (isCompatible) {
+            assertThat(response).isInstanceOf(SchemaChange.class);
+        } else {
+            assertError(response, ErrorCode.INVALID, "had type");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE ks.w; CREATE TABLE ks.w (k int, a double, b bigint, PRIMARY KEY (k, a, b))",
+                "DROP KEYSPACE ks; CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy'};"
+                        + "CREATE TABLE ks.w (k int, a double, b bigint, PRIMARY KEY (k, a, b))",
+                "ALTER TABLE ks.w RENAME a TO b AND b TO a"
+            })
+    void valuesOfAnEarlierTypeAreNeverStored(String changes) throws IOException {
+        client.query("CREATE TABLE ks.w (k int, a bigint, b double, PRIMARY KEY (k, a, b))");
+        String text = "INSERT INTO ks.w (k, A, B) VALUES (1, ?, ?)";
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            PreparedStatement insert = session.prepare(text);
+            PreparedStatement select = session.prepare("SELECT * FROM ks.w WHERE k = ?");
+            for (String change : changes.split(";", -1)) {
+                assertThat(client.query(change)).isInstanceOf(SchemaChange.class);
+            }
+
+            assertThatThrownBy(() -> session.execute(insert.bind(100L, 1.5))).hasMessageContaining("ID mismatch");
+            assertThatThrownBy(
+                            () -> session.execute(BatchStatement.newInstance(BatchType.LOGGED, insert.bind(100L, 1.5))))
+                    .hasMessageContaining("has changed its type");
+            assertThat(session.execute(select.bind(1))).isEmpty();
+        }
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            session.execute(session.prepare(text).bind(1.5, 100L));
+            assertThat(session.execute("SELECT a FROM ks.w").one().getDouble(0)).isEqualTo(1.5);
+        }
+    }
+
+    @Test
+    void valuesForAnEarlierFieldOfTheSameNameAreNeverStored() throws IOException {
+        client.query("CREATE TYPE ks.stats (power bigint)");
+        client.query("ALTER TABLE ks.t ADD s stats");
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            PreparedStatement update = session.prepare("UPDATE ks.t SET s.power = ? WHERE k = 1");
+            client.query("ALTER TYPE ks.stats RENAME power TO old_power");
+            client.query("ALTER TYPE ks.stats ADD power double");
+
+            assertThatThrownBy(() -> session.execute(update.bind(100L))).hasMessageContaining("ID mismatch");
+            assertThat(session.execute(SELECT)).isEmpty();
+        }
+    }
+
+    private RawClient connect() throws IOException {
+        return RawClient.start(cluster.nodes.getFirst().address);
+    }
+
+    private static Execute prepareSelect(RawClient connection) throws IOException {
+        return new Execute(((Prepared) connection.call(new Prepare(SELECT))).preparedQueryId, SKIP_METADATA);
+    }
+
+    private static void assertUnprepared(RawClient connection, Execute execute) throws IOException {
+        assertError(connection.call(execute), ErrorCode.UNPREPARED, "prepare");
+    }
+}
