@@ -54,6 +54,8 @@ import io.rondo.protocol.message.ReadRefusal;
 import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.RepairReply;
+import io.rondo.protocol.message.RepairRequest;
 import io.rondo.protocol.message.RestartNotice;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.RowsTooLarge;
@@ -134,7 +136,7 @@ public final class Engine implements Database {
         acceptor = new Acceptor(context, state, handshake, decisions, stalls);
         rowSource = new RowSource(context, state, waits, decisions);
         reader = new Reader(context, state, handshake, waits, watermarks);
-        rowRepair = new RowRepair(context, state, reader);
+        rowRepair = new RowRepair(context, state, watermarks, waits);
         learner = new Learner(context, state, waits, effect -> {
             rowSource.onApplied(effect);
             rowRepair.onApplied(effect);
@@ -320,6 +322,7 @@ public final class Engine implements Database {
                 completion.onResult(range, result);
             }
             case Progress progress -> watermarks.onProgress(sender, range, progress);
+            case RepairRequest request -> rowRepair.onRequest(sender, range, request);
             case Scrub scrub -> scrubber.onScrub(sender, range, scrub);
             case RestartNotice notice -> {
                 context.getPeers().onRestart(notice.notice());
@@ -349,6 +352,7 @@ public final class Engine implements Database {
             case ReadRefusal refusal -> reader.onRefusal(sender, refusal);
             case BarrierReply reply -> barriers.onReply(sender, reply);
             case NoticeStored stored -> handshake.onNoticeStored(sender, stored);
+            case RepairReply reply -> rowRepair.onReply(reply);
             case CatchUpChunk chunk -> catchUp.onChunk(chunk);
             case CatchUpRefusal refusal -> catchUp.onRefusal(refusal);
             case Pong pong -> {

@@ -1,16 +1,19 @@
 package io.rondo.protocol.catchup;
 
-import io.rondo.protocol.api.Callback;
-import io.rondo.protocol.api.Failure;
-import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.host.Event;
-import io.rondo.protocol.read.Reader;
+import io.rondo.protocol.message.RepairReply;
+import io.rondo.protocol.message.RepairRequest;
+import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Effect;
@@ -20,13 +23,14 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces damaged rows with those of a peer. The replica stays current meanwhile: it votes, and applies outcomes, which
  * need no read. Each chunk takes three steps:
  *
  * <ol>
- *   <li>A linearizable read at a peer returns rows that include all that this replica had applied before.
+ *   <li>A peer returns rows that include all that this replica had applied before.
  *   <li>This replica waits until it has applied all that those rows can include.
  *   <li>It stores the rows, updated with the writes that it has applied since step 1. Writes are blind, so it does not
  *       matter which of them the peer had.
@@ -37,17 +41,17 @@ public final class RowRepair {
 
     private final Context context;
     private final ReplicaState state;
-    private final Reader reader;
+    private final FrontierSync frontierSync;
     /** The rest of this pass over the damage, each interval within one range. One that fails waits for the next pass. */
     private final ArrayDeque<Write.DeleteInterval> queue = new ArrayDeque<>();
 
     private final List<Chunk> chunks = new ArrayList<>();
     private long nextPassMicros;
 
-    public RowRepair(Context context, ReplicaState state, Reader reader) {
+    public RowRepair(Context context, ReplicaState state, Watermarks watermarks, Waits waits) {
         this.context = context;
         this.state = state;
-        this.reader = reader;
+        this.frontierSync = new FrontierSync(watermarks, waits);
     }
 
     public void startPassIfDue(long nowMicros) {
@@ -73,6 +77,30 @@ public final class RowRepair {
         }
     }
 
+    public void onRequest(Address sender, RangeState range, RepairRequest request) {
+        Consumer<@Nullable List<Page>> reply = pages -> context.getOutbox()
+                .send(
+                        sender,
+                        new RepairReply(
+                                request.requestId(),
+                                pages == null ? null : pages.getFirst(),
+                                FrontierSync.getFrontiers(range, request.span())));
+        frontierSync.awaitFrontiers(range, request.applied(), isReached -> {
+            if (isReached) {
+                state.readRows(range, List.of(request.span()), reply);
+            } else {
+                reply.accept(null);
+            }
+        });
+    }
+
+    public void onReply(RepairReply reply) {
+        chunks.stream()
+                .filter(chunk -> chunk.requestId == reply.requestId() && chunk.timeout.isScheduled())
+                .findFirst()
+                .ifPresent(chunk -> chunk.onReply(reply));
+    }
+
     public void onApplied(Effect effect) {
         for (int index = 0; index < chunks.size(); index++) {
             chunks.get(index).recordWrites(effect);
@@ -93,7 +121,7 @@ public final class RowRepair {
             if (range != null && mayRepair(range)) {
                 Chunk chunk = new Chunk(range, interval);
                 chunks.add(chunk);
-                chunk.readFromPeer();
+                chunk.askNextPeer();
             }
         }
     }
@@ -112,11 +140,17 @@ public final class RowRepair {
         final Write.DeleteInterval interval;
         final Span span;
         final List<Write> laterWrites = new ArrayList<>();
+        final Shards shards;
+        int askedMask;
+        long requestId;
+        Scheduler.Timer timeout = Scheduler.Timer.NONE;
 
         Chunk(RangeState range, Write.DeleteInterval interval) {
             this.range = range;
             this.copyCount = range.getCopyCount();
             this.interval = interval;
+            this.shards = context.getRing().getShards(range.getIndex());
+            this.askedMask = shards.getBit(context.getNodeId());
             this.span = new Span(
                     interval.key(),
                     interval.end(),
@@ -125,11 +159,39 @@ public final class RowRepair {
                     context.getSettings().chunkBytes());
         }
 
-        void readFromPeer() {
-            reader.read(
-                    List.of(span),
-                    continueWith(result -> reader.awaitCommitted(
-                            span, continueWith(_ -> storeRows(result.pages().getFirst())))));
+        void askNextPeer() {
+            int mask = context.getPeers().getLiveMask(shards) & ~askedMask;
+            if (mask == 0 || !isValid()) {
+                context.getScheduler().defer(this::finish);
+                return;
+            }
+            int nodeId = context.getPeers().selectNearest(shards, mask);
+            askedMask |= shards.getBit(nodeId);
+            requestId = context.createRequestId();
+            laterWrites.clear();
+            int epoch = context.getRing().getPlacementEpoch(range.getIndex());
+            context.getOutbox()
+                    .send(
+                            nodeId,
+                            new RepairRequest(
+                                    range.getIndex(), epoch, requestId, span, FrontierSync.getFrontiers(range, span)));
+            context.getPeers().check(nodeId);
+            timeout = context.getScheduler().schedule(context.getSettings().requestTimeoutMicros(), this::askNextPeer);
+        }
+
+        void onReply(RepairReply reply) {
+            timeout.cancel();
+            Page page = reply.page();
+            if (page == null || !isValid()) {
+                askNextPeer();
+                return;
+            }
+            frontierSync.awaitFrontiers(range, reply.applied(), isReached -> {
+                if (isReached && isValid()) {
+                    storeRows(page);
+                }
+                context.getOutbox().runAfterSync(this::finish);
+            });
         }
 
         void recordWrites(Effect effect) {
@@ -148,25 +210,6 @@ public final class RowRepair {
             state.replaceRows(range.getIndex(), writes);
             context.getObserver().onEvent(Event.ROWS_REPAIRED, writes.size() - 1);
             state.getDamage().intersect(end, interval.end()).toDeletions().forEach(queue::addFirst);
-            context.getOutbox().runAfterSync(this::finish);
-        }
-
-        private Callback<ReadResult> continueWith(Consumer<ReadResult> nextStep) {
-            return new Callback<>() {
-                @Override
-                public void onSuccess(ReadResult result) {
-                    if (isValid()) {
-                        nextStep.accept(result);
-                    } else {
-                        onFailure(Failure.UNAVAILABLE);
-                    }
-                }
-
-                @Override
-                public void onFailure(Failure failure) {
-                    context.getScheduler().defer(Chunk.this::finish);
-                }
-            };
         }
 
         /** Whether the rows are still damaged, and have changed by {@link #laterWrites} alone. */

@@ -7,6 +7,7 @@ import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
+import io.rondo.protocol.txn.Frontiers;
 import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenDependencies;
@@ -119,6 +120,15 @@ public final class TxnCodec {
     public static Notice readNotice(ByteBuf buffer) {
         return new Notice(
                 Wire.readIntVarint(buffer), Wire.readIntVarint(buffer), Wire.readList(buffer, TxnCodec::readId));
+    }
+
+    public static void writeFrontiers(ByteBuf buffer, Frontiers frontiers) {
+        writeBound(buffer, frontiers.watermark());
+        Wire.writeList(buffer, frontiers.tokens(), TxnCodec::writeTokenDependencies);
+    }
+
+    public static Frontiers readFrontiers(ByteBuf buffer) {
+        return new Frontiers(readBound(buffer), Wire.readList(buffer, TxnCodec::readTokenDependencies));
     }
 
     public static void writeBound(ByteBuf buffer, Bound bound) {

@@ -9,4 +9,7 @@ public interface Network {
 
     /** Sends {@code message}, which is immutable. Never calls back into the engine. */
     void send(int nodeId, int loopIndex, Message message);
+
+    /** The message version negotiated with {@code nodeId}, or the lowest one before the first connection. */
+    int getMessageVersion(int nodeId);
 }

@@ -7,14 +7,14 @@ import java.util.stream.IntStream;
 
 /** The wire format of messages: a type byte, then the fields. */
 public final class MessageCodec {
-    public static final int VERSION = 4;
+    public static final int VERSION = 5;
 
     /** The lowest version that this release can also speak. */
-    public static final int LOWEST_VERSION = 3;
+    public static final int LOWEST_VERSION = 4;
 
     private record Type(Class<? extends Message> messageClass, Function<ByteBuf, Message> reader) {}
 
-    /** The index is the type byte, so new types go at the end. */
+    /** The index is the type byte, so new types go at the end. Version 4 ends with {@link Backoff}. */
     private static final List<Type> TYPES = List.of(
             new Type(PreAccept.class, PreAccept::readFrom),
             new Type(Vote.class, Vote::readFrom),
@@ -53,7 +53,9 @@ public final class MessageCodec {
             new Type(RowsTooLarge.class, RowsTooLarge::readFrom),
             new Type(ReadCommandRows.class, ReadCommandRows::readFrom),
             new Type(CommandRows.class, CommandRows::readFrom),
-            new Type(Backoff.class, Backoff::readFrom));
+            new Type(Backoff.class, Backoff::readFrom),
+            new Type(RepairRequest.class, RepairRequest::readFrom),
+            new Type(RepairReply.class, RepairReply::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override
@@ -69,7 +71,7 @@ public final class MessageCodec {
 
     /** Whether a peer that speaks {@code version} can decode {@code message}. The protocol works without the others. */
     public static boolean isSupported(Message message, int version) {
-        return version >= 4 || !(message instanceof Backoff);
+        return version >= 5 || TYPE_INDEXES.get(message.getClass()) <= TYPE_INDEXES.get(Backoff.class);
     }
 
     public static void encode(Message message, ByteBuf buffer) {

@@ -35,12 +35,6 @@ import org.jspecify.annotations.Nullable;
  * reading its own rows. Any other engine forwards the read to a replica, as does one whose rows are damaged.
  */
 public final class Reader {
-    private enum Mode {
-        FORWARDABLE,
-        LOCAL,
-        /** Like {@link #LOCAL}, but returns no rows. */
-        WAIT_ONLY
-    }
 
     private final Context context;
     private final ReplicaState state;
@@ -60,18 +54,13 @@ public final class Reader {
     }
 
     public void read(List<Span> spans, Callback<ReadResult> callback) {
-        startRead(spans, Mode.FORWARDABLE, callback, context.getNowMicros());
-    }
-
-    /** Succeeds, without pages, once this replica has applied all that was committed on {@code span} before this call. */
-    public void awaitCommitted(Span span, Callback<ReadResult> callback) {
-        startRead(List.of(span), Mode.WAIT_ONLY, callback, context.getNowMicros());
+        startRead(spans, true, callback, context.getNowMicros());
     }
 
     public void onForwardedRead(Address sender, ForwardedRead request) {
         startRead(
                 request.spans(),
-                Mode.LOCAL,
+                false,
                 new Callback<>() {
                     @Override
                     public void onSuccess(ReadResult result) {
@@ -132,13 +121,13 @@ public final class Reader {
         List.copyOf(reads.values()).forEach(Read::restartIfEpochChanged);
     }
 
-    private void startRead(List<Span> spans, Mode mode, Callback<ReadResult> callback, long startMicros) {
+    private void startRead(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
         if (reads.size() >= context.getSettings().maxRequests()
                 || shedder.shouldRefuse(spans.getFirst().getFirstToken(), reads.size())) {
             context.fail(callback, Failure.OVERLOADED);
             return;
         }
-        Read read = new Read(spans, mode, callback, startMicros);
+        Read read = new Read(spans, mayForward, callback, startMicros);
         reads.put(read.id, read);
         read.startUnlessCongested();
     }
@@ -176,7 +165,7 @@ public final class Reader {
         final long id = context.createRequestId();
         final long startMicros;
         final List<Span> spans;
-        final Mode mode;
+        final boolean mayForward;
         final Callback<ReadResult> callback;
         final int rangeIndex;
         final List<TokenDependencies> dependencies = new ArrayList<>(0);
@@ -195,11 +184,11 @@ public final class Reader {
         boolean hasQuorum;
         boolean isFinished;
 
-        Read(List<Span> spans, Mode mode, Callback<ReadResult> callback, long startMicros) {
+        Read(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
             this.startMicros = startMicros;
             this.requestMicros = startMicros;
             this.spans = spans;
-            this.mode = mode;
+            this.mayForward = mayForward;
             this.callback = callback;
             this.rangeIndex = context.getRing().getRange(spans.getFirst().getFirstToken());
             this.shards = context.getRing().getShards(rangeIndex);
@@ -230,7 +219,7 @@ public final class Reader {
                     askAnotherReplica();
                 }
                 countReply(context.getNodeId(), answerProbe(range, probe));
-            } else if (mode == Mode.FORWARDABLE) {
+            } else if (mayForward) {
                 askAnotherReplica();
             } else {
                 finish();
@@ -245,7 +234,7 @@ public final class Reader {
 
         private boolean needsDamagedRows() {
             KeyIntervals damage = state.getDamage();
-            return !damage.isEmpty() && mode != Mode.WAIT_ONLY && spans.stream().anyMatch(damage::intersects);
+            return !damage.isEmpty() && spans.stream().anyMatch(damage::intersects);
         }
 
         private int getOwnMask() {
@@ -326,7 +315,7 @@ public final class Reader {
             long committedMicros = isScan
                     ? replica.getWatermark().getLowestMicros()
                     : state.getFrontier(replica, probe.firstToken()).micros();
-            state.readRows(replica, mode == Mode.WAIT_ONLY ? List.of() : spans, pages -> {
+            state.readRows(replica, spans, pages -> {
                 if (pages == null) {
                     restart();
                     return;
@@ -343,7 +332,7 @@ public final class Reader {
         private void restart() {
             if (!isFinished) {
                 finish();
-                startRead(spans, mode, callback, startMicros);
+                startRead(spans, mayForward, callback, startMicros);
             }
         }
 

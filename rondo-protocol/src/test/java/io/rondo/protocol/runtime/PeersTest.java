@@ -3,6 +3,9 @@ package io.rondo.protocol.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.host.Network;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
@@ -13,7 +16,17 @@ class PeersTest {
     private static final Shards SHARDS = Shards.of(NodeSet.of(1, 2, 3), NodeSet.of(1, 2, 3));
 
     private final ManualClock clock = new ManualClock(10_000_000);
-    private final Peers peers = new Peers(new Address(1, 0), 1, clock, (_, _, _) -> {}, SETTINGS);
+    private final Peers peers = new Peers(new Address(1, 0), 1, clock, new DiscardingNetwork(), SETTINGS);
+
+    private static final class DiscardingNetwork implements Network {
+        @Override
+        public void send(int nodeId, int loopIndex, Message message) {}
+
+        @Override
+        public int getMessageVersion(int nodeId) {
+            return MessageCodec.VERSION;
+        }
+    }
 
     @Test
     void ignoresTheLatePongsOfAResumedVoter() {

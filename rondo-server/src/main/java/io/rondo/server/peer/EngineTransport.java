@@ -88,6 +88,12 @@ public final class EngineTransport implements Network {
         }
     }
 
+    @Override
+    public int getMessageVersion(int nodeId) {
+        Peer peer = peers.get(nodeId);
+        return peer == null ? MessageCodec.LOWEST_VERSION : peer.messageVersion;
+    }
+
     /** Installs a newer node directory, and disconnects the nodes that were removed or have a new address. */
     public void setState(ClusterState newState) {
         state = newState;

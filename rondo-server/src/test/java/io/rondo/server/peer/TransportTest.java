@@ -16,10 +16,13 @@ import io.rondo.protocol.host.Network;
 import io.rondo.protocol.message.Backoff;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.Ping;
+import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
+import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.txn.Frontiers;
 import io.rondo.server.disk.InvalidDiskException;
 import io.rondo.server.disk.Progress;
 import io.rondo.server.peer.TestPeer.Delivery;
@@ -291,14 +294,14 @@ class TransportTest {
     void earlierReleaseGetsNoMessageThatItCannotDecode() {
         ByteBuf payload =
                 Handshake.createAnonymous(Handshake.Status.READY).encodeFrame().skipBytes(FrameCodec.HEADER_BYTES);
-        payload.setShort(payload.readerIndex() + Integer.BYTES + Short.BYTES, 3);
+        payload.setShort(payload.readerIndex() + Integer.BYTES + Short.BYTES, 4);
         int version = Handshake.decode(payload).messageVersion();
         payload.release();
 
-        assertThat(MessageCodec.isSupported(PING, version)).isTrue();
-        assertThat(MessageCodec.isSupported(new Backoff(1), version)).isFalse();
-        assertThat(MessageCodec.isSupported(new Backoff(1), MessageCodec.VERSION))
-                .isTrue();
+        RepairReply newMessage = new RepairReply(1, null, new Frontiers(Bound.ZERO, List.of()));
+        assertThat(MessageCodec.isSupported(new Backoff(1), version)).isTrue();
+        assertThat(MessageCodec.isSupported(newMessage, version)).isFalse();
+        assertThat(MessageCodec.isSupported(newMessage, MessageCodec.VERSION)).isTrue();
     }
 
     private void joinBoth() {

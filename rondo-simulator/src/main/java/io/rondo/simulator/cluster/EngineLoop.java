@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** An event loop with a production engine. Every message that it sends passes through the wire format. */
-public final class EngineLoop {
+public final class EngineLoop implements Network {
     private final NodeProcess process;
     private final Cluster cluster;
     private final Environment environment;
@@ -39,7 +39,7 @@ public final class EngineLoop {
                 dataDirectory.getLoopCount(),
                 context.clock(),
                 environment.random().split(),
-                this::send,
+                this,
                 storage.getJournal(loopIndex),
                 new SimulatedRowStore(process, storage, loopIndex),
                 context.commandDecoder(),
@@ -67,7 +67,13 @@ public final class EngineLoop {
         tasks.wakeUp();
     }
 
-    private void send(int nodeId, int receiverLoopIndex, Message message) {
+    @Override
+    public int getMessageVersion(int nodeId) {
+        return MessageCodec.VERSION;
+    }
+
+    @Override
+    public void send(int nodeId, int receiverLoopIndex, Message message) {
         MessageCodec.encode(message, encodingBuffer.clear());
         cluster.recordMessage(message, ByteBufUtil.getBytes(encodingBuffer));
         Message decoded = MessageCodec.decode(encodingBuffer);

@@ -11,9 +11,8 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.host.Event;
-import io.rondo.protocol.message.ForwardedRead;
-import io.rondo.protocol.message.ForwardedResult;
-import io.rondo.protocol.message.Probe;
+import io.rondo.protocol.message.RepairReply;
+import io.rondo.protocol.message.RepairRequest;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.KeyIntervals;
@@ -43,9 +42,9 @@ class DamageScenarioTest {
     @Test
     void damagedReplicaCompletesMajorityBeforeItsRepair() {
         scenario.crash(3);
-        Interception repairProbes = scenario.block(ofType(Probe.class).and(sentTo(2)));
+        Interception requests = scenario.block(ofType(RepairRequest.class));
         damageToken(1, TOKEN_A);
-        scenario.runUntil(repairProbes::hasPackets);
+        scenario.runUntil(requests::hasPackets);
 
         Operation write = scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
 
@@ -68,8 +67,20 @@ class DamageScenarioTest {
     }
 
     @Test
+    void writeWaitsUntilTwoReplicasHaveRepairedEachOthersRowsOfItsToken() {
+        scenario.crash(3);
+        byte[] splitKey = TestRows.getKey(TOKEN_A, 1);
+        damageRows(1, Keys.getTokenStart(TOKEN_A), splitKey);
+        damageRows(2, splitKey, Keys.getTokenEnd(TOKEN_A));
+
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+
+        scenario.finish();
+    }
+
+    @Test
     void repairKeepsWriteThatThePeersRowsLack() {
-        Interception rows = scenario.block(ofType(ForwardedResult.class));
+        Interception rows = scenario.block(ofType(RepairReply.class));
         damageToken(1, TOKEN_A);
         scenario.runUntil(rows::hasPackets);
         Operation write = scenario.awaitSuccess(scenario.append(2, TOKEN_A));
@@ -83,7 +94,7 @@ class DamageScenarioTest {
 
     @Test
     void repairWaitsForWriteThatThePeersRowsInclude() {
-        Interception requests = scenario.block(ofType(ForwardedRead.class));
+        Interception requests = scenario.block(ofType(RepairRequest.class));
         damageToken(1, TOKEN_A);
         scenario.runUntil(requests::hasPackets);
         scenario.block(decisions().and(sentTo(1)));
@@ -106,9 +117,11 @@ class DamageScenarioTest {
     }
 
     private void damageToken(int nodeId, long token) {
-        scenario.getMachine(nodeId)
-                .getDataDirectory()
-                .addDamage(new Ranges(2), Keys.getTokenStart(token), Keys.getTokenEnd(token));
+        damageRows(nodeId, Keys.getTokenStart(token), Keys.getTokenEnd(token));
+    }
+
+    private void damageRows(int nodeId, byte[] start, byte[] end) {
+        scenario.getMachine(nodeId).getDataDirectory().addDamage(new Ranges(2), start, end);
     }
 
     private void awaitRepair(int nodeId) {

@@ -1,0 +1,50 @@
+package io.rondo.protocol.catchup;
+
+import io.rondo.protocol.barrier.Watermarks;
+import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Frontiers;
+import io.rondo.protocol.txn.TokenDependencies;
+import java.util.Iterator;
+import java.util.List;
+
+/** Lets one replica reach what another has applied. It waits for no pending transaction, which might need the damaged rows. */
+record FrontierSync(Watermarks watermarks, Waits waits) {
+    static Frontiers getFrontiers(RangeState range, Span span) {
+        return new Frontiers(
+                range.getWatermark(),
+                range.getEntries().stream()
+                        .map(Entry::getTokenState)
+                        .filter(token ->
+                                span.getFirstToken() <= token.getToken() && token.getToken() <= span.getLastToken())
+                        .distinct()
+                        .map(token -> new TokenDependencies(
+                                token.getToken(), new Dependencies(token.getFrontier(), List.of())))
+                        .toList());
+    }
+
+    void awaitFrontiers(RangeState range, Frontiers frontiers, Waits.Continuation continuation) {
+        watermarks.adopt(range, frontiers.watermark());
+        awaitTokens(range, frontiers.tokens().iterator(), continuation);
+    }
+
+    private void awaitTokens(RangeState range, Iterator<TokenDependencies> tokens, Waits.Continuation continuation) {
+        while (tokens.hasNext()) {
+            TokenDependencies next = tokens.next();
+            if (!waits.isSatisfied(range, next.token(), next.dependencies(), null)) {
+                waits.await(range, next.token(), next.dependencies(), null, isSatisfied -> {
+                    if (isSatisfied) {
+                        awaitTokens(range, tokens, continuation);
+                    } else {
+                        continuation.resume(false);
+                    }
+                });
+                return;
+            }
+        }
+        continuation.resume(range.isCurrent());
+    }
+}

@@ -1,0 +1,27 @@
+package io.rondo.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.codec.RowCodec;
+import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.txn.Frontiers;
+
+/** Asks for the rows of {@code span}, once they include all that the sender has {@code applied}. */
+public record RepairRequest(int range, int epoch, long requestId, Span span, Frontiers applied)
+        implements Message.ForRange {
+
+    @Override
+    public void writeTo(ByteBuf buffer) {
+        RowCodec.writeSpan(buffer.writeInt(range).writeInt(epoch).writeLong(requestId), span);
+        TxnCodec.writeFrontiers(buffer, applied);
+    }
+
+    static RepairRequest readFrom(ByteBuf buffer) {
+        return new RepairRequest(
+                buffer.readInt(),
+                buffer.readInt(),
+                buffer.readLong(),
+                RowCodec.readSpan(buffer),
+                TxnCodec.readFrontiers(buffer));
+    }
+}
