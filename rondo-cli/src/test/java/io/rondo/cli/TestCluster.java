@@ -16,11 +16,14 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 
 /** A local cluster for one test, on a loopback subnet that no concurrent test uses. */
 public final class TestCluster implements AutoCloseable {
@@ -98,6 +101,18 @@ public final class TestCluster implements AutoCloseable {
 
     ClusterStatus getStatus(int nodeNumber) throws IOException {
         return new AdminClient(null).getClusterStatus(getAdminAddress(nodeNumber));
+    }
+
+    /** The value of {@code rondo_events_total} for {@code event}. */
+    long readEventCount(int nodeNumber, String event) throws IOException {
+        URI uri = URI.create("http://" + getHost(nodeNumber) + ":" + Addresses.ADMIN_PORT + "/metrics");
+        String prefix = "rondo_events_total{event=\"" + event + "\"} ";
+        return IOUtils.toString(uri, StandardCharsets.UTF_8)
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(prefix.length())))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** A driver with default settings, except for timeouts that suit a loaded machine and hide no missing hedge. */

@@ -1,0 +1,98 @@
+package io.rondo.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import io.rondo.server.admin.ClusterStatus;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Flipped bits in table files. */
+class DamagedRowsIT {
+    private static final int ROW_COUNT = 800;
+    private static final int VALUE_BYTES = 16 << 10;
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void damagedNodeKeepsItsVotesWhileAnotherIsRebuilt() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.start("");
+            Counters counters;
+            try (CqlSession session = cluster.connect(1)) {
+                counters = new Counters(session);
+                session.execute("CREATE TABLE game.items (id int PRIMARY KEY, value blob)");
+                for (int id = 0; id < ROW_COUNT; id++) {
+                    session.execute("INSERT INTO game.items (id, value) VALUES (?, ?)", id, createValue(id));
+                }
+            }
+            cluster.run("stop");
+            flipBits(cluster.getNodeDirectory(1).resolve("data/rows"));
+            cluster.run("start");
+            cluster.run("wipe --node 3");
+
+            try (CqlSession session = cluster.connect(1)) {
+                Runnable readAndRebuild = () -> {
+                    assertAllRows(session, cluster.getHost(1));
+                    cluster.run("restart --node 3");
+                    await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> {
+                        ClusterStatus status = cluster.getStatus(2);
+                        assertThat(status.isStable()).isTrue();
+                        assertThat(status.nodes()).map(ClusterStatus.Member::id).containsExactly(1, 2, 4);
+                    });
+                };
+                assertThat(counters.runUnderLoad(session, readAndRebuild)).isEmpty();
+            }
+
+            await().atMost(TestCluster.TIMEOUT)
+                    .untilAsserted(() -> assertThat(cluster.readEventCount(1, "rows_repaired"))
+                            .isBetween(1L, ROW_COUNT / 10L));
+            cluster.run("kill --node 2");
+            try (CqlSession session = cluster.connect(1)) {
+                assertAllRows(session, cluster.getHost(1));
+                counters.assertNothingLost(session, null);
+            }
+        }
+    }
+
+    private static ByteBuffer createValue(int id) {
+        byte[] value = new byte[VALUE_BYTES];
+        new Random(id).nextBytes(value);
+        return ByteBuffer.wrap(value);
+    }
+
+    private static void flipBits(Path rowDirectory) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(rowDirectory, "*.sst")) {
+            for (Path file : files) {
+                byte[] bytes = Files.readAllBytes(file);
+                if (bytes.length > 8 * VALUE_BYTES) {
+                    bytes[bytes.length / 2] ^= 1;
+                    Files.write(file, bytes);
+                }
+            }
+        }
+    }
+
+    private static void assertAllRows(CqlSession session, String host) {
+        Node coordinator = session.getMetadata()
+                .findNode(new InetSocketAddress(host, 9042))
+                .orElseThrow();
+        for (int id = 0; id < ROW_COUNT; id++) {
+            SimpleStatement select = SimpleStatement.newInstance("SELECT value FROM game.items WHERE id = ?", id);
+            assertThat(session.execute(select.setNode(coordinator)).one().getByteBuffer(0))
+                    .as("row %d", id)
+                    .isEqualTo(createValue(id));
+        }
+    }
+}
