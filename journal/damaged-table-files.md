@@ -15,10 +15,14 @@ Only the last was built. The others were ruled out from RocksDB's interface, wit
 | Delete the file with `deleteFilesInRanges` | It skips level 0. And a file of an upper level spans much of the ring, so one bit would cost most of the node's rows. |
 | Copy the good blocks to a new file | Java's file reader hides tombstones, so deleted rows would return. The new file would also need the old one's position among the levels. |
 | `RepairDB` | Reads all data with the database closed, and puts every file into level 0. |
-| **Overwrite the block with an empty one** | Depends on two details of the table format, and on the text of an error. |
+| **Overwrite the block with an empty one** | Depends on details of the table format, and on the text of an error. |
 
-A block of zeros is a valid, uncompressed block without keys. Its checksum is XXH3 plus a value derived from the file and the offset. In
-place of implementing both, the store writes the zeros, reads the block, and takes the difference from RocksDB's error. The library's version
+The first version wrote zeros, which RocksDB accepts as a block without restart points. It passed 400 seeds, and later killed the test's JVM
+with SIGFPE: for such a block a lookup reads an uninitialized pointer. Padding the block with a hash index worked only up to 64 KiB. It now
+uses the layout that stores values apart from keys, with no key.
+
+The checksum is XXH3 plus a value derived from the file and the offset. In
+place of implementing both, the store writes the block, reads it, and takes the difference from RocksDB's error. The library's version
 is pinned, and `RowDamageTest` fails if the text changes.
 
 The lower bound of the lost keys is the last key that a scan of the file returns. The upper bound comes from bisecting the tokens for

@@ -24,8 +24,8 @@ import org.rocksdb.SstFileReaderIterator;
  * @param end an exclusive upper bound of them
  */
 record DamagedBlock(Path file, Mismatch mismatch, byte[] start, byte[] end) {
-    /** The compression type, which the checksum follows. */
-    private static final int TYPE_BYTES = 1;
+    private static final int TRAILER_BYTES = 5;
+    private static final int SEPARATE_VALUES_FLAG = 1 << 28;
 
     /** @param checksumError what must be added to the stored checksum to make it match */
     record Mismatch(long offset, int length, int checksumError) {
@@ -73,23 +73,36 @@ record DamagedBlock(Path file, Mismatch mismatch, byte[] start, byte[] end) {
         }
     }
 
-    /** Overwrites the block durably with zeros, which are an uncompressed block without keys, and their checksum. */
+    /** Overwrites the block durably with one that has no keys. RocksDB itself reports the checksum that this needs. */
     void erase(Options options) throws IOException, RocksDBException {
-        writeZeros(0);
+        writeEmptyBlock(0);
         try (TableReader reader = new TableReader(file, options)) {
-            Mismatch zerosMismatch = reader.scanFrom(start);
-            if (zerosMismatch != null && zerosMismatch.offset() == mismatch.offset()) {
-                writeZeros(zerosMismatch.checksumError());
+            Mismatch newMismatch = reader.scanFrom(start);
+            if (newMismatch != null && newMismatch.offset() == mismatch.offset()) {
+                writeEmptyBlock(newMismatch.checksumError());
             }
         }
     }
 
-    private void writeZeros(int checksum) throws IOException {
-        int checksumOffset = mismatch.length() + TYPE_BYTES;
-        ByteBuffer block = ByteBuffer.allocate(checksumOffset + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    /**
+     * In the layout that separates values from keys, the values can be padding of any length. All fields but the last of each part
+     * are 0. RocksDB also accepts a block of zeros, but then reads uninitialized memory.
+     *
+     * <pre>
+     * block   = key* value* restartPoint:4 valuesOffset:4 flagsAndRestartCount:4
+     * trailer = compressionType:1 checksum:4
+     * </pre>
+     */
+    private void writeEmptyBlock(int checksum) throws IOException {
+        ByteBuffer block = ByteBuffer.allocate(mismatch.length() + TRAILER_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .position(mismatch.length() - Integer.BYTES)
+                .putInt(SEPARATE_VALUES_FLAG | 1)
+                .put((byte) 0)
+                .putInt(checksum);
         try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rwd")) {
             output.seek(mismatch.offset());
-            output.write(block.putInt(checksumOffset, checksum).array());
+            output.write(block.array());
         }
     }
 

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class RowDamageTest {
@@ -84,6 +85,21 @@ class RowDamageTest {
         flipBit(findLargestFile(olderFiles), 50_000);
         fixture.crash();
         assertThat(listDamagedTokens()).hasSizeBetween(1, 2 * MAX_TOKENS_PER_BLOCK);
+        assertCopyRepairsAllDamage();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5000, 5001, 5002, 5003, 100_000, 100_001, 100_002, 100_003})
+    void blockOfAnyLengthIsErased(int valueLength) throws IOException {
+        for (long token = 0; token < 9; token++) {
+            write(List.of(new Write.Put(createKey(token), createValue(valueLength))));
+        }
+        fixture.flushWrites();
+        flipBit(findLargestFile(), 9L * valueLength / 2);
+        fixture.crash();
+        assertThat(listDamagedTokens()).contains(4L).isSubsetOf(3L, 4L, 5L);
+        assertThat(fixture.tryReadPage(new Span(createKey(0), createKey(9), true, 9, Span.UNLIMITED)))
+                .isEmpty();
         assertCopyRepairsAllDamage();
     }
 
@@ -253,9 +269,13 @@ class RowDamageTest {
     }
 
     private Write.Put createPut(long token) {
-        byte[] value = new byte[VALUE_BYTES];
+        return new Write.Put(createKey(token), createValue(VALUE_BYTES));
+    }
+
+    private byte[] createValue(int length) {
+        byte[] value = new byte[length];
         valueSource.nextBytes(value);
-        return new Write.Put(createKey(token), value);
+        return value;
     }
 
     private void write(List<Write> writes) {
