@@ -7,16 +7,33 @@ row produces 100,000 a second, and most tokens are never written again.
 
 ## Decisions
 
-**The horizon is not stored.** The first design kept a retention horizon in each token, read by every request. But
-commit timestamps never decrease on a token, so `commit timestamp - 24 h` is already a replicated value that only
-rises. A request with an ID then costs one lookup and one put for each token. The price is a fixed retention: if it
-could be raised, a request whose outcome had been deleted would be accepted and applied again.
+**The horizon is stored for each range, and only old IDs read it.** Up to release 0.4.0 it was not stored at all: commit
+timestamps never decrease on a token, so `commit timestamp - 24 h` served. That was wrong in both directions. Timestamps that fast
+clocks had pushed a year ahead refused every new ID, and a restored cluster, whose timestamps start again, applied a request whose
+outcome was gone a second time. The options were compared by counterexample, not by runs:
+
+| Option | Result |
+|---|---|
+| A row in each token | One more lookup for each request, and a permanent row for every partition key ever written: 43 GB a day at 20,000 unique keys a second and 25 bytes each. |
+| One value for the cluster, carried by each command | A paused coordinator can commit a command with the old value after the deletion. The schema fence does not prevent it: one vote before the fence and one from an unfenced minority suffice. |
+| Outcomes expire like cells, by commit timestamp | Says when to delete, but not whether an absent outcome ever existed. |
+| **A row in each range**, extended by the transaction that deletes | Chosen. Deletion still requires `ID time < timestamp - 24 h`, so a younger ID needs no horizon and costs what it did. An older one adds the range's last token to its transaction. |
+
+A cluster whose time is more than a day ahead of its clients takes the second path for every request, so requests with IDs conflict
+within each range. They still succeed. The horizon is a list of up to eight intervals, because a single bound would cover
+today's IDs once those of a year ahead had been deleted. Those dates stay covered: when the year has passed, IDs are refused for as long as the
+clients' clocks and cluster time had both been wrong, less a day. A restore merges all horizons into the schema, where every coordinator has them before
+it knows a table.
+
+**After a recovery with data loss, no status is `ABORTED` for 24 hours.** The survivor may have missed everything, so it cannot tell a
+new ID from one that a fast client sent before the loss. A replicated ceiling of accepted times was considered: it is lost with the same
+majority, unless fast IDs wait for every replica. Trusting IDs that are only seconds old was rejected too, since a fast ID passes through
+that window. A resent request that cannot be told from a new one does run; its first effects were lost with its outcome, so it applies once.
 
 **Two key spaces instead of a flag.** A reported status is kept for good. With a "reported" flag in the outcome, the
 sweep would have to read every outcome before deleting it, and step over the flagged ones in every pass. Instead a
 status query copies the status to a second key space, which requests never read. Outcome keys start with the UUID's
-time, so everything expired is one interval. An `ABORTED` fence may expire like any outcome, because by then the request
-is refused for its age.
+time, so everything expired is one interval. An `ABORTED` fence may expire like any outcome, because the horizon then refuses the request.
 
 An applied outcome is 31 bytes of key and 11 of value, before the store's prefix compression.
 

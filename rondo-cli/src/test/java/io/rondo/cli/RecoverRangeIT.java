@@ -130,10 +130,23 @@ class RecoverRangeIT {
                 }
             }
             assertThat(getStatus(session, receipts.iterator().next(), player)).isEqualTo("APPLIED");
-            assertThat(getStatus(session, Uuids.timeBased(), player)).isEqualTo("ABORTED");
+            assertUnusedIdIsFenced(session, statement, player, completeTime.isPresent());
         }
         assertThat(guaranteedCount).isPositive();
         assertThat(lostCount).isPositive();
+    }
+
+    /** On a forced range, an unused ID looks like one that a client with a fast clock sent before the loss. */
+    private static void assertUnusedIdIsFenced(
+            CqlSession session, PreparedStatement statement, int player, boolean isForced) {
+        Trade trade = new Trade(Uuids.timeBased(), player, (player + 1) % PLAYER_COUNT);
+        if (isForced) {
+            assertThatThrownBy(() -> getStatus(session, trade.id(), player)).hasMessageContaining("outcome is unknown");
+        } else {
+            assertThat(getStatus(session, trade.id(), player)).isEqualTo("ABORTED");
+        }
+        assertThatThrownBy(() -> session.execute(bind(statement, trade)))
+                .hasMessageContaining(isForced ? "outcome is unknown" : "ABORTED");
     }
 
     private static void assertLossIsReported(
@@ -198,7 +211,8 @@ class RecoverRangeIT {
         while (isRunning.get()) {
             int buyer = ThreadLocalRandom.current().nextInt(PLAYER_COUNT);
             int seller = (buyer + ThreadLocalRandom.current().nextInt(1, PLAYER_COUNT)) % PLAYER_COUNT;
-            Trade trade = new Trade(Uuids.timeBased(), buyer, seller);
+            Trade trade = new Trade(
+                    ThreadLocalRandom.current().nextBoolean() ? Uuids.timeBased() : createFastId(), buyer, seller);
             try {
                 assertThat(session.execute(bind(statement, trade).setTimeout(Duration.ofMillis(200)))
                                 .wasApplied())
@@ -208,6 +222,12 @@ class RecoverRangeIT {
                 LockSupport.parkNanos(10_000_000);
             }
         }
+    }
+
+    /** The version 7 UUID of a client whose clock is ten minutes fast. */
+    private static UUID createFastId() {
+        long millis = System.currentTimeMillis() + Duration.ofMinutes(10).toMillis();
+        return new UUID(millis << 16 | 0x7000, UUID.randomUUID().getLeastSignificantBits());
     }
 
     private void awaitTrades() {

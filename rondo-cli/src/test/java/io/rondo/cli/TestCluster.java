@@ -9,6 +9,8 @@ import io.rondo.cli.admin.AdminClient;
 import io.rondo.membership.state.Address;
 import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.config.Addresses;
+import io.rondo.server.fault.FaultPlan;
+import io.rondo.server.format.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -69,6 +71,13 @@ public final class TestCluster implements AutoCloseable {
     /** Starts small nodes with two event loops. {@code options} are separated by spaces. */
     public void start(String options) {
         run("start --profile small --loops 2 --ranges 64 --base-address " + getHost(1) + " " + options);
+    }
+
+    /** Founds a cluster of three nodes whose clocks are all off by {@code skewMillis}, until {@code heal}. */
+    void startWithSkew(long skewMillis, String options) throws IOException {
+        FaultPlan plan = FaultPlan.NONE.withClockOffset(List.of(getHost(1), getHost(2), getHost(3)), skewMillis * 1000);
+        Files.writeString(Files.createDirectories(directory).resolve("faults.json"), Json.format(plan));
+        start("--nodes 3 " + options);
     }
 
     /** Runs a {@code cluster} subcommand, whose arguments are separated by spaces, and expects success. */

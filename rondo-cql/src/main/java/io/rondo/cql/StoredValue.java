@@ -26,6 +26,18 @@ public final class StoredValue<T> {
         void write(T value, ByteWriter writer);
 
         T read(ByteReader reader);
+
+        default byte[] encode(T value) {
+            ByteWriter writer = new ByteWriter(1024).writeByte(getFormatVersion());
+            write(value, writer);
+            return writer.toArray();
+        }
+
+        default T decode(byte[] bytes) {
+            ByteReader reader = new ByteReader(bytes);
+            checkFormatVersion(reader, getFormatVersion());
+            return read(reader);
+        }
     }
 
     public record Snapshot<T>(long version, T value) {}
@@ -66,7 +78,7 @@ public final class StoredValue<T> {
         Register.Value cached = register.getCached();
         Snapshot<T> current = snapshot;
         if (current.version() < cached.version()) {
-            current = new Snapshot<>(cached.version(), decode(cached.bytes()));
+            current = new Snapshot<>(cached.version(), codec.decode(cached.bytes()));
             snapshot = current;
         }
         return current;
@@ -130,19 +142,12 @@ public final class StoredValue<T> {
     }
 
     private byte[] encode(T value) {
-        ByteWriter writer = new ByteWriter(1024).writeByte(codec.getFormatVersion());
-        codec.write(value, writer);
-        if (writer.getLength() > MAX_BYTES) {
-            throw CqlException.invalid("The change would grow the metadata to " + writer.getLength()
-                    + " bytes; the limit is " + MAX_BYTES);
+        byte[] bytes = codec.encode(value);
+        if (bytes.length > MAX_BYTES) {
+            throw CqlException.invalid(
+                    "The change would grow the metadata to " + bytes.length + " bytes; the limit is " + MAX_BYTES);
         }
-        return writer.toArray();
-    }
-
-    private T decode(byte[] bytes) {
-        ByteReader reader = new ByteReader(bytes);
-        checkFormatVersion(reader, codec.getFormatVersion());
-        return codec.read(reader);
+        return bytes;
     }
 
     private static <R> Callback<R> createCallback(CompletableFuture<R> future, Failure timeoutMeaning) {

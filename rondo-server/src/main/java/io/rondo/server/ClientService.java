@@ -36,6 +36,7 @@ final class ClientService {
     private final ClientInitializer initializer;
     private final Sweeper sweeper;
     private @Nullable Channel listener;
+    private CompletableFuture<?> upgradeRecord = CompletableFuture.completedFuture(true);
 
     /** Clients must log in if and only if {@code sslContext} is present, so no password travels in plain text. */
     ClientService(
@@ -87,7 +88,7 @@ final class ClientService {
         var _ = loops.getControlLoop()
                 .getIo()
                 .scheduleWithFixedDelay(
-                        sweeper::sweepNextPage, sweepIntervalMicros, sweepIntervalMicros, TimeUnit.MICROSECONDS);
+                        this::runSweepStep, sweepIntervalMicros, sweepIntervalMicros, TimeUnit.MICROSECONDS);
     }
 
     /** Empty if clients need not log in. Thread-safe. */
@@ -114,6 +115,13 @@ final class ClientService {
             awaitBriefly(initializer.awaitDisconnection());
         }
         awaitBriefly(initializer.drain());
+    }
+
+    private void runSweepStep() {
+        if (upgradeRecord.isDone()) {
+            upgradeRecord = processor.recordUpgrade();
+        }
+        sweeper.runStep();
     }
 
     private static void awaitBriefly(CompletableFuture<?> future) {

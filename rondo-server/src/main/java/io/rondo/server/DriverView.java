@@ -106,10 +106,10 @@ final class DriverView implements ClusterView {
         return snapshot.joinProgress();
     }
 
-    /** Whether this node is the one replica that reclaims the expired rows of {@code range}. */
+    /** Whether this node is the one replica that reclaims the expired rows of {@code range}. Release 0.4.0 cannot execute its commands. */
     boolean isSweeper(int range) {
         NodeSet replicas = snapshot.state().getReplicas(range);
-        return replicas.get(range % replicas.size()) == localNode.id();
+        return isUpgradeComplete() && replicas.get(range % replicas.size()) == localNode.id();
     }
 
     @Override

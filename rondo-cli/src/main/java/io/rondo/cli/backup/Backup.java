@@ -10,6 +10,7 @@ import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.admin.RingStatus;
 import io.rondo.server.backup.BackupMetadata;
+import io.rondo.server.backup.BoundRequest;
 import io.rondo.server.backup.LeaseRequest;
 import io.rondo.storage.DurableFiles;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +33,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * One backup. It copies each range's rows from one replica, and from then on that replica's outcomes. When it has all rows,
  * it chooses a point above every timestamp so far, and copies the remaining outcomes below that point. If a replica fails,
  * a new attempt copies its ranges again, and chooses a new point.
+ *
+ * <p>Wrong clocks may have left the timestamps of some ranges far in the future. Raising the others to such a point would
+ * expire their cells, so the ranges then finish in groups, from the highest point to the lowest.
  */
 public final class Backup {
     private static final int MAX_ATTEMPTS = 5;
@@ -112,12 +118,48 @@ public final class Backup {
         }
         // Registers that are equal before the point is chosen and after barriers have passed it are those at the point.
         BackupMetadata metadata = readMetadata();
-        long pointMicros = copies.values().stream()
-                .mapToLong(RangeCopy::getBoundMicros)
-                .reduce(metadata.clusterMicros(), Math::max);
-        sendLeaseRequests("renew", pointMicros);
         Map<Integer, Manifest.RangeFiles> files = new ConcurrentSkipListMap<>();
-        runner.withParallelism(OUTCOME_PARALLELISM).runPhase("Copying outcomes", rangeCount, range -> {
+        long[] boundMicros = new long[rangeCount];
+        Arrays.setAll(
+                boundMicros,
+                range -> Math.max(
+                        metadata.clusterMicros(),
+                        requireNonNull(copies.get(range)).getBoundMicros()));
+        long pointMicros = Long.MAX_VALUE;
+        long wallClockMicros = 0;
+        while (files.size() < rangeCount) {
+            if (!files.isEmpty()) {
+                raiseBounds(boundMicros, files.keySet());
+            }
+            pointMicros = Math.min(
+                    pointMicros,
+                    IntStream.range(0, rangeCount)
+                            .filter(range -> !files.containsKey(range))
+                            .mapToLong(range -> boundMicros[range])
+                            .max()
+                            .orElseThrow());
+            wallClockMicros = TimeShift.readWallClockMicros();
+            finishCopies(pointMicros, boundMicros, files);
+            if (copies.size() < rangeCount) {
+                return Optional.empty();
+            }
+        }
+        if (!readMetadata().hasSameRegisters(metadata)) {
+            lastFailure = "the schema or the roles changed while the outcomes were copied";
+            return Optional.empty();
+        }
+        return Optional.of(
+                new Manifest(clusterId, pointMicros, wallClockMicros, metadata, List.copyOf(files.values())));
+    }
+
+    /** Adds to {@code files} the ranges whose time reaches {@code pointMicros} soon. */
+    private void finishCopies(long pointMicros, long[] boundMicros, Map<Integer, Manifest.RangeFiles> files)
+            throws IOException, InterruptedException {
+        sendLeaseRequests("renew", pointMicros);
+        runner.withParallelism(OUTCOME_PARALLELISM).runPhase("Copying outcomes", boundMicros.length, range -> {
+            if (files.containsKey(range) || boundMicros[range] < pointMicros - BackupSource.MAX_POINT_LEAD_MICROS) {
+                return;
+            }
             RangeCopy copy = requireNonNull(copies.get(range));
             try {
                 files.put(range, copy.finishCopy(pointMicros));
@@ -125,14 +167,20 @@ public final class Backup {
                 discardCopy(range, copy, e);
             }
         });
-        if (files.size() < rangeCount) {
-            return Optional.empty();
-        }
-        if (!readMetadata().hasSameRegisters(metadata)) {
-            lastFailure = "the schema or the roles changed while the outcomes were copied";
-            return Optional.empty();
-        }
-        return Optional.of(new Manifest(clusterId, pointMicros, metadata, List.copyOf(files.values())));
+    }
+
+    /**
+     * Each transaction that the finished ranges include is replicated on all its ranges, so these reads find it, and the next
+     * point includes it too. That point is at most the last, so it includes none that the finished ranges lack.
+     */
+    private void raiseBounds(long[] boundMicros, Set<Integer> finishedRanges) throws IOException, InterruptedException {
+        runner.withParallelism(OUTCOME_PARALLELISM).runPhase("Reading timestamps", boundMicros.length, range -> {
+            if (!finishedRanges.contains(range)) {
+                long micros = Retries.runWithRetries(
+                        _ -> client.sendRequest(contact, "backup/bound", new BoundRequest(range), Long.class));
+                boundMicros[range] = Math.max(boundMicros[range], micros);
+            }
+        });
     }
 
     private void copyMissingRanges(Ranges ranges, int attempt) throws IOException, InterruptedException {

@@ -32,12 +32,24 @@ final class BlockFile {
     }
 
     static void readWrites(Path file, WriteVisitor visitor) throws IOException, InterruptedException {
+        readBlocks(file, false, visitor);
+    }
+
+    static void readLastBlock(Path file, WriteVisitor visitor) throws IOException, InterruptedException {
+        readBlocks(file, true, visitor);
+    }
+
+    private static void readBlocks(Path file, boolean isLastOnly, WriteVisitor visitor)
+            throws IOException, InterruptedException {
         try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
             for (long remainingBytes = Files.size(file); remainingBytes > 0; ) {
-                byte[] block = new byte[input.readInt()];
-                input.readFully(block);
-                remainingBytes -= Integer.BYTES + block.length;
-                for (Write write : WriteBlocks.decode(block)) {
+                int length = input.readInt();
+                remainingBytes -= Integer.BYTES + length;
+                if (isLastOnly && remainingBytes > 0) {
+                    input.skipNBytes(length);
+                    continue;
+                }
+                for (Write write : WriteBlocks.decode(input.readNBytes(length))) {
                     visitor.visitWrite(write);
                 }
             }

@@ -1,7 +1,10 @@
 package io.rondo.cli.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.disk.RecordFile;
+import io.rondo.server.format.Json;
 import io.rondo.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,18 +16,24 @@ import java.util.UUID;
 /**
  * The description of a backup. It is written last, so a directory without it holds an incomplete backup.
  *
- * @param pointMicros the backup holds exactly the transactions with a lower commit timestamp
+ * @param pointMicros the lowest point of any range
+ * @param wallClockMicros the wall clock of the command when it chose that point
  * @param ranges indexed by the ranges of the source cluster
  */
-public record Manifest(UUID clusterId, long pointMicros, BackupMetadata metadata, List<RangeFiles> ranges) {
+public record Manifest(
+        UUID clusterId, long pointMicros, long wallClockMicros, BackupMetadata metadata, List<RangeFiles> ranges) {
     private static final String FILE_NAME = "manifest.json";
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     /** The size and the SHA-256 hash, in hexadecimal, of a file. */
     public record FileDigest(long byteCount, String sha256) {}
 
-    /** The files of one range. Its state at the point is {@code rows} with {@code outcomes} applied in order. */
-    public record RangeFiles(FileDigest rows, FileDigest outcomes) {}
+    /**
+     * The files of one range. Its state at the point is {@code rows} with {@code outcomes} applied in order.
+     *
+     * @param pointMicros they hold exactly the transactions with a lower commit timestamp
+     */
+    public record RangeFiles(long pointMicros, FileDigest rows, FileDigest outcomes) {}
 
     public String formatSummary() {
         long byteCount = ranges.stream()
@@ -39,7 +48,12 @@ public record Manifest(UUID clusterId, long pointMicros, BackupMetadata metadata
         if (!DurableFiles.exists(file)) {
             throw new IOException(file + " is missing: the directory is not a backup, or the backup is incomplete");
         }
-        return RecordFile.read(file, FORMAT_VERSION, Manifest.class);
+        ObjectNode json = RecordFile.read(file, FORMAT_VERSION, ObjectNode.class);
+        // Before version 3, all ranges had one point, and cluster time followed the wall clocks.
+        JsonNode point = json.get("point_micros");
+        json.putIfAbsent("wall_clock_micros", point);
+        json.path("ranges").forEach(range -> ((ObjectNode) range).putIfAbsent("point_micros", point));
+        return Json.MAPPER.treeToValue(json, Manifest.class);
     }
 
     static Path getRowFile(Path directory, int range) {

@@ -69,7 +69,7 @@ final class RangeCopy {
             }
             Thread.sleep(POLL_INTERVAL);
         }
-        return new Manifest.RangeFiles(requireNonNull(rowDigest), outcomeFile.syncContents());
+        return new Manifest.RangeFiles(pointMicros, requireNonNull(rowDigest), outcomeFile.syncContents());
     }
 
     /** Once this returns, {@link #copyAvailableOutcomes} neither writes the file nor moves the replica's pin. */

@@ -1,16 +1,25 @@
 package io.rondo.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.cli.admin.AdminClient;
+import io.rondo.cql.command.RequestId;
+import io.rondo.cql.horizon.Horizon;
+import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.membership.state.Address;
 import io.rondo.protocol.backup.WriteBlocks;
 import io.rondo.protocol.row.Write;
 import io.rondo.server.admin.ClusterStatus;
+import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.RestoreRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * One restore. Each key is written with its final value alone, because a write that has timed out may still be applied
@@ -49,9 +58,25 @@ public final class Restore {
                 .filter(ClusterStatus.Member::isUp)
                 .map(ClusterStatus.Member::getAdminAddress)
                 .toList();
-        client.runOperation(contact, "restore/metadata", manifest.metadata());
+        Horizon horizon = readHorizon(manifest);
+        long clusterMicros = Retries.runWithRetries(
+                        _ -> client.sendRequest(contact, "backup/metadata", null, BackupMetadata.class))
+                .clusterMicros();
+        long wallClockMicros = TimeShift.readWallClockMicros();
+        client.runOperation(
+                contact,
+                "restore/metadata",
+                inheritHorizon(manifest, horizon, Math.max(clusterMicros, wallClockMicros)));
         try {
-            runner.runPhase("Restoring rows", manifest.ranges().size(), range -> restoreRange(range, nodes));
+            runner.runPhase(
+                    "Restoring rows",
+                    manifest.ranges().size(),
+                    range -> restoreRange(
+                            range,
+                            nodes,
+                            TimeShift.create(
+                                    clusterMicros - manifest.ranges().get(range).pointMicros(),
+                                    wallClockMicros - manifest.wallClockMicros())));
         } catch (IOException e) {
             throw new IOException(
                     "the restore is incomplete; erase the cluster and restore again: " + e.getMessage(), e);
@@ -59,10 +84,46 @@ public final class Restore {
         return manifest;
     }
 
-    private void restoreRange(int range, List<Address> nodes) throws IOException, InterruptedException {
+    private Horizon readHorizon(Manifest manifest) throws IOException, InterruptedException {
+        AtomicReference<Horizon> horizon = new AtomicReference<>(Horizon.EMPTY);
+        BlockFile.WriteVisitor merger = write -> {
+            if (write instanceof Write.Put row && Horizon.isKey(row.key())) {
+                horizon.accumulateAndGet(Horizon.decode(row.value()), Horizon::merge);
+            }
+        };
+        runner.runPhase("Reading horizons", manifest.ranges().size(), range -> {
+            BlockFile.readLastBlock(Manifest.getRowFile(directory, range), merger);
+            BlockFile.readWrites(Manifest.getOutcomeFile(directory, range), merger);
+        });
+        return requireNonNull(horizon.get());
+    }
+
+    /** The horizons move into the schema, because the new cluster may have other ranges and lower timestamps. */
+    private static BackupMetadata inheritHorizon(Manifest manifest, Horizon horizon, long nowMicros) {
+        BackupMetadata metadata = manifest.metadata();
+        if (metadata.schema().length == 0) {
+            return metadata;
+        }
+        SchemaCodec codec = new SchemaCodec();
+        Schema schema = codec.decode(metadata.schema());
+        long highestPointMicros = manifest.ranges().stream()
+                .mapToLong(Manifest.RangeFiles::pointMicros)
+                .max()
+                .orElseThrow();
+        InheritedHorizon inherited = schema.inheritedHorizon()
+                .toRestored(horizon, Math.min(nowMicros / 1000, RequestId.getFirstRetainedMillis(highestPointMicros)));
+        return new BackupMetadata(
+                metadata.dataRangeCount(),
+                metadata.clusterMicros(),
+                codec.encode(schema.toRestored(inherited)),
+                metadata.roles());
+    }
+
+    private void restoreRange(int range, List<Address> nodes, TimeShift shift)
+            throws IOException, InterruptedException {
         OutcomeOverlay overlay = new OutcomeOverlay();
         BlockFile.readWrites(Manifest.getOutcomeFile(directory, range), overlay::addWrite);
-        RowSender sender = new RowSender(nodes, range);
+        RowSender sender = new RowSender(nodes, range, shift);
         BlockFile.readWrites(Manifest.getRowFile(directory, range), write -> {
             if (write instanceof Write.Put row && !overlay.supersedesKey(row.key())) {
                 sender.addRow(row);
@@ -78,16 +139,21 @@ public final class Restore {
     private final class RowSender {
         private final List<Address> nodes;
         private final List<Write> rows = new ArrayList<>();
+        private final TimeShift shift;
         private int nodeIndex;
         private long byteCount;
 
-        RowSender(List<Address> nodes, int nodeIndex) {
+        RowSender(List<Address> nodes, int nodeIndex, TimeShift shift) {
+            this.shift = shift;
             this.nodes = nodes;
             this.nodeIndex = nodeIndex;
         }
 
         void addRow(Write.Put row) throws IOException, InterruptedException {
-            rows.add(row);
+            if (Horizon.isKey(row.key())) {
+                return;
+            }
+            rows.add(shift.applyTo(row));
             byteCount += row.key().length + row.value().length;
             if (rows.size() >= MAX_ROWS_PER_REQUEST || byteCount >= MAX_BYTES_PER_REQUEST) {
                 flushRows();

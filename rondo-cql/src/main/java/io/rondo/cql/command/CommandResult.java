@@ -24,6 +24,7 @@ public record CommandResult(
         int failedStatement,
         List<byte @Nullable []> rows,
         @Nullable ReadResult selection) {
+    private static final int UNPROVEN = 0x7E;
     private static final int ERROR = 0x7F;
     private static final Status[] STATUSES = Status.values();
 
@@ -68,6 +69,15 @@ public record CommandResult(
                 .writeByte(ERROR)
                 .writeBytes(Values.ofText(error.getMessage()))
                 .toArray();
+    }
+
+    /** The request ID has no outcome, but may have had one. Nothing was written. */
+    static byte[] encodeUnproven() {
+        return new byte[] {UNPROVEN};
+    }
+
+    static boolean isUnproven(byte[] encoded) {
+        return encoded[0] == UNPROVEN;
     }
 
     static boolean isApplied(byte[] encoded) {

@@ -9,8 +9,10 @@ import io.rondo.protocol.api.Command;
 public final class Commands {
     static final int WRITE = 1;
     static final int READ = 2;
-    static final int STATUS = 3;
-    static final int RECLAIM = 4;
+    static final int STATUS_BEFORE_UPGRADE = 3;
+    static final int UNRECORDED_RECLAIM = 4;
+    static final int STATUS = 8;
+    static final int RECLAIM = 9;
 
     private Commands() {}
 
@@ -21,6 +23,8 @@ public final class Commands {
         return switch (tag) {
             case WRITE -> WriteCommand.read(reader, encoded);
             case READ -> ReadCommand.read(reader);
+            case STATUS_BEFORE_UPGRADE -> StatusCommand.readBeforeUpgrade(reader);
+            case UNRECORDED_RECLAIM -> UnrecordedReclaimCommand.read(reader);
             case STATUS -> StatusCommand.read(reader);
             case RECLAIM -> ReclaimCommand.read(reader);
             default -> throw new IllegalArgumentException("Unknown command tag " + tag);

@@ -3,59 +3,67 @@ package io.rondo.cql.command;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.ByteReader;
 import io.rondo.cql.bytes.ByteWriter;
-import io.rondo.cql.row.Partition;
-import io.rondo.cql.row.Slice;
+import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes what one token no longer needs. The commit timestamp decides what has expired, so a sender with a wrong
- * clock does no harm.
+ * Deletes garbage in any tokens of one range. The commit timestamp decides what has expired, so a sender with a wrong
+ * clock does no harm. Each span is a key or an interval of one token.
  *
- * @param keys outcomes and rows that the sender found expired, and rows of retired tables
- * @param retiredTableIds sorted; tables that have been dropped or truncated
- * @param deletesIntervals whether to delete all expired outcomes and all rows of those tables, listed or not
+ * @param expiredRows read again, because a row may have been rewritten; an interval has limits
+ * @param outcomes an interval ends at the successor of an outcome's key
+ * @param retiredRows of tables that have been dropped or truncated
  */
-public record ReclaimCommand(long token, List<byte[]> keys, int[] retiredTableIds, boolean deletesIntervals)
+public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<Span> retiredRows, long horizonToken)
         implements Command {
+    /** An interval deletion slows later reads more than a few point deletions. */
+    public static final int MIN_INTERVAL_ROWS = 64;
+
     @Override
     public long[] getTokens() {
-        return new long[] {token};
+        return LongStream.concat(
+                        Stream.of(expiredRows, outcomes, retiredRows)
+                                .flatMap(List::stream)
+                                .mapToLong(Span::getFirstToken),
+                        outcomes.isEmpty() ? LongStream.empty() : LongStream.of(horizonToken))
+                .distinct()
+                .toArray();
     }
 
     @Override
     public List<Span> getReads() {
-        return keys.stream().filter(this::isInLiveTable).map(Span::ofKey).toList();
+        return outcomes.isEmpty()
+                ? expiredRows
+                : Stream.concat(expiredRows.stream(), Stream.of(Span.ofKey(Horizon.getKey(horizonToken))))
+                        .toList();
     }
 
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
-        if (deletesIntervals) {
-            deleteIntervals(workspace, RequestId.getHorizonMillis(timestampMicros));
-        }
-        for (byte[] key : keys) {
-            boolean isGarbage = isInLiveTable(key)
-                    ? isExpiredRow(workspace.get(key), timestampMicros)
-                    : Partition.getTableId(key) != Partition.NO_TABLE
-                            || RequestId.isExpiredOutcome(key, timestampMicros);
-            if (isGarbage) {
-                workspace.write(new Write.Delete(key));
-            }
-        }
+        expiredRows.forEach(span -> deleteExpiredRows(workspace, span, timestampMicros));
+        deleteOutcomes(workspace, timestampMicros);
+        retiredRows.forEach(span -> deleteSpan(workspace, span));
         return CommandResult.encodeStatus(Status.APPLIED);
     }
 
     @Override
     public byte[] encode() {
-        ByteWriter writer = new ByteWriter(128).writeByte(Commands.RECLAIM).writeLong(token);
-        Commands.writeIds(retiredTableIds, writer.writeList(keys, (key, output) -> output.writeBytes(key)));
-        return writer.writeBoolean(deletesIntervals).toArray();
+        ByteWriter writer = new ByteWriter(1024).writeByte(Commands.RECLAIM);
+        for (List<Span> spans : List.of(expiredRows, outcomes, retiredRows)) {
+            new ReadCommand(spans).write(writer);
+        }
+        return writer.writeLong(horizonToken).toArray();
     }
 
     /** Whether every cell of the table row {@code value} has expired. A row in an unknown format has not. */
@@ -69,27 +77,53 @@ public record ReclaimCommand(long token, List<byte[]> keys, int[] retiredTableId
         }
     }
 
+    /** The spans that delete {@code run}, which are adjacent rows of one token in ascending order. */
+    public static List<Span> coverRun(List<Row> run) {
+        return run.size() < MIN_INTERVAL_ROWS
+                ? run.stream().map(row -> Span.ofKey(row.key())).toList()
+                : List.of(new Span(
+                        run.getFirst().key(), Keys.getSuccessor(run.getLast().key()), false, run.size(), (int)
+                                Row.countBytes(run)));
+    }
+
     static ReclaimCommand read(ByteReader reader) {
         return new ReclaimCommand(
-                reader.readLong(),
-                reader.readList(ByteReader::readBytes),
-                Commands.readIds(reader),
-                reader.readBoolean());
+                ReadCommand.read(reader).spans(),
+                ReadCommand.read(reader).spans(),
+                ReadCommand.read(reader).spans(),
+                reader.readLong());
     }
 
-    private void deleteIntervals(Workspace workspace, long horizonMillis) {
-        if (horizonMillis > 0) {
-            workspace.write(new Write.DeleteInterval(
-                    RequestId.getOutcomeBound(token, 0), RequestId.getOutcomeBound(token, horizonMillis)));
+    private void deleteOutcomes(Workspace workspace, long timestampMicros) {
+        Horizon deleted = Horizon.EMPTY;
+        for (Span span : outcomes) {
+            RequestId lastId = RequestId.ofOutcomeKey(Objects.requireNonNullElse(span.end(), span.start()));
+            if (lastId.isPastRetention(timestampMicros)) {
+                deleted = deleted.merge(
+                        Horizon.ofInterval(RequestId.ofOutcomeKey(span.start()).getMillis(), lastId.getMillis()));
+                deleteSpan(workspace, span);
+            }
         }
-        for (int tableId : retiredTableIds) {
-            byte[] prefix = Partition.getTablePrefix(token, tableId);
-            workspace.write(new Write.DeleteInterval(prefix, Slice.getPrefixEnd(prefix)));
+        if (!deleted.equals(Horizon.EMPTY)) {
+            byte[] key = Horizon.getKey(horizonToken);
+            workspace.write(new Write.Put(
+                    key, Horizon.decode(workspace.get(key)).merge(deleted).encode()));
         }
     }
 
-    private boolean isInLiveTable(byte[] key) {
-        int tableId = Partition.getTableId(key);
-        return tableId != Partition.NO_TABLE && Arrays.binarySearch(retiredTableIds, tableId) < 0;
+    private static void deleteExpiredRows(Workspace workspace, Span span, long timestampMicros) {
+        List<Row> rows = workspace.scan(span).rows();
+        int startIndex = 0;
+        for (int index = 0; index <= rows.size(); index++) {
+            if (index == rows.size() || !isExpiredRow(rows.get(index).value(), timestampMicros)) {
+                coverRun(rows.subList(startIndex, index)).forEach(part -> deleteSpan(workspace, part));
+                startIndex = index + 1;
+            }
+        }
+    }
+
+    private static void deleteSpan(Workspace workspace, Span span) {
+        byte[] end = span.end();
+        workspace.write(end == null ? new Write.Delete(span.start()) : new Write.DeleteInterval(span.start(), end));
     }
 }

@@ -2,22 +2,17 @@ package io.rondo.cql.command;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.row.KeySpace;
 import io.rondo.cql.type.Uuids;
 import io.rondo.cql.type.Values;
-import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.row.Keys;
-import java.time.Instant;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The time-based UUID with which a client names a request, and the keys of what is stored under it.
- *
- * <p>The retention horizon of a token is its commit timestamp minus {@link #RETENTION_MILLIS}. It only rises, and it
- * needs no storage, because commit timestamps never decrease on a token.
- */
+/** The time-based UUID with which a client names a request, and the keys of what is stored under it. */
 public record RequestId(byte[] uuid) {
     /** Not configurable: after an increase, a request whose outcome was already deleted could be applied again. */
     public static final long RETENTION_MILLIS = TimeUnit.HOURS.toMillis(24);
@@ -32,30 +27,49 @@ public record RequestId(byte[] uuid) {
         if (uuid == null || uuid.length != LENGTH || (Uuids.getVersion(uuid) != 1 && Uuids.getVersion(uuid) != 7)) {
             throw invalid("A request ID must be a time-based UUID (version 1 or 7) of 16 bytes");
         }
+        if (Uuids.getUnixMillis(uuid) < 0) {
+            throw invalid("The time of a request ID must not precede 1970");
+        }
         return new RequestId(uuid);
     }
 
     /** The lowest request time, in milliseconds, whose outcomes are retained at {@code timestampMicros}. */
-    public static long getHorizonMillis(long timestampMicros) {
+    public static long getFirstRetainedMillis(long timestampMicros) {
         return Math.max(0, timestampMicros / 1000 - RETENTION_MILLIS);
     }
 
     /** The lower bound of the outcome keys of requests from {@code millis} on. */
-    public static byte[] getOutcomeBound(long token, long millis) {
+    static byte[] getOutcomeBound(long token, long millis) {
         return startKey(token, KeySpace.RECENT_OUTCOME, TIME_BYTES)
                 .writeFixed(millis, TIME_BYTES)
                 .toArray();
     }
 
-    /** Whether {@code key} is that of an outcome below the horizon of {@code timestampMicros}. */
-    public static boolean isExpiredOutcome(byte[] key, long timestampMicros) {
-        return key[Keys.TOKEN_LENGTH] == KeySpace.RECENT_OUTCOME
-                && Keys.ORDER.compare(key, getOutcomeBound(Keys.getToken(key), getHorizonMillis(timestampMicros))) < 0;
+    public static boolean isOutcomeKey(byte[] key) {
+        return key[Keys.TOKEN_LENGTH] == KeySpace.RECENT_OUTCOME;
+    }
+
+    public static RequestId ofOutcomeKey(byte[] key) {
+        return new RequestId(Arrays.copyOfRange(key, TIME_OFFSET + TIME_BYTES, TIME_OFFSET + TIME_BYTES + LENGTH));
+    }
+
+    public long getMillis() {
+        return Uuids.getUnixMillis(uuid);
+    }
+
+    /** Whether the outcome of this ID may be deleted at {@code nowMicros}. */
+    public boolean isPastRetention(long nowMicros) {
+        return getMillis() < getFirstRetainedMillis(nowMicros);
+    }
+
+    /** Whether this ID is refused at {@code nowMicros}, because its outcome would be kept too long. */
+    boolean isTooFarAhead(long nowMicros) {
+        return getMillis() > nowMicros / 1000 + RETENTION_MILLIS;
     }
 
     byte[] getOutcomeKey(long token) {
         return startKey(token, KeySpace.RECENT_OUTCOME, TIME_BYTES + LENGTH)
-                .writeFixed(Uuids.getUnixMillis(uuid), TIME_BYTES)
+                .writeFixed(getMillis(), TIME_BYTES)
                 .writeRaw(uuid)
                 .toArray();
     }
@@ -64,34 +78,13 @@ public record RequestId(byte[] uuid) {
         return startKey(token, KeySpace.REPORTED_STATUS, LENGTH).writeRaw(uuid).toArray();
     }
 
-    /** Refuses an ID of which the absence of an outcome proves nothing, or whose outcome would be kept too long. */
-    void checkTime(long timestampMicros) {
-        long millis = Uuids.getUnixMillis(uuid);
-        if (millis < getHorizonMillis(timestampMicros)) {
-            throw invalid("Request ID " + this
-                    + " is older than the retention period of 24 hours, so its outcome is unknown");
-        }
-        if (millis > timestampMicros / 1000 + RETENTION_MILLIS) {
-            throw invalid("Request ID " + this + " is more than 24 hours ahead of the cluster's clock");
-        }
+    CqlException createRetentionError() {
+        return invalid(
+                "Request ID " + this + " is older than the retention period of 24 hours, so its outcome is unknown");
     }
 
-    /** Refuses an ID that has no outcome in {@code token}, if the outcome may have been lost with the token's replicas. */
-    void checkAbsenceIsProof(Workspace workspace, long token) {
-        long lossMicros = workspace.getLossMicros(token);
-        if (lossMicros > 0 && Uuids.getUnixMillis(uuid) <= lossMicros / 1000) {
-            throw invalid("Request ID " + this + " is older than the recovery of token " + token + " with data loss at "
-                    + Instant.ofEpochMilli(lossMicros / 1000) + ", so its outcome is unknown");
-        }
-    }
-
-    /** Decodes the outcome that is stored under this ID, and refuses the ID if that is {@link Status#UNKNOWN}. */
-    Outcome decodeOutcome(byte[] stored) {
-        Outcome outcome = Outcome.decode(stored);
-        if (outcome.status() == Status.UNKNOWN) {
-            throw invalid("Request " + this + " was dropped by a recovery with data loss, so its outcome is unknown");
-        }
-        return outcome;
+    CqlException createFutureError() {
+        return invalid("Request ID " + this + " is more than 24 hours ahead of the cluster's clock");
     }
 
     @Override

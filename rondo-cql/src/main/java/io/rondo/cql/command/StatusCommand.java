@@ -1,5 +1,7 @@
 package io.rondo.cql.command;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.ByteReader;
 import io.rondo.cql.bytes.ByteWriter;
@@ -7,27 +9,32 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Settles the status of a request in one token. If the request has not run, it is fenced off as aborted. The answer is
  * stored apart from the outcome, where it never expires.
  */
-public record StatusCommand(long token, RequestId requestId) implements Command {
+public record StatusCommand(long token, RequestGuard guard) implements Command {
     @Override
     public long[] getTokens() {
-        return new long[] {token};
+        return guard.extendTokens(new long[] {token});
     }
 
     @Override
     public List<Span> getReads() {
-        return List.of(Span.ofKey(requestId.getOutcomeKey(token)), Span.ofKey(requestId.getStatusKey(token)));
+        List<Span> reads = new ArrayList<>(List.of(Span.ofKey(guard.id().getStatusKey(token))));
+        guard.addReads(new long[] {token}, reads);
+        return reads;
     }
 
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
         try {
-            return CommandResult.encodeStatus(settleStatus(workspace, timestampMicros));
+            Status status = settleStatus(workspace, timestampMicros);
+            return status == null ? CommandResult.encodeUnproven() : CommandResult.encodeStatus(status);
         } catch (CqlException e) {
             return CommandResult.encodeError(e);
         }
@@ -41,35 +48,36 @@ public record StatusCommand(long token, RequestId requestId) implements Command 
 
     @Override
     public byte[] encode() {
-        return new ByteWriter(32)
-                .writeByte(Commands.STATUS)
-                .writeLong(token)
-                .writeRaw(requestId.uuid())
-                .toArray();
+        ByteWriter writer = new ByteWriter(32);
+        if (guard.proof() == RequestGuard.Proof.AGE_BEFORE_UPGRADE) {
+            writer.writeByte(Commands.STATUS_BEFORE_UPGRADE)
+                    .writeLong(token)
+                    .writeRaw(guard.id().uuid());
+        } else {
+            RequestGuard.write(guard, writer.writeByte(Commands.STATUS).writeLong(token));
+        }
+        return writer.toArray();
     }
 
     static StatusCommand read(ByteReader reader) {
-        return new StatusCommand(reader.readLong(), new RequestId(reader.readRaw(RequestId.LENGTH)));
+        return new StatusCommand(reader.readLong(), requireNonNull(RequestGuard.read(reader)));
     }
 
-    private Status settleStatus(Workspace workspace, long timestampMicros) {
-        byte[] statusKey = requestId.getStatusKey(token);
+    static StatusCommand readBeforeUpgrade(ByteReader reader) {
+        return new StatusCommand(
+                reader.readLong(), RequestGuard.createBeforeUpgrade(new RequestId(reader.readRaw(RequestId.LENGTH))));
+    }
+
+    private @Nullable Status settleStatus(Workspace workspace, long timestampMicros) {
+        byte[] statusKey = guard.id().getStatusKey(token);
         byte[] reported = workspace.get(statusKey);
         if (reported != null) {
             return Outcome.decode(reported).status();
         }
-        requestId.checkTime(timestampMicros);
-        byte[] outcomeKey = requestId.getOutcomeKey(token);
-        byte[] outcome = workspace.get(outcomeKey);
-        Status status = outcome == null
-                ? Status.ABORTED
-                : requestId.decodeOutcome(outcome).status();
-        if (outcome == null) {
-            requestId.checkAbsenceIsProof(workspace, token);
-            // A late copy of the request finds this until it expires, and is refused for its age from then on.
-            workspace.write(new Write.Put(outcomeKey, Outcome.ABORTED.encode()));
+        Status status = guard.settleStatus(workspace, timestampMicros, token);
+        if (status != null) {
+            workspace.write(new Write.Put(statusKey, new Outcome(status, 0, new byte[0]).encode()));
         }
-        workspace.write(new Write.Put(statusKey, new Outcome(status, 0, new byte[0]).encode()));
         return status;
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.cql.plan;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
@@ -33,6 +34,11 @@ public interface Execution {
     /** Whether every node can execute the commands that release 0.4.0 does not know. */
     default boolean isUpgradeComplete() {
         return true;
+    }
+
+    /** That of the schema from which the plan was made, or of a later one. */
+    default InheritedHorizon getInheritedHorizon() {
+        return InheritedHorizon.NONE;
     }
 
     Database getDatabase();

@@ -2,8 +2,6 @@ package io.rondo.cql.reclaim;
 
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.command.RequestId;
-import io.rondo.cql.row.KeySpace;
-import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.Slice;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
@@ -14,11 +12,9 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -27,18 +23,32 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Walks through a node's share of the ring, one page for each call of {@link #sweepNextPage}, and deletes the garbage that it
- * finds. No answer depends on it. It keeps no durable state, and two sweepers on one range only waste reads.
+ * Walks through a node's share of the ring, and deletes the garbage that it finds. No answer depends on it. It keeps no
+ * durable state, and two sweepers on one range only waste reads.
+ *
+ * <p>Its timer reads slowly. Each byte of garbage earns credit for further reads, which follow without a pause, so the
+ * sweep speeds up to whatever rate garbage is produced at.
  */
 public final class Sweeper {
-    /** The intended time between calls of {@link #sweepNextPage}, which then reads at most about 2.5 MiB a second. */
+    /** The intended time between calls of {@link #runStep}. Without credit, those read at most about 2.5 MiB a second. */
     public static final long STEP_INTERVAL_MILLIS = 100;
 
     private static final long FIRST_PASS_DELAY_MICROS = TimeUnit.MINUTES.toMicros(10);
     private static final long PASS_INTERVAL_MICROS = TimeUnit.HOURS.toMicros(1);
+
+    /** Between passes, one step in this many reads a page, in order to notice new garbage. */
+    private static final int SAMPLE_INTERVAL_STEPS = 10;
+
     private static final int PAGE_ROWS = 2048;
     private static final int PAGE_BYTES = 256 << 10;
-    private static final int MAX_COMMANDS_PER_STEP = 64;
+
+    /** The sweep keeps its speed while at least one byte in this many is garbage. */
+    private static final int CREDIT_PER_GARBAGE_BYTE = 8;
+
+    /** The cost of a read apart from its rows. It makes small ranges collect enough garbage to fill a command. */
+    private static final int READ_OVERHEAD_BYTES = 32 << 10;
+
+    private static final int MAX_CREDIT_BYTES = 8 << 20;
 
     private final Database database;
     private final Ranges ranges;
@@ -51,6 +61,8 @@ public final class Sweeper {
 
     private long nextPassMicros;
     private int remainingRangeCount;
+    private long stepCount;
+    private long creditBytes;
     private int range;
     private byte @Nullable [] position;
 
@@ -76,11 +88,21 @@ public final class Sweeper {
         range = Math.floorMod(clock.getClusterMicros() / 1000, ranges.dataRangeCount());
     }
 
-    /** Starts the next read, unless the last step is unfinished or no pass is due. Never blocks. Call from one thread. */
-    public void sweepNextPage() {
+    /** Starts a read if one is due and the last step has ended. Never blocks. Call from one thread. */
+    public void runStep() {
         if (pendingCount.get() > 0) {
             return;
         }
+        if (remainingRangeCount == 0 && clock.getMonotonicMicros() >= nextPassMicros) {
+            remainingRangeCount = ranges.dataRangeCount();
+            nextPassMicros = clock.getMonotonicMicros() + PASS_INTERVAL_MICROS;
+        }
+        if (remainingRangeCount > 0 || creditBytes > 0 || ++stepCount % SAMPLE_INTERVAL_STEPS == 0) {
+            readNextPage();
+        }
+    }
+
+    private void readNextPage() {
         byte[] start = position == null ? startNextRange() : position;
         if (start == null) {
             return;
@@ -92,12 +114,8 @@ public final class Sweeper {
     }
 
     private byte @Nullable [] startNextRange() {
-        if (remainingRangeCount == 0 && clock.getMonotonicMicros() >= nextPassMicros) {
-            remainingRangeCount = ranges.dataRangeCount();
-            nextPassMicros = clock.getMonotonicMicros() + PASS_INTERVAL_MICROS;
-        }
-        while (remainingRangeCount > 0) {
-            remainingRangeCount--;
+        for (int count = 0; count < ranges.dataRangeCount(); count++) {
+            remainingRangeCount = Math.max(0, remainingRangeCount - 1);
             range = (range + 1) % ranges.dataRangeCount();
             if (isOwnRange.test(range)) {
                 return Keys.getTokenStart(ranges.getFirstToken(range));
@@ -107,44 +125,30 @@ public final class Sweeper {
     }
 
     private void reclaim(Page page, long nowMicros) {
-        IntPredicate isRetired = retiredTableIds.get();
-        Map<Long, List<byte[]>> garbageByToken = new LinkedHashMap<>();
-        position = page.isTruncated() ? getResumeKey(page.rows().getLast().key(), nowMicros) : null;
-        for (Row row : page.rows()) {
-            int tableId = Partition.getTableId(row.key());
-            boolean isGarbage = tableId == Partition.NO_TABLE
-                    ? RequestId.isExpiredOutcome(row.key(), nowMicros)
-                    : isRetired.test(tableId) || ReclaimCommand.isExpiredRow(row.value(), nowMicros);
-            if (!isGarbage) {
-                continue;
-            }
-            long token = Keys.getToken(row.key());
-            if (garbageByToken.size() == MAX_COMMANDS_PER_STEP && !garbageByToken.containsKey(token)) {
-                position = row.key();
-                break;
-            }
-            garbageByToken.computeIfAbsent(token, _ -> new ArrayList<>()).add(row.key());
+        Garbage garbage = new Garbage(nowMicros, clock.getCalendarMicros(), retiredTableIds.get());
+        position = page.isTruncated() ? getResumeKey(page.rows().getLast(), garbage) : null;
+        long earnedBytes = CREDIT_PER_GARBAGE_BYTE
+                * Row.countBytes(page.rows().stream().filter(garbage::contains).toList());
+        creditBytes = Math.clamp(
+                creditBytes + earnedBytes - Row.countBytes(page.rows()) - READ_OVERHEAD_BYTES, 0, MAX_CREDIT_BYTES);
+        submitInTurn(
+                garbage.createCommands(page.rows(), ranges.getLastToken(range)).iterator());
+    }
+
+    /** One at a time, because they share the token of the horizon, and together would hold up an event loop. */
+    private void submitInTurn(Iterator<ReclaimCommand> commands) {
+        if (commands.hasNext()) {
+            database.submit(commands.next(), track(_ -> submitInTurn(commands)));
+        } else if (creditBytes > 0) {
+            readNextPage();
         }
-        garbageByToken.forEach((token, keys) -> {
-            int[] tableIds = keys.stream()
-                    .mapToInt(Partition::getTableId)
-                    .distinct()
-                    .filter(id -> id != Partition.NO_TABLE && isRetired.test(id))
-                    .sorted()
-                    .toArray();
-            // An interval deletion slows later reads more than a few point deletions, so only a full page earns one.
-            boolean fillsPage = page.isTruncated() && keys.size() == page.rows().size();
-            database.submit(new ReclaimCommand(token, keys, tableIds, fillsPage), track(_ -> {}));
-        });
     }
 
     /** Skips the outcomes after one that is still retained, because they are younger. */
-    private static byte[] getResumeKey(byte[] lastKey, long nowMicros) {
-        boolean isRetainedOutcome = lastKey[Keys.TOKEN_LENGTH] == KeySpace.RECENT_OUTCOME
-                && !RequestId.isExpiredOutcome(lastKey, nowMicros);
-        return isRetainedOutcome
-                ? Slice.getPrefixEnd(Arrays.copyOf(lastKey, Keys.TOKEN_LENGTH + 1))
-                : Keys.getSuccessor(lastKey);
+    private static byte[] getResumeKey(Row lastRow, Garbage garbage) {
+        return RequestId.isOutcomeKey(lastRow.key()) && !garbage.contains(lastRow)
+                ? Slice.getPrefixEnd(Arrays.copyOf(lastRow.key(), Keys.TOKEN_LENGTH + 1))
+                : Keys.getSuccessor(lastRow.key());
     }
 
     private <T> Callback<T> track(Consumer<T> action) {

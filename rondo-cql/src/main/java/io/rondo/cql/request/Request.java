@@ -13,6 +13,7 @@ import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StaleSchemaException;
 import io.rondo.cql.StoredValue;
+import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
@@ -270,6 +271,11 @@ final class Request implements Execution {
     @Override
     public boolean isUpgradeComplete() {
         return environment.cluster().isUpgradeComplete();
+    }
+
+    @Override
+    public InheritedHorizon getInheritedHorizon() {
+        return environment.schema().getSnapshot().value().inheritedHorizon();
     }
 
     @Override

@@ -109,6 +109,11 @@ public final class RequestProcessor {
         return accessControl == null ? schema : CompletableFuture.allOf(schema, accessControl.refreshRoles());
     }
 
+    /** Records in the schema that the upgrade from release 0.4.0 is complete, if it is. Call periodically. */
+    public CompletableFuture<?> recordUpgrade() {
+        return schemaCommands.recordUpgrade();
+    }
+
     public boolean requiresLogin() {
         return environment.accessControl() != null;
     }

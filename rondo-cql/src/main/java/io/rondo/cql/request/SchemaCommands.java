@@ -81,11 +81,29 @@ final class SchemaCommands {
                 change -> awaitFence(request, change.after(), () -> request.complete(Result.EMPTY)));
     }
 
+    /** Bounds the inherited horizon of a schema that release 0.4.0 created, once no node runs that release. */
+    CompletableFuture<?> recordUpgrade() {
+        Schema schema = environment.schema().getSnapshot().value();
+        return schema.equals(Schema.EMPTY) || applyUpgrade(schema).equals(schema)
+                ? CompletableFuture.completedFuture(true)
+                : updateSchema(UnaryOperator.identity());
+    }
+
     private CompletableFuture<StoredValue.Change<Schema>> updateSchema(UnaryOperator<Schema> edit) {
-        return environment
-                .schema()
-                .updateSnapshot(
-                        current -> edit.apply(current.value()).withFenceAfter(current.value(), current.version() + 1));
+        return environment.schema().updateSnapshot(current -> {
+            Schema upgraded = applyUpgrade(current.value());
+            Schema edited = edit.apply(upgraded);
+            // A restore needs a register that has never been written.
+            return current.version() == 0 && edited.equals(upgraded)
+                    ? current.value()
+                    : edited.withFenceAfter(upgraded, current.version() + 1);
+        });
+    }
+
+    private Schema applyUpgrade(Schema schema) {
+        return environment.cluster().isUpgradeComplete()
+                ? schema.withUpgradeCompleted(environment.clock().getLatestMicros())
+                : schema;
     }
 
     private CompletableFuture<?> resetGrants(SchemaChangeEvent event, Session session) {

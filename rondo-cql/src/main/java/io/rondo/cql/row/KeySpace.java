@@ -10,5 +10,8 @@ public final class KeySpace {
 
     public static final byte TABLE_ROW = 3;
 
+    /** The horizon of a range, in its last token. No key space follows it. */
+    public static final byte HORIZON = 0x7F;
+
     private KeySpace() {}
 }

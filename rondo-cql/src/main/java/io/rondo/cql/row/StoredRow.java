@@ -11,6 +11,7 @@ import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.StructType;
 import io.rondo.cql.type.Values;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -80,6 +81,16 @@ public final class StoredRow {
         return encoded[0] == FORMAT_VERSION
                 && (encoded[ROW_FLAGS_OFFSET] & HAS_TTL) != 0
                 && decode(encoded, afterMicros).cells.stream().anyMatch(cell -> cell.getExpiryMicros() <= byMicros);
+    }
+
+    /** The table row {@code encoded} with its write and expiry times moved by {@code micros}, if a cell has a TTL. */
+    public static byte[] shiftIfExpiring(byte[] encoded, long micros) {
+        if (!expiresBetween(encoded, Long.MIN_VALUE, Long.MAX_VALUE - 1)) {
+            return encoded;
+        }
+        ByteBuffer shifted = ByteBuffer.wrap(encoded.clone());
+        int offset = HEADER_LENGTH - Long.BYTES;
+        return shifted.putLong(offset, shifted.getLong(offset) + micros).array();
     }
 
     public byte[] encode() {

@@ -1,5 +1,7 @@
 package io.rondo.cql.schema;
 
+import io.rondo.cql.horizon.Horizon;
+import io.rondo.cql.horizon.InheritedHorizon;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,8 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param fenceVersion the register version of the last change that altered, truncated or dropped a table. A plan from
  *     an earlier version may name retired IDs, and must not run.
  */
-public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, SchemaHistory history, long fenceVersion) {
-    public static final Schema EMPTY = new Schema(Map.of(), 1, SchemaHistory.EMPTY, 0);
+public record Schema(
+        Map<String, Keyspace> keyspaces,
+        int nextTableId,
+        SchemaHistory history,
+        long fenceVersion,
+        InheritedHorizon inheritedHorizon) {
+    public static final Schema EMPTY = new Schema(Map.of(), 1, SchemaHistory.EMPTY, 0, InheritedHorizon.UNBOUNDED);
 
     public Schema {
         keyspaces = Collections.unmodifiableMap(new TreeMap<>(keyspaces));
@@ -39,7 +46,22 @@ public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, SchemaHis
         Set<Table> tables = getTables().collect(Collectors.toSet());
         return previous.getTables().allMatch(tables::contains)
                 ? this
-                : new Schema(keyspaces, nextTableId, history, version);
+                : new Schema(keyspaces, nextTableId, history, version, inheritedHorizon);
+    }
+
+    /** Records that no node deletes outcomes without a horizon after {@code nowMicros}, unless that is recorded already. */
+    public Schema withUpgradeCompleted(long nowMicros) {
+        if (!inheritedHorizon.equals(InheritedHorizon.UNBOUNDED)) {
+            return this;
+        }
+        InheritedHorizon bounded =
+                equals(EMPTY) ? InheritedHorizon.NONE : new InheritedHorizon(Horizon.EMPTY, nowMicros / 1000);
+        return new Schema(keyspaces, nextTableId, history, fenceVersion, bounded);
+    }
+
+    /** This schema for a new cluster, whose register versions start again, so it has no fence. */
+    public Schema toRestored(InheritedHorizon restoredHorizon) {
+        return new Schema(keyspaces, nextTableId, history, EMPTY.fenceVersion, restoredHorizon);
     }
 
     public Schema withKeyspace(Keyspace keyspace) {
@@ -56,6 +78,7 @@ public record Schema(Map<String, Keyspace> keyspaces, int nextTableId, SchemaHis
         Map<String, Table> newTables = replacement == null ? Map.of() : replacement.tables();
         SchemaHistory newHistory = previous == null ? history : history.withChange(previous.tables(), newTables);
         int highestId = newTables.values().stream().mapToInt(Table::id).max().orElse(0);
-        return new Schema(newKeyspaces, Math.max(nextTableId, highestId + 1), newHistory, fenceVersion);
+        return new Schema(
+                newKeyspaces, Math.max(nextTableId, highestId + 1), newHistory, fenceVersion, inheritedHorizon);
     }
 }

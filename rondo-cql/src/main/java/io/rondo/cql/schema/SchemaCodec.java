@@ -3,6 +3,8 @@ package io.rondo.cql.schema;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.bytes.ByteReader;
 import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.horizon.Horizon;
+import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.ListType;
 import io.rondo.cql.type.MapType;
@@ -37,18 +39,6 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         return reader.readLong();
     }
 
-    /** The stored schema {@code bytes} without its fence, for a cluster whose register versions start again. */
-    public static byte[] resetFenceVersion(byte[] bytes) {
-        ByteReader reader = new ByteReader(bytes);
-        StoredValue.checkFormatVersion(reader, FORMAT_VERSION);
-        reader.readLong();
-        return new ByteWriter(bytes.length)
-                .writeByte(FORMAT_VERSION)
-                .writeLong(Schema.EMPTY.fenceVersion())
-                .writeRaw(reader.readRaw(reader.getRemaining()))
-                .toArray();
-    }
-
     @Override
     public int getFormatVersion() {
         return FORMAT_VERSION;
@@ -66,6 +56,10 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 .writeVarint(schema.nextTableId())
                 .writeBytes(schema.history().redefinedNames().toByteArray())
                 .writeList(schema.history().formerColumns(), SchemaCodec::writeFormerColumn);
+        InheritedHorizon horizon = schema.inheritedHorizon();
+        if (!horizon.equals(InheritedHorizon.UNBOUNDED)) {
+            writer.writeBytes(horizon.restored().encode()).writeLong(horizon.unrecordedMillis());
+        }
     }
 
     @Override
@@ -75,7 +69,10 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 indexByName(reader.readList(SchemaCodec::readKeyspace), Keyspace::name),
                 reader.readVarint(),
                 readHistory(reader),
-                fenceVersion);
+                fenceVersion,
+                reader.getRemaining() == 0
+                        ? InheritedHorizon.UNBOUNDED
+                        : new InheritedHorizon(Horizon.decode(reader.readBytes()), reader.readLong()));
     }
 
     static int countBytes(FormerColumn former) {

@@ -3,6 +3,7 @@ package io.rondo.cql.select;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.command.GuardedSubmission;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.command.ResultCallback;
 import io.rondo.cql.command.StatusCommand;
@@ -34,10 +35,12 @@ import org.jspecify.annotations.Nullable;
 public final class StatusPlan implements Plan {
     private static final String FUNCTION_NAME = "transaction_status";
 
+    private record TransactionId(long token, RequestId requestId) {}
+
     private final List<ColumnSpec> variables;
     private final List<Integer> partitionKeyIndexes;
     private final List<ColumnSpec> columns;
-    private final Function<Bindings, StatusCommand> binder;
+    private final Function<Bindings, TransactionId> binder;
 
     /** For each result column, whether it holds the transaction ID instead of the status. */
     private final List<Boolean> idColumns;
@@ -47,7 +50,7 @@ public final class StatusPlan implements Plan {
             List<Integer> partitionKeyIndexes,
             List<ColumnSpec> columns,
             List<Boolean> idColumns,
-            Function<Bindings, StatusCommand> binder) {
+            Function<Bindings, TransactionId> binder) {
         this.variables = scope.getVariables();
         this.partitionKeyIndexes = partitionKeyIndexes;
         this.columns = columns;
@@ -92,17 +95,18 @@ public final class StatusPlan implements Plan {
 
     @Override
     public void execute(Execution execution) {
-        StatusCommand command = binder.apply(new Bindings(execution, 0));
-        execution.getDatabase().submit(command, new ResultCallback(execution, CqlException::ofReadFailure, result -> {
+        TransactionId id = binder.apply(new Bindings(execution, 0));
+        ResultCallback callback = new ResultCallback(execution, CqlException::ofReadFailure, result -> {
             byte[] @Nullable [] values = new byte[columns.size()][];
             Arrays.setAll(
                     values,
                     index -> Values.ofText(
                             idColumns.get(index)
-                                    ? command.token() + ":" + command.requestId()
+                                    ? id.token() + ":" + id.requestId()
                                     : result.status().name()));
             return new Result.Rows(columns, Collections.singletonList(values), null);
-        }));
+        });
+        GuardedSubmission.submit(execution, id.requestId(), guard -> new StatusCommand(id.token(), guard), callback);
     }
 
     private static boolean isStatusCall(DataStatement.Selector selector) {
@@ -126,7 +130,7 @@ public final class StatusPlan implements Plan {
                 where.getPartitionKeyIndexes(),
                 List.of(column),
                 List.of(false),
-                bindings -> new StatusCommand(
+                bindings -> new TransactionId(
                         where.bindPartitions(bindings).getFirst().token(),
                         RequestId.parse(requestId.evaluate(bindings))));
     }
@@ -152,7 +156,7 @@ public final class StatusPlan implements Plan {
                         Values.toText(where.bindPartitions(bindings).getFirst().getKeyValue(0, 1))));
     }
 
-    private static StatusCommand parseTransactionId(String id) {
+    private static TransactionId parseTransactionId(String id) {
         String[] parts = id.strip().split(":", 2);
         if (parts.length != 2) {
             throw invalid("A transaction ID has the form '<token>:<request UUID>', got '%.100s'".formatted(id));
@@ -161,6 +165,6 @@ public final class StatusPlan implements Plan {
         if (!TokenRange.ALL.contains(token)) {
             throw invalid("No partition has the token " + token);
         }
-        return new StatusCommand(token, RequestId.parse(Literals.parse(NativeType.UUID, parts[1])));
+        return new TransactionId(token, RequestId.parse(Literals.parse(NativeType.UUID, parts[1])));
     }
 }

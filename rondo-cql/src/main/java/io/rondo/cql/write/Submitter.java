@@ -6,7 +6,9 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.command.Check;
 import io.rondo.cql.command.CommandResult;
+import io.rondo.cql.command.GuardedSubmission;
 import io.rondo.cql.command.InputSizeCheck;
+import io.rondo.cql.command.RequestGuard;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.command.ResultCallback;
 import io.rondo.cql.command.WriteCommand;
@@ -60,16 +62,25 @@ final class Submitter {
                         + "which is refused until the upgrade of every node from release 0.4.0 is complete");
             }
         }
+        ResultCallback callback = new ResultCallback(execution, CqlException::ofWriteFailure, formatter);
+        if (requestId == null) {
+            Command command = createCommand(execution, tokens, null, program);
+            InputSizeCheck.run(
+                    execution, command.getReads(), () -> execution.getDatabase().submit(command, callback));
+        } else {
+            GuardedSubmission.submit(
+                    execution, requestId, guard -> createCommand(execution, tokens, guard, program), callback);
+        }
+    }
+
+    private Command createCommand(
+            Execution execution, long[] tokens, @Nullable RequestGuard guard, WriteProgram program) {
         int expectedLength = OVERHEAD_BYTES;
         for (byte[] value : execution.getValues()) {
             expectedLength += value == null ? 0 : value.length;
         }
-        long fingerprint = requestId == null ? 0 : getFingerprint(execution.getValues());
-        Command command = WriteCommand.create(
-                tokens, requestId, fingerprint, program, execution.getSchemaVersion(), expectedLength);
-        ResultCallback callback = new ResultCallback(execution, CqlException::ofWriteFailure, formatter);
-        InputSizeCheck.run(
-                execution, command.getReads(), () -> execution.getDatabase().submit(command, callback));
+        long fingerprint = guard == null ? 0 : getFingerprint(execution.getValues());
+        return WriteCommand.create(tokens, guard, fingerprint, program, execution.getSchemaVersion(), expectedLength);
     }
 
     private @Nullable RequestId bindRequestId(Execution execution) {

@@ -7,8 +7,6 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
-import io.rondo.protocol.api.Callback;
-import io.rondo.protocol.api.Failure;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -171,19 +169,11 @@ final class RequestIdTest {
         session.runWithPayload(DEBIT, unreportedId);
         List<String> statuses = List.of(getStatus(id, 1), getStatus(abortedId, 1));
         session.getDatabase().advanceSeconds(DAY_SECONDS + 1);
-        session.getDatabase()
-                .submit(
-                        new ReclaimCommand(Murmur3Partitioner.getToken(Values.ofInt(1)), List.of(), new int[0], true),
-                        new Callback<>() {
-                            @Override
-                            public void onSuccess(byte[] result) {}
+        session.sweep();
 
-                            @Override
-                            public void onFailure(Failure failure) {}
-                        });
         assertThat(session.getDatabase().getRowCount())
-                .as("the wallet and two statuses")
-                .isEqualTo(3);
+                .as("the wallet, two statuses and the horizon")
+                .isEqualTo(4);
         assertThat(List.of(getStatus(id, 1), getStatus(abortedId, 1)))
                 .isEqualTo(statuses)
                 .containsExactly("'APPLIED'", "'ABORTED'");

@@ -2,9 +2,11 @@ package io.rondo.cql.reclaim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.Failure;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +32,7 @@ final class SweeperTest {
         insertItem(0, 0, "REQUEST_ID now()");
         database.advanceSeconds(3600);
         sweep();
-        assertThat(database.getRowCount()).isEqualTo(2000 + 1);
+        assertThat(database.getRowCount()).isEqualTo(2000 + 1 + CheckedDatabase.RANGES.dataRangeCount());
     }
 
     @Test
@@ -49,18 +51,42 @@ final class SweeperTest {
     }
 
     @Test
-    void readsNothingBetweenPassesAndSurvivesFailures() {
+    void samplesBetweenPassesAndSurvivesFailures() {
         insertItem(0, 0, "TTL 1");
         sweep();
-        assertThat(database.getReadCount()).isZero();
+        assertThat(database.getReadCount()).isEqualTo(20);
+
         database.advanceSeconds(3600);
         database.setFailure(Failure.UNAVAILABLE);
         sweep();
         database.setFailure(null);
-        database.advanceSeconds(3600);
         sweep();
-        assertThat(database.getReadCount()).isEqualTo(CheckedDatabase.RANGES.dataRangeCount());
         assertThat(database.getRowCount()).isZero();
+    }
+
+    @Test
+    void oneSampleOfDenseGarbageReclaimsAllOfIt() {
+        IntStream.range(0, 5000).forEach(player -> insertItem(player, 0, "TTL 1"));
+        database.advanceSeconds(2);
+        database.getCommands().clear();
+        IntStream.range(0, 10).forEach(_ -> sweeper.runStep());
+
+        assertThat(database.getRowCount()).isZero();
+        assertThat(database.getCommands()).hasSizeLessThan(100);
+    }
+
+    @Test
+    void keepsRowsThatWereWrittenAfterTheRead() {
+        IntStream.range(0, 300).forEach(item -> insertItem(0, 2 * item, "TTL 1"));
+        database.advanceSeconds(2);
+        List<ReclaimCommand> commands =
+                new Garbage(database.getClusterMicros(), 0, _ -> false).createCommands(database.getRows(), 0);
+        insertItem(0, 200, "TTL 0");
+        insertItem(0, 401, "TTL 0");
+        commands.forEach(database::execute);
+
+        assertThat(session.run("SELECT item FROM items")).containsExactly("200", "401");
+        assertThat(database.getRowCount()).isLessThan(5);
     }
 
     private void insertItem(int player, int item, String using) {
@@ -68,6 +94,6 @@ final class SweeperTest {
     }
 
     private void sweep() {
-        IntStream.range(0, 200).forEach(_ -> sweeper.sweepNextPage());
+        IntStream.range(0, 200).forEach(_ -> sweeper.runStep());
     }
 }

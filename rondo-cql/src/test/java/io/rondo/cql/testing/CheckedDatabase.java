@@ -13,6 +13,7 @@ import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.time.Instant;
@@ -37,12 +38,46 @@ public final class CheckedDatabase implements Database, Clock {
     private final Map<Long, Long> committedMicrosByToken = new HashMap<>();
     private final List<Command> commands = new ArrayList<>();
     private long nowMicros = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
+    private long calendarOffsetMicros;
+    private long timestampLeadMicros;
+    private long lossMicros;
     private int readCount;
     private Failure failure;
     private boolean isNextCommandDropped;
 
     public void advanceSeconds(long seconds) {
         nowMicros += seconds * 1_000_000;
+    }
+
+    public void setCalendarOffsetSeconds(long seconds) {
+        calendarOffsetMicros = seconds * 1_000_000;
+    }
+
+    /** Puts commit timestamps ahead of cluster time. */
+    public void setTimestampLeadSeconds(long seconds) {
+        timestampLeadMicros = seconds * 1_000_000;
+    }
+
+    /** Dates a recovery with data loss of every range. */
+    public void setLossMicros(long micros) {
+        lossMicros = micros;
+    }
+
+    @Override
+    public long getCalendarMicros() {
+        return nowMicros + calendarOffsetMicros;
+    }
+
+    public void execute(Command command) {
+        submit(command, new Callback<>() {
+            @Override
+            public void onSuccess(byte[] result) {}
+
+            @Override
+            public void onFailure(Failure cause) {
+                throw new AssertionError(cause);
+            }
+        });
     }
 
     /** Makes every request fail with {@code failure}, or with null succeed again. */
@@ -53,6 +88,12 @@ public final class CheckedDatabase implements Database, Clock {
     /** Times out the next command, and drops it as after a recovery with data loss that spares its tokens. */
     public void dropNextCommand() {
         isNextCommandDropped = true;
+    }
+
+    public List<Row> getRows() {
+        return rows.entrySet().stream()
+                .map(entry -> new Row(entry.getKey(), entry.getValue()))
+                .toList();
     }
 
     public int getRowCount() {
@@ -97,17 +138,17 @@ public final class CheckedDatabase implements Database, Clock {
             assertThat(command.getTokens()).contains(span.getFirstToken());
             assertThat(span.getLastToken()).isEqualTo(span.getFirstToken());
         }
-        nowMicros++;
-        Arrays.stream(command.getTokens()).forEach(token -> committedMicrosByToken.put(token, nowMicros));
+        long timestampMicros = ++nowMicros + timestampLeadMicros;
+        Arrays.stream(command.getTokens()).forEach(token -> committedMicrosByToken.put(token, timestampMicros));
         if (isNextCommandDropped) {
             isNextCommandDropped = false;
             for (long token : command.getTokens()) {
-                command.recordLoss(new CheckedWorkspace(command), token, nowMicros);
+                command.recordLoss(new CheckedWorkspace(command), token, timestampMicros);
             }
             callback.onFailure(Failure.TIMEOUT);
             return;
         }
-        callback.onSuccess(command.execute(new CheckedWorkspace(command), nowMicros));
+        callback.onSuccess(command.execute(new CheckedWorkspace(command), timestampMicros));
     }
 
     @Override
@@ -125,8 +166,10 @@ public final class CheckedDatabase implements Database, Clock {
             assertThat(RANGES.getRange(spans.getFirst().getLastToken())).isEqualTo(RANGES.getRange(firstToken));
         }
         long committedMicros = isOneToken ? committedMicrosByToken.getOrDefault(firstToken, 0L) : 0;
-        callback.onSuccess(
-                new ReadResult(spans.stream().map(span -> span.readFrom(rows)).toList(), committedMicros, nowMicros));
+        callback.onSuccess(new ReadResult(
+                spans.stream().map(span -> span.readFrom(rows)).toList(),
+                committedMicros,
+                nowMicros + timestampLeadMicros));
     }
 
     private final class CheckedWorkspace implements Workspace {
@@ -152,6 +195,11 @@ public final class CheckedDatabase implements Database, Clock {
                     .as("the span is a declared read")
                     .isTrue();
             return span.readFrom(rows);
+        }
+
+        @Override
+        public long getLossMicros(long token) {
+            return lossMicros;
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.rondo.cql.testing;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
 import io.rondo.protocol.api.Database;
@@ -14,6 +15,7 @@ public record TestExecution(
         int getPageSize,
         byte[] getPagingState,
         byte[] getRequestId,
+        InheritedHorizon getInheritedHorizon,
         Database getDatabase,
         Ranges getRanges,
         Clock getClock,

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.ddl.Replication;
 import io.rondo.cql.ddl.SchemaEditor;
+import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.planner.Planner;
+import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.ParsedStatement;
@@ -29,6 +31,7 @@ import java.util.stream.IntStream;
 public final class TestSession {
     private final CheckedDatabase database = new CheckedDatabase();
     private Schema schema = Schema.EMPTY;
+    private InheritedHorizon inheritedHorizon = InheritedHorizon.NONE;
 
     public TestSession(String... definitions) {
         define("CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
@@ -41,6 +44,17 @@ public final class TestSession {
 
     public Schema getSchema() {
         return schema;
+    }
+
+    public void setInheritedHorizon(InheritedHorizon horizon) {
+        inheritedHorizon = horizon;
+    }
+
+    /** Runs a pass of the sweeper. */
+    public void sweep() {
+        Sweeper sweeper =
+                new Sweeper(database, CheckedDatabase.RANGES, database, _ -> true, () -> schema.getRetiredTableIds());
+        IntStream.range(0, 1000).forEach(_ -> sweeper.runStep());
     }
 
     public void define(String cql) {
@@ -95,6 +109,7 @@ public final class TestSession {
                 pageSize,
                 pagingState,
                 requestId,
+                inheritedHorizon,
                 database,
                 CheckedDatabase.RANGES,
                 database,

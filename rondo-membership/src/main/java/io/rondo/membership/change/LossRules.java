@@ -98,14 +98,14 @@ record LossRules(ClusterState state, NodeSet lostIds) {
         return List.copyOf(losses.values());
     }
 
-    void forceRanges(StateEditor editor, List<RangeLoss> losses) {
+    void forceRanges(StateEditor editor, List<RangeLoss> losses, long lossMicros) {
         for (RangeLoss loss : losses) {
             editor.setPlacement(loss.range(), Placement.createStable(editor.getEpoch(), NodeSet.of(loss.survivorId())));
         }
         state.nodes().stream()
                 .filter(node -> lostIds.contains(node.id()))
                 .forEach(node -> editor.putNode(node.withState(NodeState.REMOVING)));
-        editor.addLoss(lostIds, findRanges());
+        editor.addLoss(lossMicros, lostIds, findRanges());
     }
 
     /** A move can return to its source set, except from cleanup, and from a joint phase of the metadata range itself. */

@@ -149,7 +149,7 @@ public final class RangeRecovery {
     }
 
     /** A {@link StateUpdater.Change}, which leaves what it has forced in {@code losses}. Other ranges may have moved. */
-    private static AdminResult forceRanges(StateEditor editor, Survey finished, List<RangeLoss> losses) {
+    private AdminResult forceRanges(StateEditor editor, Survey finished, List<RangeLoss> losses) {
         if (!isDone(editor.getBase(), finished.lostIds)) {
             LossRules rules = new LossRules(editor.getBase(), finished.lostIds);
             losses.clear();
@@ -165,7 +165,7 @@ public final class RangeRecovery {
                         "the survivors of " + partialCount + " ranges were copying them, and lack rows of any age."
                                 + " Nothing was changed; restore a backup, or add --accept-partial-copies");
             }
-            rules.forceRanges(editor, losses);
+            rules.forceRanges(editor, losses, context.clock.getLatestMicros());
         }
         return AdminResult.accept(losses.size() + " ranges continue from their survivors, and the nodes "
                 + finished.lostIds + " are removed");

@@ -97,8 +97,8 @@ final class StateEditor {
         isChanged |= !placements.set(range, placement).equals(placement);
     }
 
-    void addLoss(NodeSet nodeIds, BitSet ranges) {
-        losses.add(new Loss(epoch, clusterMicros, nodeIds, ranges));
+    void addLoss(long micros, NodeSet nodeIds, BitSet ranges) {
+        losses.add(new Loss(epoch, micros, nodeIds, ranges));
         requestPlan();
     }
 

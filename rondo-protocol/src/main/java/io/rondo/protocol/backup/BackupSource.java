@@ -31,6 +31,9 @@ import java.util.function.Consumer;
 public final class BackupSource {
     public static final long LEASE_MICROS = 60_000_000;
 
+    /** How far a point may be above the bound of a range. */
+    public static final long MAX_POINT_LEAD_MICROS = 5_000_000;
+
     private static final int MAX_LEASES = 8;
     private static final int MAX_OUTCOMES_PER_CHUNK = 4096;
 
@@ -140,9 +143,16 @@ public final class BackupSource {
         range.getHistory().setPinnedMicros(micros);
     }
 
-    /** Limited to the clock, so that no request can move a fence, and thus later timestamps, into the future. */
+    /** Ignores a distant point, so that no request moves a fence, and thus later timestamps, far into the future. */
     private void requireBarrier(RangeState range, long pointMicros) {
-        state.requireBarrier(range, Math.min(pointMicros, context.getClusterMicros()));
+        if (pointMicros <= getBoundMicros(range) + MAX_POINT_LEAD_MICROS) {
+            state.requireBarrier(range, pointMicros);
+        }
+    }
+
+    private long getBoundMicros(RangeState range) {
+        long appliedBoundMicros = Math.max(range.getComplete().getHighestMicros(), range.getAppliedBoundMicros());
+        return Math.max(appliedBoundMicros, context.getClusterMicros());
     }
 
     /** The cursor of rows is the next key. */
@@ -218,11 +228,7 @@ public final class BackupSource {
     }
 
     private BackupChunk createChunk(RangeState range, BackupChunk.Status status, List<Write> writes, byte[] cursor) {
-        long appliedBoundMicros = Math.max(range.getComplete().getHighestMicros(), range.getAppliedBoundMicros());
         return new BackupChunk(
-                status,
-                writes.isEmpty() ? new byte[0] : WriteBlocks.encode(writes),
-                cursor,
-                Math.max(appliedBoundMicros, context.getClusterMicros()));
+                status, writes.isEmpty() ? new byte[0] : WriteBlocks.encode(writes), cursor, getBoundMicros(range));
     }
 }

@@ -13,6 +13,11 @@ public interface Clock {
         return getClusterMicros();
     }
 
+    /** The later of cluster time and the date, for a bound that must not be too low. */
+    default long getLatestMicros() {
+        return Math.max(getClusterMicros(), getCalendarMicros());
+    }
+
     /** Non-negative, non-decreasing time for timeouts. */
     long getMonotonicMicros();
 }

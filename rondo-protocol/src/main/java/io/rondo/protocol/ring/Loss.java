@@ -7,7 +7,7 @@ import java.util.BitSet;
  *
  * @param epoch the topology epoch that forced the placements. On {@code ranges}, transactions of older epochs that the
  *     survivor had not applied are lost.
- * @param micros the cluster time of that epoch, which follows every lost transaction
+ * @param micros the later of cluster time and the date at that epoch, which follows every lost transaction
  * @param nodeIds the lost nodes, which never take part in the cluster again
  * @param ranges the indexes of the forced ranges; never modified
  */

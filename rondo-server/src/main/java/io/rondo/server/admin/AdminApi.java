@@ -15,6 +15,7 @@ import io.rondo.protocol.backup.BackupRequest;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.BackupService;
+import io.rondo.server.backup.BoundRequest;
 import io.rondo.server.backup.LeaseRequest;
 import io.rondo.server.backup.RestoreRequest;
 import io.rondo.server.config.Addresses;
@@ -93,6 +94,8 @@ public final class AdminApi {
             case "GET /admin/backup/metadata" -> runBackupOperation(BackupService::readMetadata);
             case "POST /admin/backup/chunk" ->
                 runBackupOperation(service -> service.readChunk(parseBody(body, BackupRequest.class)));
+            case "POST /admin/backup/bound" ->
+                runBackupOperation(service -> service.readBoundMicros(parseBody(body, BoundRequest.class)));
             case "POST /admin/backup/renew" ->
                 runBackupOperation(service -> service.renewLease(parseBody(body, LeaseRequest.class)));
             case "POST /admin/backup/release" ->

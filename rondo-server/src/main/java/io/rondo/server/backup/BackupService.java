@@ -2,6 +2,7 @@ package io.rondo.server.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
@@ -9,6 +10,7 @@ import io.rondo.membership.state.AdminResult;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.backup.BackupChunk;
 import io.rondo.protocol.backup.BackupRequest;
@@ -17,6 +19,7 @@ import io.rondo.protocol.backup.WriteBlocks;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.server.routing.EngineGroup;
 import java.io.IOException;
@@ -56,13 +59,24 @@ public final class BackupService {
     }
 
     public BackupChunk readChunk(BackupRequest request) throws IOException {
-        if (request.range() < 0 || request.range() >= ranges.dataRangeCount()) {
-            throw new IllegalArgumentException(
-                    "range must be from 0 to " + (ranges.dataRangeCount() - 1) + ": " + request.range());
-        }
+        checkRange(request.range());
         CompletableFuture<BackupChunk> chunk = new CompletableFuture<>();
         engines.runOnOwner(request.range(), engine -> engine.getBackupSource().readChunk(request, chunk::complete));
         return awaitResult(chunk);
+    }
+
+    /** A time above the timestamp of every transaction that a majority of the range has witnessed. */
+    public long readBoundMicros(BoundRequest request) throws IOException {
+        checkRange(request.range());
+        Span span = new Span(
+                Keys.getTokenStart(ranges.getFirstToken(request.range())),
+                Keys.getTokenEnd(ranges.getLastToken(request.range())),
+                false,
+                1,
+                1);
+        return awaitResult(BackupService.<ReadResult>startRequest(callback -> database.read(List.of(span), callback)))
+                        .observedMicros()
+                + 1;
     }
 
     public AdminResult renewLease(LeaseRequest request) {
@@ -78,8 +92,7 @@ public final class BackupService {
     /** Installs the schema if none was ever written, since rows carry its table IDs. Then installs the roles, if any. */
     public AdminResult restoreMetadata(BackupMetadata metadata) throws IOException {
         if (readRegister(schema).version() != 0
-                || (metadata.schema().length > 0
-                        && !writeRegister(schema, 0, SchemaCodec.resetFenceVersion(metadata.schema())))) {
+                || (metadata.schema().length > 0 && !writeRegister(schema, 0, resetFence(metadata.schema())))) {
             return AdminResult.refuse("the cluster has or had a schema; restore into a newly created cluster");
         }
         if (metadata.roles().length > 0
@@ -106,6 +119,19 @@ public final class BackupService {
             return AdminResult.refuse(String.valueOf(e.getMessage()));
         }
         return AdminResult.accept("restored " + rows.size() + " rows");
+    }
+
+    private void checkRange(int range) {
+        if (range < 0 || range >= ranges.dataRangeCount()) {
+            throw new IllegalArgumentException(
+                    "range must be from 0 to " + (ranges.dataRangeCount() - 1) + ": " + range);
+        }
+    }
+
+    private static byte[] resetFence(byte[] schemaBytes) {
+        SchemaCodec codec = new SchemaCodec();
+        Schema decoded = codec.decode(schemaBytes);
+        return codec.encode(decoded.toRestored(decoded.inheritedHorizon()));
     }
 
     private static boolean isDataRow(Write write) {

@@ -1,0 +1,103 @@
+package io.rondo.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.uuid.Uuids;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Request IDs, expiry and backups of a cluster that was founded with wrong clocks, and has kept that cluster time. */
+class RequestRetentionIT {
+    private static final int PLAYER_COUNT = 50;
+    private static final int TTL_SECONDS = 3600;
+
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, -2})
+    void resentRequestAppliesOnceAfterBackupAndRestore(int skewDays) throws IOException {
+        long skewMillis = Duration.ofDays(skewDays).toMillis();
+        Path backup = directory.resolve("backup");
+        // With fast clocks, a client with the right time sends an ID that the cluster takes to be two days old.
+        UUID deletedId = createId(skewMillis - Duration.ofDays(2).toMillis());
+        UUID keptId;
+        try (TestCluster source = new TestCluster(directory.resolve("source"))) {
+            source.startWithSkew(skewMillis, "--set sweep_interval_ms=1");
+            try (CqlSession session = source.connect(1)) {
+                createWallets(session);
+                deposit(session, deletedId, 0);
+                await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> assertIsUnknown(session, deletedId));
+
+                source.run("heal");
+                awaitCorrectDate(session);
+                keptId = createId(0);
+                for (int player = 0; player < PLAYER_COUNT; player++) {
+                    deposit(session, keptId, player);
+                }
+                session.execute("UPDATE game.wallets USING TTL ? SET bonus = 1 WHERE player = 0", TTL_SECONDS);
+            }
+            TestCluster.runSuccessfully(
+                    "admin", "backup", "--host", source.getHost(1), "--directory", backup.toString());
+        }
+        try (TestCluster target = new TestCluster(directory.resolve("target"))) {
+            target.run("start --profile small --loops 1 --ranges 16 --nodes 3 --base-address " + target.getHost(1));
+            TestCluster.runSuccessfully(
+                    "admin", "restore", "--host", target.getHost(1), "--directory", backup.toString());
+            try (CqlSession session = target.connect(1)) {
+                assertIsUnknown(session, deletedId);
+                assertThatThrownBy(() -> session.execute(
+                                "SELECT transaction_status(?) FROM game.wallets WHERE player = 0", deletedId))
+                        .hasMessageContaining("outcome is unknown");
+                deposit(session, keptId, 0);
+                deposit(session, createId(0), 0);
+
+                Row wallet =
+                        requireNonNull(session.execute("SELECT coins, ttl(bonus) FROM game.wallets WHERE player = 0")
+                                .one());
+                assertThat(wallet.getInt(0)).isEqualTo(300);
+                assertThat(wallet.getInt(1)).isBetween(TTL_SECONDS - 600, TTL_SECONDS);
+            }
+        }
+    }
+
+    private static void awaitCorrectDate(CqlSession session) {
+        SimpleStatement query = SimpleStatement.newInstance("SELECT now() FROM system.local");
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> session.getMetadata().getNodes().values().stream()
+                        .map(node -> Uuids.unixTimestamp(
+                                session.execute(query.setNode(node)).one().getUuid(0)))
+                        .allMatch(millis -> Math.abs(millis - System.currentTimeMillis()) < 60_000));
+    }
+
+    private static void createWallets(CqlSession session) {
+        session.execute("CREATE KEYSPACE game WITH replication = {'class': 'NetworkTopologyStrategy'}");
+        session.execute("CREATE TABLE game.wallets (player int PRIMARY KEY, coins int, bonus int)");
+        for (int player = 0; player < PLAYER_COUNT; player++) {
+            session.execute("INSERT INTO game.wallets (player, coins) VALUES (?, 0)", player);
+        }
+    }
+
+    private static void assertIsUnknown(CqlSession session, UUID id) {
+        assertThatThrownBy(() -> deposit(session, id, 0)).hasMessageContaining("outcome is unknown");
+    }
+
+    private static void deposit(CqlSession session, UUID id, int player) {
+        session.execute("UPDATE game.wallets USING REQUEST_ID ? SET coins += 100 WHERE player = ?", id, player);
+    }
+
+    private static UUID createId(long offsetMillis) {
+        return Uuids.startOf(System.currentTimeMillis() + offsetMillis);
+    }
+}

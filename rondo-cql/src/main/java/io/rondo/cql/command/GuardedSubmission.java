@@ -1,0 +1,96 @@
+package io.rondo.cql.command;
+
+import io.rondo.cql.command.RequestGuard.LossRule;
+import io.rondo.cql.command.RequestGuard.Proof;
+import io.rondo.cql.plan.Execution;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Clock;
+import java.util.function.Function;
+
+/**
+ * Submits a command that has a request ID, with the cheapest {@link RequestGuard} that can decide it. The clocks of this
+ * node only predict which that is: if the commit timestamp is later than expected, the command is repeated.
+ */
+public final class GuardedSubmission implements Callback<byte[]> {
+    /** A recovery with data loss follows the last answer of a lost node by at least this long. */
+    private static final long MIN_LOST_AGE_MILLIS = 5_000;
+
+    /** An ID that is further ahead of the date comes from a fast clock, and its time says nothing about its age. */
+    private static final long MAX_CLOCK_ERROR_MILLIS = 60_000;
+
+    private final Execution execution;
+    private final Function<RequestGuard, Command> commandFactory;
+    private final Callback<byte[]> callback;
+    private RequestGuard guard;
+
+    private GuardedSubmission(
+            Execution execution,
+            RequestGuard guard,
+            Function<RequestGuard, Command> commandFactory,
+            Callback<byte[]> callback) {
+        this.execution = execution;
+        this.guard = guard;
+        this.commandFactory = commandFactory;
+        this.callback = callback;
+    }
+
+    /** {@code callback} gets an encoded {@link CommandResult}. */
+    public static void submit(
+            Execution execution,
+            RequestId id,
+            Function<RequestGuard, Command> commandFactory,
+            Callback<byte[]> callback) {
+        RequestGuard guard = execution.isUpgradeComplete()
+                ? new RequestGuard(
+                        id, chooseProof(execution, id), chooseLossRule(execution.getClock(), id), execution.getRanges())
+                : RequestGuard.createBeforeUpgrade(id);
+        Command command = commandFactory.apply(guard);
+        GuardedSubmission submission = new GuardedSubmission(execution, guard, commandFactory, callback);
+        InputSizeCheck.run(
+                execution, command.getReads(), () -> execution.getDatabase().submit(command, submission));
+    }
+
+    @Override
+    public void onSuccess(byte[] result) {
+        RequestId id = guard.id();
+        if (!CommandResult.isUnproven(result)) {
+            callback.onSuccess(result);
+        } else if (guard.proof() == Proof.AGE && isDeletionRecorded(execution, id)) {
+            guard = new RequestGuard(id, Proof.HORIZON, guard.lossRule(), guard.ranges());
+            execution.getDatabase().submit(commandFactory.apply(guard), this);
+        } else {
+            boolean isAhead = id.isTooFarAhead(execution.getClock().getLatestMicros());
+            callback.onSuccess(CommandResult.encodeError(isAhead ? id.createFutureError() : id.createRetentionError()));
+        }
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        callback.onFailure(failure);
+    }
+
+    private static Proof chooseProof(Execution execution, RequestId id) {
+        Clock clock = execution.getClock();
+        long clusterMicros = clock.getClusterMicros();
+        if ((id.isTooFarAhead(clusterMicros) && id.isTooFarAhead(clock.getCalendarMicros()))
+                || execution.getInheritedHorizon().restored().contains(id.getMillis())) {
+            return Proof.NONE;
+        }
+        return id.isPastRetention(clusterMicros) && isDeletionRecorded(execution, id) ? Proof.HORIZON : Proof.AGE;
+    }
+
+    /** An ID that has just been created runs even if a fast clock has dated the recovery in the future. */
+    private static LossRule chooseLossRule(Clock clock, RequestId id) {
+        long ageMillis = clock.getCalendarMicros() / 1000 - id.getMillis();
+        if (ageMillis < -MAX_CLOCK_ERROR_MILLIS) {
+            return LossRule.ACCEPTED_TIME;
+        }
+        return ageMillis < MIN_LOST_AGE_MILLIS ? LossRule.NONE : LossRule.EARLIER_TIME;
+    }
+
+    private static boolean isDeletionRecorded(Execution execution, RequestId id) {
+        return id.getMillis() > execution.getInheritedHorizon().unrecordedMillis();
+    }
+}

@@ -1,0 +1,233 @@
+package io.rondo.cql.command;
+
+import static io.rondo.cql.CqlException.invalid;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.horizon.Horizon;
+import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a command that finds the outcome of a request ID, and decides whether its absence proves that the request
+ * has never run. {@link GuardedSubmission} chooses the fields.
+ *
+ * <p>An outcome is deleted only at a commit timestamp for which its ID {@link RequestId#isPastRetention is past retention},
+ * and timestamps never decrease on a token. So only such an ID needs the {@link Horizon}.
+ *
+ * @param ranges locates the horizons
+ */
+public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges ranges) {
+    /** What shows that an absent outcome was not deleted. The ordinal is encoded. */
+    enum Proof {
+        /** As {@link #AGE}, with the encoding and the errors of release 0.4.0, whose nodes may execute the command. */
+        AGE_BEFORE_UPGRADE,
+        /** The ID is not past retention. */
+        AGE,
+        /** The horizon of the range, whose token joins the transaction, does not contain the ID. */
+        HORIZON,
+        /** Nothing: the command can only repeat a stored outcome. */
+        NONE
+    }
+
+    /** Which IDs may have been sent before a recovery with data loss. The ordinal is encoded. */
+    enum LossRule {
+        /** Those whose time precedes it. */
+        EARLIER_TIME,
+        /** All that a coordinator would have accepted, however fast the client's clock was. */
+        ACCEPTED_TIME,
+        NONE
+    }
+
+    private static final Proof[] PROOFS = Proof.values();
+    private static final LossRule[] LOSS_RULES = LossRule.values();
+    private static final Ranges UNUSED_RANGES = new Ranges(2);
+
+    /** Above this size of all its copies together, a result is stored only in the first token. */
+    private static final int MAX_COPIED_RESULT_BYTES = 256 << 10;
+
+    static RequestGuard createBeforeUpgrade(RequestId id) {
+        return new RequestGuard(id, Proof.AGE_BEFORE_UPGRADE, LossRule.EARLIER_TIME, UNUSED_RANGES);
+    }
+
+    static void write(@Nullable RequestGuard guard, ByteWriter writer) {
+        if (guard == null) {
+            writer.writeByte(0);
+            return;
+        }
+        writer.writeByte(guard.proof.ordinal() + 1).writeRaw(guard.id.uuid());
+        if (guard.proof != Proof.AGE_BEFORE_UPGRADE) {
+            writer.writeByte(guard.lossRule.ordinal()).writeVarint(guard.ranges.dataRangeCount());
+        }
+    }
+
+    static @Nullable RequestGuard read(ByteReader reader) {
+        int tag = reader.readByte();
+        if (tag == 0) {
+            return null;
+        }
+        Proof proof = PROOFS[tag - 1];
+        RequestId id = new RequestId(reader.readRaw(RequestId.LENGTH));
+        return proof == Proof.AGE_BEFORE_UPGRADE
+                ? createBeforeUpgrade(id)
+                : new RequestGuard(id, proof, LOSS_RULES[reader.readByte()], new Ranges(reader.readVarint()));
+    }
+
+    /** The tokens of a command whose request has {@code tokens}. */
+    long[] extendTokens(long[] tokens) {
+        return proof == Proof.HORIZON
+                ? LongStream.concat(Arrays.stream(tokens), streamHorizonTokens(tokens))
+                        .distinct()
+                        .toArray()
+                : tokens;
+    }
+
+    void addReads(long[] tokens, List<Span> reads) {
+        for (long token : tokens) {
+            reads.add(Span.ofKey(id.getOutcomeKey(token)));
+        }
+        if (proof == Proof.HORIZON) {
+            streamHorizonTokens(tokens).forEach(token -> reads.add(Span.ofKey(Horizon.getKey(token))));
+        }
+    }
+
+    /** Runs {@code request} and stores its result, unless the ID has an outcome or may have had one. */
+    byte[] runOnce(
+            Workspace workspace, long timestampMicros, long[] tokens, long fingerprint, Supplier<byte[]> request) {
+        try {
+            Outcome stored = findOutcome(workspace, timestampMicros, tokens);
+            if (stored != null) {
+                return getFirstResult(stored, fingerprint);
+            }
+            if (mayBeDeleted(workspace, timestampMicros, tokens)) {
+                return CommandResult.encodeUnproven();
+            }
+            for (long token : tokens) {
+                if (mayBeLost(workspace, token, lossRule)) {
+                    throw createLossError(workspace, token);
+                }
+            }
+        } catch (CqlException e) {
+            return CommandResult.encodeError(e);
+        }
+        byte[] result = request.get();
+        Status status = CommandResult.isApplied(result) ? Status.APPLIED : Status.NOT_APPLIED;
+        byte[] outcome = new Outcome(status, fingerprint, result).encode();
+        byte[] copy = (long) result.length * tokens.length <= MAX_COPIED_RESULT_BYTES
+                ? outcome
+                : new Outcome(status, fingerprint, new byte[0]).encode();
+        for (int index = 0; index < tokens.length; index++) {
+            workspace.write(new Write.Put(id.getOutcomeKey(tokens[index]), index == 0 ? outcome : copy));
+        }
+        return result;
+    }
+
+    /** The status in {@code token}, or null if its outcome may have been deleted. A request that has not run is fenced off. */
+    @Nullable
+    Status settleStatus(Workspace workspace, long timestampMicros, long token) {
+        Outcome stored = findOutcome(workspace, timestampMicros, token);
+        if (stored != null) {
+            return stored.status();
+        }
+        if (mayBeDeleted(workspace, timestampMicros, token)) {
+            return null;
+        }
+        boolean isUpgraded = proof != Proof.AGE_BEFORE_UPGRADE;
+        if (mayBeLost(workspace, token, isUpgraded ? LossRule.ACCEPTED_TIME : lossRule)) {
+            if (isUpgraded) {
+                recordLoss(workspace, token);
+            }
+            throw createLossError(workspace, token);
+        }
+        // A late copy of the request finds this until it is deleted, and the horizon from then on.
+        workspace.write(new Write.Put(id.getOutcomeKey(token), Outcome.ABORTED.encode()));
+        return Status.ABORTED;
+    }
+
+    void recordLoss(Workspace workspace, long token) {
+        byte[] key = id.getOutcomeKey(token);
+        if (workspace.get(key) == null) {
+            workspace.write(new Write.Put(key, Outcome.UNKNOWN.encode()));
+        }
+    }
+
+    /** The first outcome in {@code tokens}. Refuses the ID if that is {@link Status#UNKNOWN}. */
+    private @Nullable Outcome findOutcome(Workspace workspace, long timestampMicros, long... tokens) {
+        if (proof == Proof.AGE_BEFORE_UPGRADE && id.isPastRetention(timestampMicros)) {
+            throw id.createRetentionError();
+        }
+        if (proof == Proof.AGE_BEFORE_UPGRADE && id.isTooFarAhead(timestampMicros)) {
+            throw id.createFutureError();
+        }
+        for (long token : tokens) {
+            byte[] stored = workspace.get(id.getOutcomeKey(token));
+            if (stored != null) {
+                Outcome outcome = Outcome.decode(stored);
+                if (outcome.status() == Status.UNKNOWN) {
+                    throw invalid(
+                            "Request " + id + " was dropped by a recovery with data loss, so its outcome is unknown");
+                }
+                return outcome;
+            }
+        }
+        return null;
+    }
+
+    private boolean mayBeDeleted(Workspace workspace, long timestampMicros, long... tokens) {
+        return switch (proof) {
+            case AGE_BEFORE_UPGRADE, AGE -> id.isPastRetention(timestampMicros);
+            case HORIZON ->
+                streamHorizonTokens(tokens)
+                        .anyMatch(token -> Horizon.decode(workspace.get(Horizon.getKey(token)))
+                                .contains(id.getMillis()));
+            case NONE -> true;
+        };
+    }
+
+    private boolean mayBeLost(Workspace workspace, long token, LossRule rule) {
+        long lossMicros = workspace.getLossMicros(token);
+        return lossMicros > 0
+                && switch (rule) {
+                    case EARLIER_TIME -> id.getMillis() <= lossMicros / 1000;
+                    case ACCEPTED_TIME -> !id.isTooFarAhead(lossMicros);
+                    case NONE -> false;
+                };
+    }
+
+    private CqlException createLossError(Workspace workspace, long token) {
+        long lossMillis = workspace.getLossMicros(token) / 1000;
+        return invalid("Request ID " + id + (id.getMillis() <= lossMillis ? " is" : " may, with a fast clock, be")
+                + " older than the recovery of token " + token + " with data loss at "
+                + Instant.ofEpochMilli(lossMillis) + ", so its outcome is unknown");
+    }
+
+    private LongStream streamHorizonTokens(long[] tokens) {
+        return Arrays.stream(tokens)
+                .map(token -> Horizon.getToken(ranges, token))
+                .distinct();
+    }
+
+    private byte[] getFirstResult(Outcome outcome, long fingerprint) {
+        if (outcome.status() == Status.ABORTED) {
+            throw invalid("Request " + id + " was ABORTED by a status query and is never applied");
+        }
+        if (outcome.fingerprint() != fingerprint) {
+            // Clients match this text.
+            throw invalid("Request ID " + id + " was already used for a different statement or different values");
+        }
+        if (outcome.result().length == 0) {
+            throw invalid("Request " + id + " has the status " + outcome.status()
+                    + ", but its rows were lost in a recovery with data loss");
+        }
+        return outcome.result();
+    }
+}

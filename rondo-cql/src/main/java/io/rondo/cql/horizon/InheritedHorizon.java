@@ -1,0 +1,26 @@
+package io.rondo.cql.horizon;
+
+/**
+ * The deletions of outcomes that the ranges of this cluster have not recorded. It is part of the schema, so a node that
+ * knows a table also knows this.
+ *
+ * @param restored what the clusters had deleted from whose backups this one was restored
+ * @param unrecordedMillis release 0.4.0 deleted outcomes by their age alone, and only of IDs up to this time
+ */
+public record InheritedHorizon(Horizon restored, long unrecordedMillis) {
+    public static final InheritedHorizon NONE = new InheritedHorizon(Horizon.EMPTY, -1);
+
+    /** That of a cluster in which a node of release 0.4.0 may still delete outcomes. */
+    public static final InheritedHorizon UNBOUNDED = new InheritedHorizon(Horizon.EMPTY, Long.MAX_VALUE);
+
+    /**
+     * The value for a cluster that is restored from a backup with this one.
+     *
+     * @param recorded the horizons of all ranges of the backup
+     * @param maxUnrecordedMillis replaces a higher {@link #unrecordedMillis}
+     */
+    public InheritedHorizon toRestored(Horizon recorded, long maxUnrecordedMillis) {
+        Horizon unrecorded = Horizon.ofInterval(0, Math.min(unrecordedMillis, maxUnrecordedMillis));
+        return new InheritedHorizon(restored.merge(recorded).merge(unrecorded), NONE.unrecordedMillis);
+    }
+}

@@ -1,0 +1,158 @@
+package io.rondo.cql.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rondo.cql.Murmur3Partitioner;
+import io.rondo.cql.horizon.Horizon;
+import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.testing.CheckedDatabase;
+import io.rondo.cql.testing.TestSession;
+import io.rondo.cql.type.Values;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Request IDs when the client's clock, the date and the commit timestamps disagree. */
+final class RequestRetentionTest {
+    private static final String DEPOSIT = "UPDATE wallets SET coins += 100 WHERE player = 1";
+    private static final long DAY_SECONDS = 86_400;
+    private static final long YEAR_SECONDS = 365 * DAY_SECONDS;
+
+    private final TestSession session = new TestSession("CREATE TABLE wallets (player int PRIMARY KEY, coins int)");
+    private final CheckedDatabase database = session.getDatabase();
+
+    @BeforeEach
+    void insertWallet() {
+        session.run("INSERT INTO wallets (player, coins) VALUES (1, 0)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-YEAR_SECONDS, YEAR_SECONDS})
+    void newIdAppliesOnceWhenClusterTimeDiffersFromTheDate(long offsetSeconds) {
+        database.setCalendarOffsetSeconds(offsetSeconds);
+        UUID id = session.createRequestId();
+        session.runWithPayload(DEPOSIT, id);
+        session.sweep();
+        session.runWithPayload(DEPOSIT, id);
+
+        assertThat(getCoins()).isEqualTo("100");
+        assertThat(getStatus(id)).isEqualTo("'APPLIED'");
+        assertThat(getStatus(session.createRequestId())).isEqualTo("'ABORTED'");
+    }
+
+    @Test
+    void unexpectedlyLateTimestampRepeatsTheCommandWithTheHorizon() {
+        database.setTimestampLeadSeconds(YEAR_SECONDS);
+        database.getCommands().clear();
+        session.runWithPayload(DEPOSIT, session.createRequestId());
+
+        assertThat(database.getCommands())
+                .extracting(command -> command.getTokens().length)
+                .containsExactly(1, 2);
+        assertThat(getCoins()).isEqualTo("100");
+    }
+
+    @Test
+    void oldIdIsRefusedOnlyOnceItsOutcomeIsDeleted() {
+        UUID id = session.createRequestId();
+        session.runWithPayload(DEPOSIT, id);
+        database.advanceSeconds(2 * DAY_SECONDS);
+        session.runWithPayload(DEPOSIT, id);
+        session.sweep();
+
+        assertIsUnknown(id);
+        assertThat(getCoins()).isEqualTo("100");
+    }
+
+    @Test
+    void deletedIdsOfFastClocksDoNotCoverThoseAfterTheCorrection() {
+        session.runWithPayload(DEPOSIT, session.createRequestId());
+        database.advanceSeconds(YEAR_SECONDS);
+        UUID fastId = session.createRequestId();
+        session.runWithPayload(DEPOSIT, fastId);
+        database.advanceSeconds(2 * DAY_SECONDS);
+        session.sweep();
+        database.setCalendarOffsetSeconds(-YEAR_SECONDS);
+
+        session.runWithPayload(DEPOSIT, session.createRequestId());
+        assertIsUnknown(fastId);
+        assertThat(getCoins()).isEqualTo("300");
+    }
+
+    @Test
+    void restoredHorizonRefusesRecentIdWithoutOutcome() {
+        UUID keptId = session.createRequestId();
+        UUID deletedId = session.createRequestId();
+        session.runWithPayload(DEPOSIT, keptId);
+        Horizon deleted = Horizon.ofInterval(0, database.getCalendarMicros() / 1000);
+        session.setInheritedHorizon(InheritedHorizon.NONE.toRestored(deleted, 0));
+        database.advanceSeconds(1);
+
+        session.runWithPayload(DEPOSIT, keptId);
+        assertIsUnknown(deletedId);
+        session.runWithPayload(DEPOSIT, session.createRequestId());
+        assertThat(getCoins()).isEqualTo("200");
+    }
+
+    @Test
+    void idFromBeforeTheUpgradeIsRefusedByItsAge() {
+        UUID id = session.createRequestId();
+        session.runWithPayload(DEPOSIT, id);
+        database.setTimestampLeadSeconds(YEAR_SECONDS);
+        long token = Murmur3Partitioner.getToken(Values.ofInt(1));
+        database.execute(new UnrecordedReclaimCommand(token, List.of(), new int[0], true));
+        assertThat(database.getRowCount()).isOne();
+        session.setInheritedHorizon(session.getSchema()
+                .withUpgradeCompleted(database.getLatestMicros())
+                .inheritedHorizon());
+        database.advanceSeconds(1);
+
+        assertIsUnknown(id);
+        session.runWithPayload(DEPOSIT, session.createRequestId());
+        assertThat(getCoins()).isEqualTo("200");
+    }
+
+    @Test
+    void idOfFastClientIsNeverAbortedAfterDataLoss() {
+        database.setCalendarOffsetSeconds(600);
+        List<UUID> lostIds = Stream.generate(session::createRequestId).limit(3).toList();
+        database.setCalendarOffsetSeconds(0);
+        database.setLossMicros(database.getClusterMicros());
+
+        for (UUID lostId : lostIds) {
+            assertIsUnknown(lostId);
+            database.advanceSeconds(600);
+        }
+        session.runWithPayload(DEPOSIT, session.createRequestId());
+        database.advanceSeconds(DAY_SECONDS);
+        assertThat(getStatus(session.createRequestId())).isEqualTo("'ABORTED'");
+        assertThat(getCoins()).isEqualTo("100");
+    }
+
+    @Test
+    void newIdAppliesAfterDataLossThatAFastClockDated() {
+        database.setLossMicros(database.getClusterMicros() + YEAR_SECONDS * 1_000_000);
+        session.runWithPayload(DEPOSIT, session.createRequestId());
+
+        assertThat(getCoins()).isEqualTo("100");
+    }
+
+    private void assertIsUnknown(UUID id) {
+        assertThatThrownBy(() -> getStatus(id)).hasMessageContaining("outcome is unknown");
+        assertThatThrownBy(() -> session.runWithPayload(DEPOSIT, id)).hasMessageContaining("outcome is unknown");
+    }
+
+    private String getStatus(UUID id) {
+        return session.run("SELECT transaction_status(?) FROM wallets WHERE player = 1", Values.ofUuid(id))
+                .getFirst();
+    }
+
+    private String getCoins() {
+        return session.run("SELECT coins FROM wallets WHERE player = 1").getFirst();
+    }
+}
