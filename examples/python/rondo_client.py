@@ -2,6 +2,7 @@
 
 import random
 import re
+import secrets
 import time
 from uuid import UUID
 
@@ -45,7 +46,8 @@ class RondoClient:
         self._clock_offset_seconds: float = unix_time_from_uuid1(cluster_time) - time.monotonic()
 
     def generate_request_id(self) -> UUID:
-        return uuid_from_time(time.monotonic() + self._clock_offset_seconds)
+        # Whoever guesses an ID can abort its request, and the driver's own random bits are predictable.
+        return uuid_from_time(time.monotonic() + self._clock_offset_seconds, secrets.randbits(48), secrets.randbits(14))
 
     def read(self, statement: Statement) -> ResultSet:
         return self._execute_with_retries(statement, {})

@@ -11,6 +11,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionIdTest {
     @Test
+    void successiveRequestIdsDifferInEveryFreeBit() {
+        RequestIds generator = new RequestIds(() -> 1);
+        UUID first = generator.generateId();
+        long highBits = 0;
+        long lowBits = 0;
+        for (int count = 0; count < 100; count++) {
+            UUID next = generator.generateId();
+            highBits |= next.getMostSignificantBits() ^ first.getMostSignificantBits();
+            lowBits |= next.getLeastSignificantBits() ^ first.getLeastSignificantBits();
+        }
+
+        assertThat(Long.bitCount(highBits) + Long.bitCount(lowBits)).isEqualTo(74);
+    }
+
+    @Test
     void parsesItsTextForm() {
         TransactionId id = new TransactionId(Long.MIN_VALUE + 1, new RequestIds(() -> 1).generateId());
 

@@ -1,6 +1,7 @@
 package io.rondo.cql.auth;
 
 import io.rondo.cql.schema.SchemaScope;
+import io.rondo.cql.select.StatusPlan;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.QualifiedName;
 import io.rondo.cql.syntax.RoleStatement;
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
 /** A permission on a resource: one that a role holds, or that a statement requires. */
 public record Grant(Permission permission, Resource resource) {
     static final Resource ALL_KEYSPACES = new Resource(null, null);
+
+    /** Held by every role that may modify some table. It cannot be granted by itself. */
+    static final Grant MODIFY_ANY_TABLE = new Grant(Permission.MODIFY, new Resource(null, ""));
 
     /** Whether {@code inner} is {@code outer} or lies in it. */
     static boolean contains(Resource outer, Resource inner) {
@@ -40,6 +44,12 @@ public record Grant(Permission permission, Resource resource) {
 
     private static Stream<Grant> streamRequired(Statement statement, SchemaScope scope) {
         return switch (statement) {
+            // A status query aborts a request that has not run, and stores its answer.
+            case DataStatement.Select select
+            when StatusPlan.isTransactionsTable(
+                    scope.getKeyspaceName(select.table()), select.table().name()) -> Stream.of(MODIFY_ANY_TABLE);
+            case DataStatement.Select select
+            when StatusPlan.hasStatusCall(select) -> Stream.of(onTable(Permission.MODIFY, select.table(), scope));
             case DataStatement.Select select -> Stream.of(onTable(Permission.SELECT, select.table(), scope));
             case DataStatement.Modification write -> Stream.of(onTable(Permission.MODIFY, write.table(), scope));
             case DataStatement.Batch batch -> batch.statements().stream().flatMap(part -> streamRequired(part, scope));
@@ -73,6 +83,9 @@ public record Grant(Permission permission, Resource resource) {
     }
 
     String formatResource() {
+        if (equals(MODIFY_ANY_TABLE)) {
+            return "any table";
+        }
         if (resource.keyspace() == null) {
             return "<all keyspaces>";
         }

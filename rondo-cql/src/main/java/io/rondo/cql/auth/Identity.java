@@ -5,6 +5,7 @@ import io.rondo.cql.syntax.RoleStatement.Resource;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A logged-in role and what it may do under one version of the roles. Immutable. */
@@ -27,6 +28,9 @@ public final class Identity {
         isSuperuser = ancestry.stream().anyMatch(Role::isSuperuser);
         grants = ancestry.stream()
                 .flatMap(ancestor -> ancestor.grants().stream())
+                .flatMap(grant -> grant.permission() == Grant.MODIFY_ANY_TABLE.permission()
+                        ? Stream.of(grant, Grant.MODIFY_ANY_TABLE)
+                        : Stream.of(grant))
                 .collect(Collectors.toSet());
     }
 

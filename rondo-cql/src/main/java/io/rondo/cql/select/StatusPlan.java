@@ -61,8 +61,8 @@ public final class StatusPlan implements Plan {
     /** Plans {@code select} if it is a status query, and otherwise returns null. */
     public static @Nullable Plan tryPlan(TermCompiler compiler, StatementScope scope, DataStatement.Select select) {
         Table table = compiler.getLayout().table();
-        boolean isOnTable = table.keyspace().equals("system") && table.name().equals("transactions");
-        if (!isOnTable && select.selectors().stream().noneMatch(StatusPlan::isStatusCall)) {
+        boolean isOnTable = isTransactionsTable(table.keyspace(), table.name());
+        if (!isOnTable && !hasStatusCall(select)) {
             return null;
         }
         WhereClause where = WhereClause.compile(compiler, select.where());
@@ -76,6 +76,14 @@ public final class StatusPlan implements Plan {
                     "A status query must restrict the partition key by =, and takes no JSON, DISTINCT or GROUP BY");
         }
         return isOnTable ? planTableQuery(compiler, scope, select, where) : planCall(compiler, scope, select, where);
+    }
+
+    public static boolean isTransactionsTable(String keyspace, String table) {
+        return keyspace.equals("system") && table.equals("transactions");
+    }
+
+    public static boolean hasStatusCall(DataStatement.Select select) {
+        return select.selectors().stream().anyMatch(StatusPlan::isStatusCall);
     }
 
     @Override

@@ -9,6 +9,7 @@ import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.uuid.Uuids;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
@@ -20,8 +21,11 @@ import com.datastax.oss.protocol.internal.request.Register;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
+import io.rondo.cql.Murmur3Partitioner;
+import io.rondo.cql.type.Values;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,6 +125,28 @@ class AccessControlTest {
             })
     void newRoleMayDoNothing(String statement) throws IOException {
         assertError(user.query(statement), ErrorCode.UNAUTHORIZED, "Role 'app'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT status FROM system.transactions WHERE id = '%d:%s'",
+                "SELECT transaction_status(%2$s) FROM ks.t WHERE k = 1"
+            })
+    void statusQueryNeedsModify(String template) throws IOException {
+        long token = Murmur3Partitioner.getToken(Values.ofInt(1));
+        UUID id = Uuids.timeBased();
+        assertError(user.query(template.formatted(token, id)), ErrorCode.UNAUTHORIZED, "no MODIFY");
+        run(admin, "GRANT SELECT ON ks.t TO app");
+        assertError(user.query(template.formatted(token, id)), ErrorCode.UNAUTHORIZED, "no MODIFY");
+        run(admin, "DELETE FROM ks.t USING REQUEST_ID " + id + " WHERE k = 1");
+
+        run(admin, "GRANT MODIFY ON ks.t TO app");
+        assertThat(((Rows) user.query(template.formatted(token, id))).getData()).hasSize(1);
+        assertError(
+                user.query("SELECT transaction_status(" + id + ") FROM system.local WHERE key = 'local'"),
+                ErrorCode.UNAUTHORIZED,
+                "no MODIFY");
     }
 
     @Test
