@@ -12,6 +12,10 @@ import io.rondo.membership.MembershipConfig;
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.host.MembershipListener;
 import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.rollback.Observations;
+import io.rondo.membership.rollback.ObservingJournal;
+import io.rondo.membership.rollback.Progress;
+import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
@@ -29,9 +33,8 @@ import io.rondo.server.client.ClientLimits;
 import io.rondo.server.config.ConfigException;
 import io.rondo.server.config.NodeConfig;
 import io.rondo.server.disk.DataDirectory;
+import io.rondo.server.disk.DiskMarker;
 import io.rondo.server.disk.Identity;
-import io.rondo.server.disk.Observations;
-import io.rondo.server.disk.Progress;
 import io.rondo.server.fault.FaultInjector;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.loop.Sockets;
@@ -45,7 +48,6 @@ import io.rondo.server.peer.ControlTransport;
 import io.rondo.server.peer.Handshaker;
 import io.rondo.server.peer.LocalMember;
 import io.rondo.server.peer.PeerDirectory;
-import io.rondo.server.peer.RollbackCheck;
 import io.rondo.server.peer.SchemaFence;
 import io.rondo.server.routing.EngineGroup;
 import io.rondo.server.routing.RoutingDatabase;
@@ -62,6 +64,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,7 +76,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RunningNode implements MembershipListener, AdministeredNode {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunningNode.class);
-    private static final long OBSERVATION_SAVE_INTERVAL_MILLIS = 1000;
     private static final long STATUS_TIMEOUT_SECONDS = 5;
 
     /** A node that lacks a majority for some range must still serve the others. */
@@ -103,8 +105,10 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     private final CompletableFuture<EngineGroup> startedEngines = new CompletableFuture<>();
     private volatile Phase phase = Phase.WAITING;
     private volatile @Nullable ClientService clients;
+    private volatile @Nullable DiskMarker diskMarker;
 
     // Confined to the control loop.
+    private @Nullable DiskGuard diskGuard;
     private @Nullable EngineGroup engines;
     private @Nullable DriverView driverView;
 
@@ -127,7 +131,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         tls = config.tlsDirectory() == null ? null : TlsContexts.load(config.tlsDirectory());
         faults = new FaultInjector(
                 config.faultFile(), config.getDescriptor().address().host());
-        observations = directory.loadObservations();
+        observations = loadObservations();
         loopMetrics = Stream.generate(() -> new LoopMetrics(config.slowRequestMicros()))
                 .limit(identity.loopCount())
                 .toList();
@@ -179,14 +183,9 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         }
     }
 
-    /** Saves the observations of peers periodically, until the node is to terminate. Throws the cause of a failure. */
-    void awaitTermination() throws IOException {
-        while (!termination
-                .copy()
-                .completeOnTimeout(false, OBSERVATION_SAVE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
-                .join()) {
-            observations.save();
-        }
+    /** Returns when the node is to terminate. Throws the cause of a failure. */
+    void awaitTermination() {
+        termination.join();
     }
 
     void stop() throws IOException, InterruptedException {
@@ -196,7 +195,6 @@ final class RunningNode implements MembershipListener, AdministeredNode {
             clients.drain(isLeaving);
         }
         loops.stop();
-        observations.save();
     }
 
     @Override
@@ -209,7 +207,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         SchemaFence schemaFence = new SchemaFence(() -> SchemaCodec.readFenceVersion(schema.getCached()));
         LocalMember localMember;
         try {
-            Identity updated = directory.recordRun(identity, membership.getHostId(), run);
+            Identity updated = identity.addRun(membership.getHostId(), run);
             localMember = new LocalMember(nodeId, updated, storage::getDurableOffset, schemaFence);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -217,8 +215,15 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         updatePeers(state);
         handshaker.setMember(localMember);
         driverView = new DriverView(membership, controlLoop, schemaFence, state, nodeId);
-        var _ = RollbackCheck.run(controlLoop, connector, handshaker, state, nodeId)
-                .thenRun(() -> controlLoop.execute(() -> startEngines(localMember)));
+        diskGuard = new DiskGuard(controlLoop, directory, peerDirectory, connector, handshaker, localMember);
+        var _ = diskGuard.checkDisk().whenComplete((marker, failure) -> {
+            if (failure != null) {
+                termination.completeExceptionally(failure);
+            } else {
+                diskMarker = marker.orElse(null);
+                controlLoop.execute(() -> startEngines(localMember));
+            }
+        });
     }
 
     @Override
@@ -277,6 +282,21 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         }
     }
 
+    private Observations loadObservations() throws IOException {
+        List<ObservingJournal> journals = IntStream.range(0, identity.loopCount())
+                .parallel()
+                .mapToObj(loopIndex -> new ObservingJournal(storage.getJournal(loopIndex), this::updateDiskMarker))
+                .toList();
+        return new Observations(journals, directory.loadLegacyObservations());
+    }
+
+    private void updateDiskMarker() {
+        DiskMarker marker = diskMarker;
+        if (marker != null) {
+            marker.raiseJournalOffset(storage.getDurableOffset());
+        }
+    }
+
     private void startEngines(LocalMember localMember) {
         if (termination.isDone()) {
             return;
@@ -284,6 +304,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         EngineGroup.Environment environment = new EngineGroup.Environment(
                 loops.getEngineLoops(),
                 storage,
+                observations,
                 membership,
                 Membership.extendDecoder(RestoreCommand.extendDecoder(Commands::decode)),
                 connector,
@@ -356,6 +377,22 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         return startedEngines.isDone()
                 ? Optional.of(new BackupService(startedEngines.join(), database, membership))
                 : Optional.empty();
+    }
+
+    @Override
+    public Optional<String> findDiskWaitReason() {
+        return controlLoop
+                .supply(() -> Optional.ofNullable(diskGuard).flatMap(DiskGuard::findWaitReason))
+                .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    @Override
+    public AdminResult confirmDisk() {
+        return diskGuard == null
+                ? AdminResult.refuse(
+                        "the node does not check its disk yet: it waits to join, or for the cluster's time")
+                : diskGuard.confirmDisk();
     }
 
     @Override

@@ -56,6 +56,16 @@ public final class AdminClient {
         }
     }
 
+    /** Why {@code node} waits for proof of its disk, or empty if it does not wait or does not answer. */
+    public Optional<String> findDiskWaitReason(Address node) {
+        try {
+            AdminResult result = exchange(node, "/admin/disk-check", null, QUERY_TIMEOUT, AdminResult.class);
+            return result.isAccepted() ? Optional.empty() : Optional.of(result.message());
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
     public ClusterStatus getClusterStatus(Address node) throws IOException {
         return exchange(node, "/admin/status", null, QUERY_TIMEOUT, ClusterStatus.class);
     }

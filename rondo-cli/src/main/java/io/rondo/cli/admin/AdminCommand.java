@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -170,6 +171,22 @@ public final class AdminCommand {
         } else if (!target.isJson) {
             getOutput().println(report.result().message());
         }
+    }
+
+    @Command(
+            name = "confirm-disk",
+            description = "Starts a node that waits for proof that its disk is current. Confirming a disk that was"
+                    + " restored from a copy can lose acknowledged writes.")
+    void confirmDisk(
+            @Option(
+                            names = "--host",
+                            required = true,
+                            paramLabel = "HOST[:ADMIN_PORT]",
+                            description = "The waiting node.")
+                    String host,
+            @Mixin AdminOptions options)
+            throws IOException {
+        getOutput().println(options.createClient().runOperation(options.getAddress(host), "confirm-disk", Map.of()));
     }
 
     @Command(name = "superuser", description = "Creates a superuser for CQL login, or resets its password.")

@@ -36,6 +36,9 @@ public record StatusReport(ClusterStatus cluster, Map<Integer, NodeStatus> nodeS
             if (cluster.isStable() && status.phase() == NodeStatus.Phase.SERVING && !status.isHealthy()) {
                 problems.add(name + "has not reached a majority of some of its ranges since it started");
             }
+            if (status.phase() == NodeStatus.Phase.STARTING) {
+                client.findDiskWaitReason(member.getAdminAddress()).ifPresent(reason -> problems.add(name + reason));
+            }
             if (status.replicaDifferenceCount() > 0) {
                 problems.add(name + "holds rows that differ from another replica's; see its log");
             }

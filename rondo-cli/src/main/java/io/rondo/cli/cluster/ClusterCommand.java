@@ -84,10 +84,20 @@ public final class ClusterCommand extends FaultCommands {
     }
 
     @Command(name = "kill", description = "Sends SIGKILL.")
-    void killNodes(@Mixin DirectoryOption directory, @ArgGroup(multiplicity = "1") NodeSelection selection)
+    void killNodes(
+            @Mixin DirectoryOption directory,
+            @ArgGroup(multiplicity = "1") NodeSelection selection,
+            @Option(names = "--reboot", description = "Also delete the nodes' disk markers, as a reboot does.")
+                    boolean isReboot)
             throws IOException, InterruptedException {
         LocalCluster cluster = directory.openCluster();
-        cluster.kill(selection.select(cluster));
+        List<LocalNode> nodes = selection.select(cluster);
+        cluster.kill(nodes);
+        if (isReboot) {
+            for (LocalNode node : nodes) {
+                node.deleteDiskMarker();
+            }
+        }
     }
 
     @Command(name = "pause", description = "Sends SIGSTOP.")

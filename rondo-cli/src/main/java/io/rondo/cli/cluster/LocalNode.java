@@ -8,6 +8,7 @@ import io.rondo.cli.RondoCommand;
 import io.rondo.membership.state.Address;
 import io.rondo.server.config.Addresses;
 import io.rondo.server.disk.DataDirectory;
+import io.rondo.server.disk.DiskMarker;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,10 @@ record LocalNode(int number, String host, Path directory) {
 
     boolean hasLeftCluster() {
         return DataDirectory.isMarkedRemoved(directory.resolve("data"));
+    }
+
+    void deleteDiskMarker() throws IOException {
+        DiskMarker.delete(directory.resolve("data"));
     }
 
     void eraseData() throws IOException {

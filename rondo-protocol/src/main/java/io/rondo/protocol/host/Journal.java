@@ -10,6 +10,9 @@ import java.util.function.Consumer;
  * position never advances again.
  */
 public interface Journal {
+    /** The first byte of the records that the host adds to the log. No record of the engine starts with it. */
+    int HOST_RECORD_TYPE = 0;
+
     /** Serializes a record. */
     @FunctionalInterface
     interface RecordWriter {
@@ -22,7 +25,7 @@ public interface Journal {
         void readRecord(long position, ByteBuf record);
     }
 
-    /** Passes every retained record to {@code reader} in order. Called once, before any append. */
+    /** Passes every retained record to {@code reader} in order. Called only before the first append. */
     void replay(RecordReader reader);
 
     /** Buffers a record and returns its position. */
@@ -49,7 +52,7 @@ public interface Journal {
 
     /**
      * Declares that the engine needs no record below {@code position}. The journal deletes such records, oldest first,
-     * once the row store has flushed the writes made with their positions.
+     * once the row store has flushed the writes made with their positions, and every earlier append is durable.
      */
     void release(long position);
 }

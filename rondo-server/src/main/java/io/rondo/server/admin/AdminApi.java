@@ -84,6 +84,8 @@ public final class AdminApi {
             case "GET /admin/status" -> reportIfMember(membership.createReport(), ClusterStatus::fromReport);
             case "GET /admin/ring" ->
                 reportIfMember(membership.getState(), state -> RingStatus.fromTopology(state.topology()));
+            case "GET /admin/disk-check" -> reportDiskCheck();
+            case "POST /admin/confirm-disk" -> runOperation(callback -> callback.accept(localNode.confirmDisk()));
             case "POST /admin/init" -> initialize(parseBody(body, InitRequest.class));
             case "POST /admin/decommission" -> changeNode(body, membership::decommission);
             case "POST /admin/remove" -> changeNode(body, membership::remove);
@@ -112,6 +114,12 @@ public final class AdminApi {
         NodeStatus status = localNode.getStatus();
         return HttpAnswer.ofJson(
                 status.isHealthy() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE, status);
+    }
+
+    private HttpAnswer reportDiskCheck() {
+        return HttpAnswer.ofJson(
+                HttpResponseStatus.OK,
+                localNode.findDiskWaitReason().map(AdminResult::refuse).orElse(AdminResult.accept("does not wait")));
     }
 
     private static <T> HttpAnswer reportIfMember(@Nullable T source, Function<T, Object> createReport) {

@@ -1,6 +1,7 @@
 package io.rondo.server.admin;
 
 import io.rondo.cql.auth.AccessControl;
+import io.rondo.membership.state.AdminResult;
 import io.rondo.server.backup.BackupService;
 import io.rondo.server.metrics.NodeStatus;
 import java.util.Optional;
@@ -15,4 +16,10 @@ public interface AdministeredNode {
 
     /** Empty until the engines have started. */
     Optional<BackupService> findBackupService();
+
+    /** Present while the node waits for proof that its disk is current. Blocks until the control loop has answered. */
+    Optional<String> findDiskWaitReason();
+
+    /** Ends that wait. Call on the membership thread. */
+    AdminResult confirmDisk();
 }

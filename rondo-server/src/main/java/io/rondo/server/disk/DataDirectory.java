@@ -3,6 +3,7 @@ package io.rondo.server.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rondo.membership.host.FileStore;
+import io.rondo.membership.rollback.Progress;
 import io.rondo.storage.DurableFiles;
 import io.rondo.storage.Storage;
 import java.io.Closeable;
@@ -10,10 +11,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.UUID;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ public final class DataDirectory implements FileStore, Closeable {
 
     /** The identity is first: a quarantine that a crash interrupts leaves an invalid directory, and is repeated. */
     private static final List<String> ENTRIES = List.of(IDENTITY, MEMBERSHIP, OBSERVATIONS, REMOVED, "journal", "rows");
+
+    private record LegacyObservations(Map<Integer, Progress> peers) {}
 
     private final Path path;
     private final FileChannel lockChannel;
@@ -71,11 +75,9 @@ public final class DataDirectory implements FileStore, Closeable {
         return identity;
     }
 
-    /** Appends {@code run} to {@code identity} durably. It must precede the run's first journal record. */
-    public Identity recordRun(Identity identity, UUID hostId, Progress run) throws IOException {
-        Identity updated = identity.addRun(hostId, run);
-        RecordFile.write(path.resolve(IDENTITY), updated);
-        return updated;
+    /** Stores {@code identity} durably. It must precede the first journal record of its last run. */
+    public void saveIdentity(Identity identity) throws IOException {
+        RecordFile.write(path.resolve(IDENTITY), identity);
     }
 
     /** Leaves a note for operators and tools that the node has left its cluster. */
@@ -91,8 +93,15 @@ public final class DataDirectory implements FileStore, Closeable {
         }
     }
 
-    public Observations loadObservations() throws IOException {
-        return Observations.load(path.resolve(OBSERVATIONS));
+    /** The progress of peers by node ID, which format versions 1 and 2 stored outside the journal. */
+    public Map<Integer, Progress> loadLegacyObservations() throws IOException {
+        try {
+            return RecordFile.read(path.resolve(OBSERVATIONS), LegacyObservations.class)
+                    .peers();
+        } catch (NoSuchFileException | InvalidDiskException e) {
+            // The file holds no promise of this node, so damage to it does not invalidate the directory.
+            return Map.of();
+        }
     }
 
     /** Moves the node's files into a new subdirectory, which it returns, and deletes nothing. */

@@ -1,5 +1,6 @@
 package io.rondo.server.disk;
 
+import io.rondo.membership.rollback.Progress;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -12,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param runs the most recent runs as a member, oldest first, each with the journal offset at its start
  */
 public record Identity(int loopCount, @Nullable UUID hostId, List<Progress> runs) {
-    static final int MAX_RUN_COUNT = 256;
-
-    /** @throws InvalidDiskException if the files that yielded the arguments are older than this history */
-    Identity addRun(UUID currentHostId, Progress run) throws InvalidDiskException {
+    /**
+     * This identity with {@code run} as its current run.
+     *
+     * @throws InvalidDiskException if the files that yielded the arguments are older than this history
+     */
+    public Identity addRun(UUID currentHostId, Progress run) throws InvalidDiskException {
         if (!runs.isEmpty()) {
             Progress previous = runs.getLast();
             if (!currentHostId.equals(hostId)
@@ -25,20 +28,10 @@ public record Identity(int loopCount, @Nullable UUID hostId, List<Progress> runs
                         .formatted(currentHostId, run, hostId, previous));
             }
         }
-        Stream<Progress> retained = runs.stream().skip(Math.max(0, runs.size() + 1 - MAX_RUN_COUNT));
+        Stream<Progress> retained = runs.stream().skip(Math.max(0, runs.size() + 1 - Progress.MAX_RUN_COUNT));
         return new Identity(
                 loopCount,
                 currentHostId,
                 Stream.concat(retained, Stream.of(run)).toList());
-    }
-
-    /** Whether this directory holds everything up to {@code observed}. The last of {@link #runs} is the current run. */
-    public boolean covers(Progress observed) {
-        for (int index = 0; index < runs.size(); index++) {
-            if (runs.get(index).runId() == observed.runId()) {
-                return index == runs.size() - 1 || runs.get(index + 1).journalOffset() >= observed.journalOffset();
-            }
-        }
-        return observed.incarnation() < runs.getFirst().incarnation();
     }
 }

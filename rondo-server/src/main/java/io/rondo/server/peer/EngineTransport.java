@@ -1,6 +1,7 @@
 package io.rondo.server.peer;
 
 import io.netty.buffer.ByteBuf;
+import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.host.Network;
@@ -34,7 +35,7 @@ public final class EngineTransport implements Network {
     /** The engines of this node. Called on the transport's loop. */
     public interface Receiver {
         /** Queues {@code message} for {@code loopIndex}, which may be {@link Network#ROUTED}. */
-        void deliver(int senderNodeId, int senderLoopIndex, int loopIndex, Message message);
+        void deliver(int senderNodeId, int senderLoopIndex, Progress senderProgress, int loopIndex, Message message);
 
         void onPeerUnreachable(int nodeId, int loopIndex);
     }
@@ -76,7 +77,7 @@ public final class EngineTransport implements Network {
     @Override
     public void send(int nodeId, int destinationLoopIndex, Message message) {
         if (nodeId == member.nodeId()) {
-            receiver.deliver(nodeId, loopIndex, destinationLoopIndex, message);
+            receiver.deliver(nodeId, loopIndex, Progress.NONE, destinationLoopIndex, message);
             return;
         }
         Peer peer = findPeer(nodeId);
@@ -156,14 +157,15 @@ public final class EngineTransport implements Network {
     }
 
     private void readFrame(Connection connection, Handshake sender, ByteBuf payload) {
-        handshaker.recordProgress(sender, payload.readLong());
+        Progress progress = new Progress(sender.incarnation(), sender.runId(), payload.readLong());
         member.schemaFence().recordPeerVersion(payload.readLong());
         if (!payload.isReadable()) {
             handleClosingFrame(connection, sender.nodeId());
         }
         while (payload.isReadable()) {
             int destinationLoopIndex = payload.readByte();
-            receiver.deliver(sender.nodeId(), sender.loopIndex(), destinationLoopIndex, MessageCodec.decode(payload));
+            receiver.deliver(
+                    sender.nodeId(), sender.loopIndex(), progress, destinationLoopIndex, MessageCodec.decode(payload));
         }
     }
 

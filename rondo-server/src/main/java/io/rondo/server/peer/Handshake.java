@@ -2,9 +2,9 @@ package io.rondo.server.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.DecoderException;
+import io.rondo.membership.rollback.Progress;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.server.config.NodeConfig;
-import io.rondo.server.disk.Progress;
 import java.util.UUID;
 
 /**
@@ -15,6 +15,7 @@ import java.util.UUID;
  * @param loopIndex the sender's event loop for this connection, or {@link #CONTROL}
  * @param destinationNodeId the node that the sender expects at the other end
  * @param observed what the sender has seen of that node, from which the node learns whether its disk was rolled back
+ * @param epoch the newest topology epoch that the sender knows; 0 from release 0.4.0 and earlier, which omit and ignore it
  */
 record Handshake(
         int messageVersion,
@@ -26,7 +27,8 @@ record Handshake(
         int loopIndex,
         int loopCount,
         int destinationNodeId,
-        Progress observed) {
+        Progress observed,
+        int epoch) {
     static final int CONTROL = -1;
 
     private static final int MAGIC = 0x524f4e44;
@@ -45,7 +47,7 @@ record Handshake(
 
     /** A handshake without an identity: that of a control connection, or a refusal. */
     static Handshake createAnonymous(Status status) {
-        return new Handshake(MessageCodec.VERSION, status, new UUID(0, 0), 0, 0, 0, CONTROL, 1, 0, Progress.NONE);
+        return new Handshake(MessageCodec.VERSION, status, new UUID(0, 0), 0, 0, 0, CONTROL, 1, 0, Progress.NONE, 0);
     }
 
     ByteBuf encodeFrame() {
@@ -65,7 +67,8 @@ record Handshake(
                 .writeInt(destinationNodeId)
                 .writeInt(observed.incarnation())
                 .writeLong(observed.runId())
-                .writeLong(observed.journalOffset()));
+                .writeLong(observed.journalOffset())
+                .writeInt(epoch));
     }
 
     static Handshake decode(ByteBuf payload) {
@@ -82,7 +85,8 @@ record Handshake(
                 payload.readByte(),
                 payload.readByte(),
                 payload.readInt(),
-                new Progress(payload.readInt(), payload.readLong(), payload.readLong()));
+                new Progress(payload.readInt(), payload.readLong(), payload.readLong()),
+                payload.isReadable() ? payload.readInt() : 0);
         if (handshake.loopCount < 1
                 || handshake.loopCount > NodeConfig.MAX_LOOP_COUNT
                 || handshake.loopIndex < CONTROL

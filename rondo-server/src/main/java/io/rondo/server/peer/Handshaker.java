@@ -1,11 +1,16 @@
 package io.rondo.server.peer;
 
+import io.rondo.membership.rollback.Observations;
+import io.rondo.membership.rollback.Progress;
+import io.rondo.membership.rollback.RollbackCheck;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.server.disk.InvalidDiskException;
-import io.rondo.server.disk.Observations;
-import io.rondo.server.disk.Progress;
+import io.rondo.server.loop.EventLoop;
 import io.rondo.server.peer.Handshake.Status;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +35,21 @@ public final class Handshaker {
         this.member = member;
     }
 
+    /**
+     * Asks what {@code peer} has observed of this node. The result is empty after a failure or a timeout, and if another
+     * node has the address. Call on {@code loop}.
+     */
+    public CompletableFuture<Optional<RollbackCheck.Answer>> askPeer(EventLoop loop, Connector connector, Node peer) {
+        Handshake request = create(Status.NOT_READY, peer.id(), 0);
+        Connection connection = connector.connect(loop, peer.getAddress(), request);
+        return connection.getPeerHandshake().handle((answer, failure) -> {
+            connection.close();
+            return failure == null && answer.clusterId().equals(request.clusterId()) && answer.nodeId() == peer.id()
+                    ? Optional.of(new RollbackCheck.Answer(answer.epoch(), answer.observed()))
+                    : Optional.empty();
+        });
+    }
+
     Handshake create(Status status, int destinationNodeId, int loopIndex) {
         ClusterState state = states.get();
         if (state == null || status == Status.WRONG_CLUSTER) {
@@ -47,7 +67,8 @@ public final class Handshaker {
                 loopIndex,
                 local == null ? 1 : local.identity().loopCount(),
                 destinationNodeId,
-                observations.get(destinationNodeId));
+                observations.getProgress(destinationNodeId),
+                state.getEpoch());
     }
 
     /** Returns {@code READY} if engine messages may flow on the connection that delivered {@code received}. */
@@ -64,18 +85,14 @@ public final class Handshaker {
             return Status.NOT_READY;
         } else if (received.destinationNodeId() != local.nodeId()) {
             return Status.WRONG_NODE;
-        } else if (!local.identity().covers(received.observed())) {
+        } else if (!received.observed().isCoveredBy(local.identity().runs())) {
             failureHandler.accept(new InvalidDiskException(
                     "the disk was rolled back: a peer has seen this node at %s, but it starts at %s"
                             .formatted(received.observed(), local.getRun())));
             return Status.NOT_READY;
         }
+        observations.rejectEarlierRuns(received.nodeId(), received.incarnation());
         return received.status() == Status.READY ? Status.READY : Status.NOT_READY;
-    }
-
-    /** Call only for a frame after the handshake, which shows that its sender has passed the check of its disk. */
-    void recordProgress(Handshake peer, long journalOffset) {
-        observations.record(peer.nodeId(), new Progress(peer.incarnation(), peer.runId(), journalOffset));
     }
 
     static boolean isRemoved(ClusterState state, int nodeId) {

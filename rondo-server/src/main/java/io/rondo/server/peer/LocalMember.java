@@ -1,7 +1,7 @@
 package io.rondo.server.peer;
 
+import io.rondo.membership.rollback.Progress;
 import io.rondo.server.disk.Identity;
-import io.rondo.server.disk.Progress;
 import java.util.function.LongSupplier;
 
 /**

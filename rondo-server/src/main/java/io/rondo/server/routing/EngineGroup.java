@@ -1,6 +1,9 @@
 package io.rondo.server.routing;
 
 import io.rondo.membership.Membership;
+import io.rondo.membership.rollback.Observations;
+import io.rondo.membership.rollback.ObservingJournal;
+import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.Settings;
@@ -38,6 +41,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
     public record Environment(
             List<EventLoop> loops,
             Storage storage,
+            Observations observations,
             Membership membership,
             CommandDecoder decoder,
             Connector connector,
@@ -47,6 +51,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
 
     private final List<EventLoop> loops;
     private final Membership membership;
+    private final Observations observations;
     private final Ranges ranges;
     private final MessageRouter router;
     private final List<EngineTransport> transports = new ArrayList<>();
@@ -55,6 +60,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
     public EngineGroup(Environment environment, LocalMember member, ClusterState state) {
         loops = environment.loops();
         membership = environment.membership();
+        observations = environment.observations();
         ranges = state.topology().ranges();
         router = new MessageRouter(ranges, loops.size());
         for (int index = 0; index < loops.size(); index++) {
@@ -68,7 +74,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
                     membership.getClock(),
                     new SplittableRandom(),
                     transport,
-                    environment.storage().getJournal(index),
+                    observations.getJournal(index),
                     environment.storage().getRowStore(index),
                     environment.decoder(),
                     membership::requestTopology,
@@ -131,13 +137,19 @@ public final class EngineGroup implements EngineTransport.Receiver {
     }
 
     @Override
-    public void deliver(int senderNodeId, int senderLoopIndex, int loopIndex, Message message) {
+    public void deliver(
+            int senderNodeId, int senderLoopIndex, Progress senderProgress, int loopIndex, Message message) {
         long selectedLoops = loopIndex == Network.ROUTED ? router.selectLoops(message) : 1L << loopIndex;
         for (; selectedLoops != 0; selectedLoops &= selectedLoops - 1) {
             int index = Long.numberOfTrailingZeros(selectedLoops);
             Engine engine = engines.get(index);
+            ObservingJournal journal = observations.getJournal(index);
             // A full queue loses the message, like a full socket.
-            var _ = loops.get(index).offer(() -> engine.receive(senderNodeId, senderLoopIndex, message));
+            var _ = loops.get(index).offer(() -> {
+                if (journal.admitMessage(senderNodeId, senderProgress)) {
+                    engine.receive(senderNodeId, senderLoopIndex, message);
+                }
+            });
         }
     }
 

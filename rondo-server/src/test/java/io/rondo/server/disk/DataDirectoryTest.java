@@ -3,10 +3,12 @@ package io.rondo.server.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rondo.membership.rollback.Progress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,12 +55,12 @@ class DataDirectoryTest {
 
     @Test
     void refusesUnknownFormatVersionWithoutDeclaringDamage() throws IOException {
-        String contents = RecordFile.appendChecksum("{\"format_version\":3,\"value\":{}}");
+        String contents = RecordFile.appendChecksum("{\"format_version\":999,\"value\":{}}");
         Files.writeString(path.resolve("identity"), contents);
 
         assertThatThrownBy(() -> directory.loadIdentity(4))
                 .isNotInstanceOf(InvalidDiskException.class)
-                .hasMessageContaining("format version 3");
+                .hasMessageContaining("format version 999");
         assertThat(path.resolve("identity")).hasContent(contents);
     }
 
@@ -68,12 +70,12 @@ class DataDirectoryTest {
 
         assertThat(directory.loadIdentity(8).loopCount()).isEqualTo(4);
         assertThatThrownBy(() -> RecordFile.read(path.resolve("identity"), 1, Identity.class))
-                .hasMessageContaining("format version 2");
+                .hasMessageContaining("format version 3");
     }
 
     @Test
     void detectsMissingStorageOfMember() throws IOException {
-        directory.recordRun(directory.loadIdentity(1), HOST_ID, new Progress(1, 11, 0));
+        directory.saveIdentity(directory.loadIdentity(1).addRun(HOST_ID, new Progress(1, 11, 0)));
 
         assertThatThrownBy(() -> directory.loadIdentity(1)).isInstanceOf(InvalidDiskException.class);
     }
@@ -81,7 +83,7 @@ class DataDirectoryTest {
     /** A link to itself fails like a directory without permission, and does so for the superuser too. */
     @Test
     void inaccessibleJournalIsAnErrorAndNotAnInvalidDisk() throws IOException {
-        directory.recordRun(directory.loadIdentity(2), HOST_ID, new Progress(1, 0, 0));
+        directory.saveIdentity(directory.loadIdentity(2).addRun(HOST_ID, new Progress(1, 0, 0)));
         Path journal = directory.getPath().resolve("journal");
         for (String target : List.of("journal", "unmounted-volume")) {
             Files.createSymbolicLink(journal, Path.of(target));
@@ -127,39 +129,43 @@ class DataDirectoryTest {
                 .addRun(HOST_ID, new Progress(2, 12, 500))
                 .addRun(HOST_ID, new Progress(3, 13, 900));
 
-        assertThat(identity.covers(Progress.NONE)).isTrue();
-        assertThat(identity.covers(new Progress(1, 11, 500))).isTrue();
-        assertThat(identity.covers(new Progress(3, 13, 5000)))
+        assertThat(Progress.NONE.isCoveredBy(identity.runs())).isTrue();
+        assertThat(new Progress(1, 11, 500).isCoveredBy(identity.runs())).isTrue();
+        assertThat(new Progress(3, 13, 5000).isCoveredBy(identity.runs()))
                 .as("the current run")
                 .isTrue();
-        assertThat(identity.covers(new Progress(1, 11, 501)))
+        assertThat(new Progress(1, 11, 501).isCoveredBy(identity.runs()))
                 .as("hidden by later writes")
                 .isFalse();
-        assertThat(identity.covers(new Progress(2, 99, 0)))
+        assertThat(new Progress(2, 99, 0).isCoveredBy(identity.runs()))
                 .as("a lost run with a reused incarnation")
                 .isFalse();
-        assertThat(identity.covers(new Progress(4, 14, 0))).isFalse();
+        assertThat(new Progress(4, 14, 0).isCoveredBy(identity.runs())).isFalse();
     }
 
     @Test
     void acceptsObservationOlderThanRetainedHistory() throws IOException {
         Identity identity = directory.loadIdentity(1);
-        for (int run = 1; run <= Identity.MAX_RUN_COUNT + 1; run++) {
+        for (int run = 1; run <= Progress.MAX_RUN_COUNT + 1; run++) {
             identity = identity.addRun(HOST_ID, new Progress(run, run, run));
         }
 
-        assertThat(identity.runs()).hasSize(Identity.MAX_RUN_COUNT);
-        assertThat(identity.covers(new Progress(1, 1, 2))).isTrue();
+        assertThat(identity.runs()).hasSize(Progress.MAX_RUN_COUNT);
+        assertThat(new Progress(1, 1, 2).isCoveredBy(identity.runs())).isTrue();
     }
 
     @Test
-    void observationsOnlyRiseAndSurviveRestart() throws IOException {
-        Observations observations = directory.loadObservations();
-        observations.record(7, new Progress(2, 12, 100));
-        observations.record(7, new Progress(2, 12, 90));
-        observations.record(7, new Progress(1, 11, 500));
-        observations.save();
+    void rejectsObservationOfARunBeforeTheFirstRecordedOne() throws IOException {
+        Identity identity = directory.loadIdentity(1).addRun(HOST_ID, new Progress(2, 12, 0));
 
-        assertThat(directory.loadObservations().get(7)).isEqualTo(new Progress(2, 12, 100));
+        assertThat(new Progress(1, 11, 100).isCoveredBy(identity.runs())).isFalse();
+    }
+
+    @Test
+    void readsObservationsOfFormatVersion2() throws IOException {
+        Map<Integer, Progress> peers = Map.of(7, new Progress(2, 12, 100));
+        RecordFile.write(path.resolve("observations"), 2, Map.of("peers", peers));
+
+        assertThat(directory.loadLegacyObservations()).isEqualTo(peers);
     }
 }

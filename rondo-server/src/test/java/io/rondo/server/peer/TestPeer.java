@@ -1,23 +1,25 @@
 package io.rondo.server.peer;
 
 import io.netty.channel.Channel;
+import io.rondo.membership.rollback.Observations;
+import io.rondo.membership.rollback.Progress;
+import io.rondo.membership.rollback.RollbackCheck;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.message.Message;
-import io.rondo.server.disk.DataDirectory;
 import io.rondo.server.disk.Identity;
-import io.rondo.server.disk.Observations;
-import io.rondo.server.disk.Progress;
 import io.rondo.server.fault.FaultInjector;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.loop.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
@@ -38,7 +40,7 @@ final class TestPeer implements EngineTransport.Receiver {
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     final AtomicLong durableOffset = new AtomicLong();
     final SchemaFence schemaFence = new SchemaFence(() -> 0);
-    final Observations observations;
+    final Map<Integer, Progress> observations = new ConcurrentHashMap<>();
 
     private final EventLoop controlLoop = new EventLoop("control", failure::complete);
     private final List<EventLoop> loops;
@@ -51,14 +53,11 @@ final class TestPeer implements EngineTransport.Receiver {
     private final List<EngineTransport> transports = new ArrayList<>();
     private volatile ClusterState state;
 
-    TestPeer(Path directory, int loopCount) throws IOException {
-        try (DataDirectory dataDirectory = DataDirectory.lock(directory)) {
-            observations = dataDirectory.loadObservations();
-        }
+    TestPeer(int loopCount) throws IOException {
         loops = Stream.generate(() -> new EventLoop("loop", failure::complete))
                 .limit(loopCount)
                 .toList();
-        handshaker = new Handshaker(() -> state, observations, failure::complete);
+        handshaker = new Handshaker(() -> state, new Observations(List.of(), observations), failure::complete);
         acceptor = new Acceptor(null, handshaker, controlTransport);
         controlLoop.start();
         loops.forEach(EventLoop::start);
@@ -123,9 +122,9 @@ final class TestPeer implements EngineTransport.Receiver {
         runOn(controlLoop, () -> controlTransport.send(destination, message));
     }
 
-    void runRollbackCheck(int nodeId) {
-        CompletableFuture.completedFuture(nodeId)
-                .thenComposeAsync(id -> RollbackCheck.run(controlLoop, connector, handshaker, state, id), controlLoop)
+    Optional<RollbackCheck.Answer> askPeer(Node peer) {
+        return CompletableFuture.completedFuture(peer)
+                .thenComposeAsync(node -> handshaker.askPeer(controlLoop, connector, node), controlLoop)
                 .join();
     }
 
@@ -137,7 +136,9 @@ final class TestPeer implements EngineTransport.Receiver {
     }
 
     @Override
-    public void deliver(int senderNodeId, int senderLoopIndex, int loopIndex, Message message) {
+    public void deliver(
+            int senderNodeId, int senderLoopIndex, Progress senderProgress, int loopIndex, Message message) {
+        observations.put(senderNodeId, senderProgress);
         deliveries.add(
                 new Delivery(senderNodeId, senderLoopIndex, loops.indexOf(EventLoop.getCurrent()), loopIndex, message));
     }

@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.rondo.membership.rollback.Progress;
+import io.rondo.membership.rollback.RollbackCheck;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
@@ -24,10 +26,8 @@ import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Frontiers;
 import io.rondo.server.disk.InvalidDiskException;
-import io.rondo.server.disk.Progress;
 import io.rondo.server.peer.TestPeer.Delivery;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -39,7 +39,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class TransportTest {
@@ -52,9 +51,9 @@ class TransportTest {
     private ClusterState state;
 
     @BeforeEach
-    void startPeers(@TempDir Path directory) throws IOException {
-        first = new TestPeer(directory.resolve("first"), 3);
-        second = new TestPeer(directory.resolve("second"), 2);
+    void startPeers() throws IOException {
+        first = new TestPeer(3);
+        second = new TestPeer(2);
         state = createState(CLUSTER_ID, createNode(1, first), createNode(2, second));
     }
 
@@ -204,7 +203,7 @@ class TransportTest {
 
         first.send(1, 2, List.of(PING));
 
-        await().until(() -> second.observations.get(1).equals(new Progress(1, 11, 700)));
+        await().until(() -> new Progress(1, 11, 700).equals(second.observations.get(1)));
     }
 
     @Test
@@ -219,21 +218,24 @@ class TransportTest {
     }
 
     @Test
-    void rolledBackNodeLearnsItFromStartCheck() {
+    void peerAnswersWithItsEpochAndObservation() {
         joinWithRestartedFirstNode(699);
 
-        first.runRollbackCheck(1);
-
-        assertThat(first.failure.getNow(null)).isInstanceOf(InvalidDiskException.class);
+        assertThat(first.askPeer(state.getNode(2))).contains(new RollbackCheck.Answer(1, new Progress(1, 11, 700)));
     }
 
     @Test
-    void intactNodePassesStartCheck() {
-        joinWithRestartedFirstNode(700);
+    void otherNodeAtThePeersAddressGivesNoAnswer() {
+        joinBoth();
 
-        first.runRollbackCheck(1);
+        assertThat(first.askPeer(createNode(3, second))).isEmpty();
+    }
 
-        assertThat(first.failure).isNotDone();
+    @Test
+    void emptyNodeAtThePeersAddressGivesNoAnswer() {
+        first.join(state, 1, FIRST_RUN);
+
+        assertThat(first.askPeer(state.getNode(2))).isEmpty();
     }
 
     @Test
@@ -310,7 +312,7 @@ class TransportTest {
     }
 
     private void joinWithRestartedFirstNode(long recoveredOffset) {
-        second.observations.record(1, new Progress(1, 11, 700));
+        second.observations.put(1, new Progress(1, 11, 700));
         second.join(state, 2, FIRST_RUN);
         first.join(state, 1, FIRST_RUN, new Progress(2, 12, recoveredOffset));
     }

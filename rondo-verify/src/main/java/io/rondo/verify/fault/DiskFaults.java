@@ -32,8 +32,16 @@ public final class DiskFaults {
     /** Copies a stopped node's disk, lets the node run on, and then restarts it on the copy. */
     public static void rollBackDisk(FaultInjector injector, RandomGenerator random)
             throws IOException, InterruptedException {
-        LocalCluster cluster = injector.getCluster();
         int node = reserveNode(injector, random);
+        Task restoreCopy = copyDisk(injector, node, random);
+        Thread.sleep(FaultInjector.chooseHoldMillis(random));
+        replaceDisk(injector, "old disk", node, restoreCopy);
+    }
+
+    /** Stops {@code node} while it copies its disk, and returns the task that replaces the disk with the copy. */
+    static Task copyDisk(FaultInjector injector, int node, RandomGenerator random)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = injector.getCluster();
         File data = getDataDirectory(cluster, node);
         File copy = new File(data.getParentFile(), "old-data");
         // After a pause the copy has the node's current incarnation, so only the journal position reveals its age.
@@ -45,11 +53,12 @@ public final class DiskFaults {
                 () -> cluster.runCommand(pause ? "pause" : "kill", "--node", node),
                 () -> FileUtils.copyDirectory(data, copy),
                 () -> cluster.runCommand(pause ? "resume" : "restart", "--node", node));
-        Thread.sleep(FaultInjector.chooseHoldMillis(random));
-        replaceDisk(injector, "old disk", node, () -> {
-            FileUtils.deleteDirectory(data);
-            FileUtils.moveDirectory(copy, data);
-        });
+        return () -> {
+            // Without the directory, a node of a parallel run could delete the marker.
+            FileUtils.cleanDirectory(data);
+            FileUtils.copyDirectory(copy, data);
+            FileUtils.deleteDirectory(copy);
+        };
     }
 
     /** Flips bits in one of the node's files. */

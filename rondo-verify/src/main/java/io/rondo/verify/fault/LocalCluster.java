@@ -106,6 +106,11 @@ public final class LocalCluster implements AutoCloseable {
         return runner.runCommand(List.of("admin", "status", "--json", "--host", getHost(node)));
     }
 
+    void confirmDisk(int node) throws IOException {
+        appendToLog(runner.runCommand(List.of("admin", "confirm-disk", "--host", getHost(node)))
+                .strip());
+    }
+
     /** The nodes that belong to the cluster, joining and leaving ones included. */
     public Map<Integer, InetSocketAddress> getMembers() {
         return members;

@@ -56,8 +56,12 @@ public final class ProcessFaults {
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         killNodes(injector, injector.reserveNodes(Integer.MAX_VALUE, _ -> true, random), 0);
-        // A driver's exponential backoff keeps it away for up to the length of the outage again.
-        Thread.sleep(Duration.ofNanos(System.nanoTime() - startNanos).plusMillis(LONG_HOLD_MILLIS / 2));
+        waitForDriver(Duration.ofNanos(System.nanoTime() - startNanos));
+    }
+
+    /** A driver's exponential backoff keeps it away for up to the length of the {@code outage} again. */
+    static void waitForDriver(Duration outage) throws InterruptedException {
+        Thread.sleep(outage.plusMillis(LONG_HOLD_MILLIS / 2));
     }
 
     public static void restartNodeGracefully(FaultInjector injector, RandomGenerator random)

@@ -4,6 +4,7 @@ import io.rondo.verify.fault.ClockFaults;
 import io.rondo.verify.fault.DiskFaults;
 import io.rondo.verify.fault.FaultAction;
 import io.rondo.verify.fault.NetworkFaults;
+import io.rondo.verify.fault.OldDiskFaults;
 import io.rondo.verify.fault.ProcessFaults;
 import io.rondo.verify.fault.RingFaults;
 import io.rondo.verify.fault.UpgradeFaults;
@@ -62,6 +63,11 @@ public record Scenario(
             ClockFaults::restartDuringSlew);
     private static final List<FaultAction> DISKS =
             List.of(DiskFaults::wipeDisk, DiskFaults::rollBackDisk, DiskFaults::corruptDisk);
+    private static final List<FaultAction> OLD_DISKS = List.of(
+            OldDiskFaults::restoreWithoutReboot,
+            OldDiskFaults::restoreWithReboot,
+            OldDiskFaults::restoreAfterPowerLoss,
+            OldDiskFaults::rebootAllNodes);
     private static final List<FaultAction> LONG_ABSENCE = List.of(ProcessFaults::stopNodeForLong);
     private static final List<FaultAction> RING = List.of(RingFaults::resizeRing, RingFaults::resizeRingWithFailure);
     private static final List<FaultAction> OUTAGES = List.of(
@@ -77,6 +83,7 @@ public record Scenario(
             createFixed("skew", 4, WITH_EXPIRY, List.of(CLOCKS)),
             createFixed("skew-restart", 6, WITH_EXPIRY, List.of(CLOCKS_WITH_RESTARTS)),
             new Scenario("disk", 3, GENERAL, List.of(DISKS), true, List.of()),
+            new Scenario("old-disk", 3, GENERAL, List.of(OLD_DISKS), true, List.of()),
             new Scenario("corrupt", 3, GENERAL, List.of(List.of(DiskFaults::corruptDisk)), true, List.of()),
             new Scenario(
                     "rejoin", 4, GENERAL, List.of(List.of(DiskFaults::wipeDisk), PROCESS, NETWORK), true, List.of()),

@@ -1,0 +1,176 @@
+package io.rondo.membership.rollback;
+
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a starting node's disk is current, before its engines start. Each of these is proof:
+ *
+ * <ul>
+ *   <li>the marker, which holds the node's progress in this machine's memory, outside the disk;
+ *   <li>the answer of every node that shares a range with it. An old disk has an old topology too, so a majority of the
+ *       metadata replicas must also answer, and an answer counts only once this node knows its epoch;
+ *   <li>an operator's confirmation.
+ * </ul>
+ *
+ * The peers are asked in any case, since the node may have run on another machine after it wrote the marker.
+ */
+public final class RollbackCheck {
+    /** What a peer has {@code observed} of this node, and the newest topology {@code epoch} that it knows. */
+    public record Answer(int epoch, Progress observed) {}
+
+    /** Makes all calls to the check on one thread, and none from within its own methods. */
+    public interface Host {
+        ClusterState getState();
+
+        /** Calls {@code callback} once, with no answer after a failure or a timeout. */
+        void askPeer(Node peer, Consumer<Optional<Answer>> callback);
+
+        void schedule(long delayMicros, Runnable task);
+
+        void onDiskCurrent(String proof);
+
+        void onDiskRolledBack(String reason);
+    }
+
+    /** How long the check waits for the answers that its proof does not need. */
+    private static final long OPTIONAL_ANSWER_TIMEOUT_MICROS = 1_000_000;
+
+    private static final long RETRY_INTERVAL_MICROS = 100_000;
+
+    private final Host host;
+    private final int nodeId;
+    private final List<Progress> runs;
+    private final @Nullable Progress marker;
+    private final Map<Integer, Answer> answers = new HashMap<>();
+    private final Set<Integer> pendingPeerIds = new HashSet<>();
+    private boolean hasOptionalTimeoutExpired;
+    private boolean isFinished;
+
+    /**
+     * @param runs as for {@link Progress#isCoveredBy}
+     * @param marker null if the machine has none for this node
+     */
+    public RollbackCheck(Host host, int nodeId, List<Progress> runs, @Nullable Progress marker) {
+        this.host = host;
+        this.nodeId = nodeId;
+        this.runs = runs;
+        this.marker = marker;
+    }
+
+    public void start() {
+        if (runs.getLast().incarnation() == 1) {
+            acceptDisk("this process has created it");
+        } else if (marker != null && !marker.isCoveredBy(runs)) {
+            rejectDisk("this machine", marker);
+        } else {
+            askPeers(marker != null ? listReplicaPeerIds() : listAllPeerIds());
+            host.schedule(OPTIONAL_ANSWER_TIMEOUT_MICROS, () -> hasOptionalTimeoutExpired = true);
+            retryUntilFinished();
+        }
+    }
+
+    /** Accepts the disk on an operator's word. Returns false if the check has already finished. */
+    public boolean confirmDisk() {
+        if (isFinished) {
+            return false;
+        }
+        acceptDisk("an operator has confirmed it");
+        return true;
+    }
+
+    /** The nodes whose answers the proof still lacks. Empty once the check has finished. */
+    public NavigableSet<Integer> listMissingPeerIds() {
+        if (isFinished || marker != null) {
+            return new TreeSet<>();
+        }
+        NavigableSet<Integer> peerIds = listReplicaPeerIds();
+        NodeSet metadataReplicas =
+                host.getState().getReplicas(host.getState().topology().ranges().getMetadataRange());
+        if (2 * metadataReplicas.stream().filter(this::hasAnswered).count() < metadataReplicas.size()) {
+            metadataReplicas.stream().forEach(peerIds::add);
+        }
+        peerIds.removeIf(peerId -> peerId == nodeId || hasAnswered(peerId));
+        return peerIds;
+    }
+
+    private boolean hasAnswered(int peerId) {
+        Answer answer = answers.get(peerId);
+        return answer != null && answer.epoch() <= host.getState().getEpoch();
+    }
+
+    private NavigableSet<Integer> listReplicaPeerIds() {
+        NavigableSet<Integer> peerIds = new TreeSet<>();
+        for (Placement placement : host.getState().topology().placements()) {
+            if (placement.isHolder(nodeId)) {
+                placement.source().union(placement.target()).stream().forEach(peerIds::add);
+            }
+        }
+        return peerIds;
+    }
+
+    /** Any node may have coordinated a transaction that counted this node's vote. */
+    private Set<Integer> listAllPeerIds() {
+        return new TreeSet<>(host.getState().nodes().stream().map(Node::id).toList());
+    }
+
+    private void retryUntilFinished() {
+        askPeers(listMissingPeerIds());
+        acceptDiskIfProven();
+        if (!isFinished) {
+            host.schedule(RETRY_INTERVAL_MICROS, this::retryUntilFinished);
+        }
+    }
+
+    private void askPeers(Set<Integer> peerIds) {
+        for (int peerId : peerIds) {
+            Node peer = host.getState().findNode(peerId);
+            if (peer != null && peerId != nodeId && !answers.containsKey(peerId) && pendingPeerIds.add(peerId)) {
+                host.askPeer(peer, answer -> {
+                    pendingPeerIds.remove(peerId);
+                    answer.ifPresent(value -> recordAnswer(peerId, value));
+                    acceptDiskIfProven();
+                });
+            }
+        }
+    }
+
+    private void recordAnswer(int peerId, Answer answer) {
+        if (answer.observed().isCoveredBy(runs)) {
+            answers.put(peerId, answer);
+        } else if (!isFinished) {
+            rejectDisk("node " + peerId, answer.observed());
+        }
+    }
+
+    private void acceptDiskIfProven() {
+        if (!isFinished
+                && (pendingPeerIds.isEmpty() || hasOptionalTimeoutExpired)
+                && listMissingPeerIds().isEmpty()) {
+            acceptDisk(marker != null ? "it matches this machine's marker" : "all other replicas have answered");
+        }
+    }
+
+    private void acceptDisk(String proof) {
+        isFinished = true;
+        host.onDiskCurrent(proof);
+    }
+
+    private void rejectDisk(String observer, Progress observed) {
+        isFinished = true;
+        host.onDiskRolledBack("the disk was rolled back: %s has seen this node at %s, but it starts at %s"
+                .formatted(observer, observed, runs.getLast()));
+    }
+}

@@ -1,0 +1,146 @@
+package io.rondo.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.membership.rollback.Progress;
+import io.rondo.membership.rollback.RollbackCheck;
+import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
+import io.rondo.server.disk.DataDirectory;
+import io.rondo.server.disk.DiskMarker;
+import io.rondo.server.disk.InvalidDiskException;
+import io.rondo.server.loop.EventLoop;
+import io.rondo.server.peer.Connector;
+import io.rondo.server.peer.Handshaker;
+import io.rondo.server.peer.LocalMember;
+import io.rondo.server.peer.PeerDirectory;
+import java.io.IOException;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the {@link RollbackCheck} of a starting node, and explains to the operator why it waits. Confined to its loop. */
+final class DiskGuard implements RollbackCheck.Host {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskGuard.class);
+    private static final long FIRST_WARNING_DELAY_MICROS = 2_000_000;
+    private static final long WARNING_INTERVAL_MICROS = 30_000_000;
+
+    private final EventLoop loop;
+    private final DataDirectory directory;
+    private final PeerDirectory peers;
+    private final Connector connector;
+    private final Handshaker handshaker;
+    private final LocalMember member;
+    private final UUID hostId;
+    private final RollbackCheck check;
+    private final CompletableFuture<Optional<DiskMarker>> result = new CompletableFuture<>();
+
+    DiskGuard(
+            EventLoop loop,
+            DataDirectory directory,
+            PeerDirectory peers,
+            Connector connector,
+            Handshaker handshaker,
+            LocalMember member) {
+        this.loop = loop;
+        this.directory = directory;
+        this.peers = peers;
+        this.connector = connector;
+        this.handshaker = handshaker;
+        this.member = member;
+        hostId = requireNonNull(member.identity().hostId());
+        check = new RollbackCheck(this, member.nodeId(), member.identity().runs(), readMarker());
+    }
+
+    /**
+     * Completes once the disk is proven current and records this run, with the run's marker if the machine can keep one.
+     * Fails with an {@link InvalidDiskException} if the disk was rolled back.
+     */
+    CompletableFuture<Optional<DiskMarker>> checkDisk() {
+        check.start();
+        schedule(FIRST_WARNING_DELAY_MICROS, this::warnWhileWaiting);
+        return result;
+    }
+
+    AdminResult confirmDisk() {
+        return check.confirmDisk()
+                ? AdminResult.accept("node " + member.nodeId() + " starts with its disk as it is")
+                : AdminResult.accept("node " + member.nodeId() + " has already checked its disk");
+    }
+
+    /** Why the node waits, as a predicate of a sentence. */
+    Optional<String> findWaitReason() {
+        NavigableSet<Integer> peerIds = check.listMissingPeerIds();
+        return peerIds.isEmpty()
+                ? Optional.empty()
+                : Optional.of("has no proof that its disk is current, and waits for the nodes " + peerIds
+                        + ". Start them. If they are lost, and this disk was not restored from a copy, run"
+                        + " 'rondo admin confirm-disk' with this node as --host");
+    }
+
+    @Override
+    public ClusterState getState() {
+        return requireNonNull(peers.findState());
+    }
+
+    @Override
+    public void askPeer(Node peer, Consumer<Optional<RollbackCheck.Answer>> callback) {
+        var _ = handshaker
+                .askPeer(loop, connector, peer)
+                .thenAccept(answer -> loop.execute(() -> callback.accept(answer)));
+    }
+
+    @Override
+    public void schedule(long delayMicros, Runnable task) {
+        var _ = loop.getIo().schedule(() -> loop.execute(task), delayMicros, TimeUnit.MICROSECONDS);
+    }
+
+    /** A run without proof is not recorded, so restarts neither create a marker nor displace the earlier runs. */
+    @Override
+    public void onDiskCurrent(String proof) {
+        LOGGER.info("The disk is current: {}", proof);
+        try {
+            directory.saveIdentity(member.identity());
+            result.complete(createMarker());
+        } catch (IOException e) {
+            result.completeExceptionally(e);
+        }
+    }
+
+    @Override
+    public void onDiskRolledBack(String reason) {
+        result.completeExceptionally(new InvalidDiskException(reason));
+    }
+
+    private void warnWhileWaiting() {
+        findWaitReason().ifPresent(reason -> {
+            LOGGER.warn("This node {}", reason);
+            schedule(WARNING_INTERVAL_MICROS, this::warnWhileWaiting);
+        });
+    }
+
+    private @Nullable Progress readMarker() {
+        try {
+            return DiskMarker.readProgress(directory.getPath(), hostId).orElse(null);
+        } catch (IOException e) {
+            LOGGER.warn("Cannot read the disk marker: {}", e.toString());
+            return null;
+        }
+    }
+
+    private Optional<DiskMarker> createMarker() {
+        try {
+            return Optional.of(DiskMarker.create(directory.getPath(), hostId, member.getRun()));
+        } catch (IOException e) {
+            LOGGER.warn("Cannot create the disk marker, so the next start needs all other replicas: {}", e.toString());
+            return Optional.empty();
+        }
+    }
+}
