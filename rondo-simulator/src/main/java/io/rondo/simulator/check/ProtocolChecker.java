@@ -12,7 +12,6 @@ import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Trace;
-import io.rondo.simulator.core.Violation;
 import io.rondo.simulator.workload.TestCommand;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +24,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +32,14 @@ public final class ProtocolChecker {
     private record ReplicaToken(Object replica, long token) {}
 
     private record Completeness(Bound bound, int drainedEpoch) {
-        boolean covers(CommittedTransaction transaction, long token) {
-            return transaction.timestamp.micros() < bound.getMicros(token) || transaction.id.getEpoch() < drainedEpoch;
+        boolean covers(TxnId id, long token) {
+            return id.micros() < bound.getMicros(token) || id.getEpoch() < drainedEpoch;
         }
     }
 
     private final Ranges ranges;
     private final Trace trace;
-    private final Set<TxnId> proposedIds = new HashSet<>();
+    private final Map<TxnId, long[]> proposedTokens = new HashMap<>();
     private final Set<TxnId> invalidatedIds = new HashSet<>();
     private final Map<TxnId, CommittedTransaction> commits = new HashMap<>();
     private final Set<CommittedTransaction> unexecuted = new LinkedHashSet<>();
@@ -69,22 +67,23 @@ public final class ProtocolChecker {
                 LongStream.of(transaction.tokens).allMatch(token -> predatesLoss(transaction.id, token)));
     }
 
-    public void checkProposal(TxnId id) {
-        if (!proposedIds.add(id)) {
-            throw createViolation(Invariant.AGREEMENT, id, "was proposed twice");
+    public void checkProposal(TxnId id, long[] tokens) {
+        if (proposedTokens.put(id, tokens) != null) {
+            throw trace.createViolation(Invariant.AGREEMENT, id, "was proposed twice");
         }
     }
 
     public void checkCommit(TxnId id, Timestamp timestamp, long[] tokens, List<Dependencies> dependencies) {
         if (invalidatedIds.contains(id)) {
-            throw createViolation(Invariant.AGREEMENT, id, "was invalidated, and commits at", timestamp);
+            throw trace.createViolation(Invariant.AGREEMENT, id, "was invalidated, and commits at", timestamp);
         }
         CommittedTransaction transaction = commits.get(id);
         if (transaction == null) {
             transaction = new CommittedTransaction(id, timestamp, tokens);
             addCommit(transaction);
         } else if (!transaction.timestamp.equals(timestamp)) {
-            throw createViolation(Invariant.AGREEMENT, id, "commits at", transaction.timestamp, "and at", timestamp);
+            throw trace.createViolation(
+                    Invariant.AGREEMENT, id, "commits at", transaction.timestamp, "and at", timestamp);
         }
         for (int index = 0; index < tokens.length; index++) {
             if (predatesLoss(id, tokens[index])) {
@@ -109,7 +108,7 @@ public final class ProtocolChecker {
 
     public void checkInvalidation(TxnId id) {
         if (commits.containsKey(id)) {
-            throw createViolation(Invariant.AGREEMENT, id, "was committed, and is invalidated");
+            throw trace.createViolation(Invariant.AGREEMENT, id, "was committed, and is invalidated");
         }
         invalidatedIds.add(id);
     }
@@ -125,7 +124,7 @@ public final class ProtocolChecker {
                 lastExecutedByToken.merge(effect.token(), transaction.timestamp, Timestamp::max);
             }
         } else if (!predatesAnyLoss(id) && !Arrays.deepEquals(transaction.results.toArray(), results.toArray())) {
-            throw createViolation(Invariant.EQUAL_EXECUTIONS, id, "has different results in two executions");
+            throw trace.createViolation(Invariant.EQUAL_EXECUTIONS, id, "has different results in two executions");
         }
         effects.forEach(effect -> checkWrites(transaction, effect));
     }
@@ -134,13 +133,13 @@ public final class ProtocolChecker {
     public void checkApply(Object replica, TxnId id, Timestamp timestamp, Effect effect) {
         CommittedTransaction transaction = getCommit(id);
         if (!transaction.timestamp.equals(timestamp)) {
-            throw createViolation(
+            throw trace.createViolation(
                     Invariant.AGREEMENT, id, "commits at", transaction.timestamp, "but applies at", timestamp);
         }
         checkWrites(transaction, effect);
         Timestamp previous = lastApplied.put(new ReplicaToken(replica, effect.token()), timestamp);
         if (previous != null && !timestamp.isAfter(previous)) {
-            throw createViolation(Invariant.ORDER, id, "applies at", replica, "after", previous);
+            throw trace.createViolation(Invariant.ORDER, id, "applies at", replica, "after", previous);
         }
     }
 
@@ -152,7 +151,7 @@ public final class ProtocolChecker {
     public void checkReplication(Object replica, TxnId id) {
         CommittedTransaction transaction = getCommit(id);
         if (transaction.tokens.length > 1 && !transaction.isReplicated && !predatesAnyLoss(id)) {
-            throw createViolation(Invariant.REPLICATION, id, "is not replicated, but", replica, "assumes that");
+            throw trace.createViolation(Invariant.REPLICATION, id, "is not replicated, but", replica, "assumes that");
         }
     }
 
@@ -171,9 +170,9 @@ public final class ProtocolChecker {
         for (CommittedTransaction transaction : unexecuted) {
             if (LongStream.of(transaction.tokens)
                     .anyMatch(token -> ranges.getRange(token) == range
-                            && completeness.covers(transaction, token)
+                            && completeness.covers(transaction.id, token)
                             && !predatesLoss(transaction.id, token))) {
-                throw createViolation(
+                throw trace.createViolation(
                         Invariant.COMPLETENESS,
                         transaction.id,
                         "is not executed, but range",
@@ -182,6 +181,45 @@ public final class ProtocolChecker {
                         completeness);
             }
         }
+    }
+
+    /** The commit timestamp of {@code id}, or null. */
+    public @Nullable Timestamp findTimestamp(TxnId id) {
+        CommittedTransaction transaction = commits.get(id);
+        return transaction == null ? null : transaction.timestamp;
+    }
+
+    public long[] getTokens(TxnId id) {
+        return getCommit(id).tokens;
+    }
+
+    public boolean hasCommit(long token, Timestamp timestamp) {
+        return getCommits(token).containsKey(timestamp);
+    }
+
+    /** The highest commit on {@code token} whose proposed timestamp is below {@code micros}, or zero. */
+    public Timestamp getLastCommitProposedBelow(long token, long micros) {
+        for (CommittedTransaction transaction :
+                getCommits(token).descendingMap().values()) {
+            if (transaction.id.micros() < micros) {
+                return transaction.timestamp;
+            }
+        }
+        return Timestamp.ZERO;
+    }
+
+    /** Whether some replica of {@code token} is complete beyond {@code id}. */
+    public boolean isSettled(TxnId id, long token) {
+        Completeness completeness = completenessByRange.get(ranges.getRange(token));
+        return completeness != null && completeness.covers(id, token);
+    }
+
+    /** Whether {@code id} must never commit. */
+    public boolean isRuledOut(TxnId id) {
+        return invalidatedIds.contains(id)
+                || (!commits.containsKey(id)
+                        && LongStream.of(requireNonNull(proposedTokens.get(id)))
+                                .anyMatch(token -> isSettled(id, token)));
     }
 
     /** A transaction that has committed and has not executed, or null. */
@@ -208,8 +246,8 @@ public final class ProtocolChecker {
                 continue;
             }
             Completeness completeness = completenessByRange.get(ranges.getRange(token));
-            if (completeness != null && completeness.covers(transaction, token)) {
-                throw createViolation(
+            if (completeness != null && completeness.covers(transaction.id, token)) {
+                throw trace.createViolation(
                         Invariant.COMPLETENESS,
                         transaction.id,
                         "commits at",
@@ -225,7 +263,7 @@ public final class ProtocolChecker {
             }
             Timestamp lastExecuted = lastExecutedByToken.getOrDefault(token, Timestamp.ZERO);
             if (lastExecuted.isAfter(transaction.timestamp)) {
-                throw createViolation(
+                throw trace.createViolation(
                         Invariant.ORDER,
                         transaction.id,
                         "commits at",
@@ -239,7 +277,7 @@ public final class ProtocolChecker {
 
     private void checkVisibility(CommittedTransaction earlier, CommittedTransaction later, Dependencies set) {
         if (earlier.timestamp.isAfter(set.frontier()) && !set.pending().contains(earlier.id)) {
-            throw createViolation(
+            throw trace.createViolation(
                     Invariant.VISIBILITY,
                     later.id,
                     "at",
@@ -261,7 +299,7 @@ public final class ProtocolChecker {
                 getCommits(effect.token()).lowerEntry(transaction.timestamp);
         boolean skipsPrevious = previous != null && previous.getKey().isAfter(effect.predecessor());
         if (skipsPrevious || !transaction.timestamp.isAfter(effect.predecessor())) {
-            throw createViolation(
+            throw trace.createViolation(
                     Invariant.ORDER,
                     transaction.id,
                     "at",
@@ -281,7 +319,7 @@ public final class ProtocolChecker {
         }
         List<Write> expected = transaction.writes.get(effect.token());
         if (expected == null || !Arrays.deepEquals(toArrays(expected), toArrays(effect.writes()))) {
-            throw createViolation(
+            throw trace.createViolation(
                     Invariant.EQUAL_EXECUTIONS, transaction.id, "has the writes", expected, "and", effect.writes());
         }
     }
@@ -310,17 +348,12 @@ public final class ProtocolChecker {
     private CommittedTransaction getCommit(TxnId id) {
         CommittedTransaction transaction = commits.get(id);
         if (transaction == null) {
-            throw createViolation(Invariant.AGREEMENT, id, "executes or applies without a commit");
+            throw trace.createViolation(Invariant.AGREEMENT, id, "executes or applies without a commit");
         }
         return transaction;
     }
 
     private NavigableMap<Timestamp, CommittedTransaction> getCommits(long token) {
         return commitsByToken.computeIfAbsent(token, _ -> new TreeMap<>());
-    }
-
-    private Violation createViolation(Invariant invariant, @Nullable Object... parts) {
-        return invariant.createViolation(
-                "%s", Arrays.stream(parts).map(trace::describe).collect(Collectors.joining(" ")));
     }
 }

@@ -2,6 +2,7 @@ package io.rondo.simulator.cluster;
 
 import io.rondo.protocol.message.Message;
 import io.rondo.simulator.check.ProtocolChecker;
+import io.rondo.simulator.claim.ClaimCheckers;
 import io.rondo.simulator.core.Environment;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +20,7 @@ public final class Cluster {
     private final Environment environment;
     private final ControlPlane controlPlane;
     private final ProtocolChecker checker;
+    private final ClaimCheckers claims;
     private final SimulatedNetwork network;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<Integer, Machine> machinesByNodeId = new HashMap<>();
@@ -32,6 +34,7 @@ public final class Cluster {
         this.environment = environment;
         this.controlPlane = controlPlane;
         this.checker = checker;
+        this.claims = new ClaimCheckers(environment.parameters().ranges(), checker, environment.trace());
         this.network = new SimulatedNetwork(environment);
     }
 
@@ -114,6 +117,10 @@ public final class Cluster {
 
     ProtocolChecker getChecker() {
         return checker;
+    }
+
+    ClaimCheckers getClaims() {
+        return claims;
     }
 
     void registerNode(int nodeId, Machine machine) {

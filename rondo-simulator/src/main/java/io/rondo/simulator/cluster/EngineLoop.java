@@ -3,6 +3,8 @@ package io.rondo.simulator.cluster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.rondo.membership.rollback.ObservingJournal;
+import io.rondo.membership.rollback.Progress;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Network;
@@ -10,18 +12,30 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.MessageRouter;
 import io.rondo.protocol.ring.Topology;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import io.rondo.simulator.claim.Replica;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.disk.DataDirectory;
+import io.rondo.simulator.disk.RowTable;
+import io.rondo.simulator.workload.TestRows;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An event loop with a production engine. Every message that it sends passes through the wire format. */
-public final class EngineLoop implements Network {
+public final class EngineLoop implements Replica, Network {
+    /** A message that shows {@code outdatedCopy}, if there is one, to be older than the sender's disk. */
+    private record Envelope(
+            EngineLoop sender, Progress progress, @Nullable DiskCopy outdatedCopy, Message message) {}
+
     private final NodeProcess process;
     private final Cluster cluster;
     private final Environment environment;
     private final int loopIndex;
+    private final NodeStorage storage;
+    private final ObservingJournal journal;
     private final TaskLoop tasks;
     private final Engine engine;
     private final ByteBuf encodingBuffer = Unpooled.buffer();
@@ -31,6 +45,8 @@ public final class EngineLoop implements Network {
         this.cluster = process.getCluster();
         this.environment = cluster.getEnvironment();
         this.loopIndex = loopIndex;
+        this.storage = storage;
+        this.journal = storage.getObservations().getJournal(loopIndex);
         DataDirectory dataDirectory = process.getMachine().getDataDirectory();
         Host host = new Host(
                 context.nodeId(),
@@ -40,7 +56,7 @@ public final class EngineLoop implements Network {
                 context.clock(),
                 environment.random().split(),
                 this,
-                storage.getJournal(loopIndex),
+                journal,
                 new SimulatedRowStore(process, storage, loopIndex),
                 context.commandDecoder(),
                 context.topologyRequests(),
@@ -63,6 +79,44 @@ public final class EngineLoop implements Network {
         tasks.execute(() -> task.accept(engine));
     }
 
+    @Override
+    public int getNodeId() {
+        return process.getNodeId();
+    }
+
+    @Override
+    public int getIncarnation() {
+        return storage.getProgress().incarnation();
+    }
+
+    @Override
+    public int getLoopIndex() {
+        return loopIndex;
+    }
+
+    @Override
+    public long getEndPosition() {
+        return storage.getJournal(loopIndex).getEndPosition();
+    }
+
+    @Override
+    public long getSyncedPosition() {
+        return storage.getJournal(loopIndex).getSyncedPosition();
+    }
+
+    @Override
+    public @Nullable List<Row> findRows(long token) {
+        RowTable table = process.getMachine().getDataDirectory().rowTables().get(loopIndex);
+        Span span = TestRows.getTokenSpan(token);
+        return table.getDamage().intersects(span)
+                ? null
+                : span.readFrom(table.getRows()).rows();
+    }
+
+    boolean isReplaying() {
+        return storage.getJournal(loopIndex).isReplaying();
+    }
+
     void wakeUp() {
         tasks.wakeUp();
     }
@@ -83,6 +137,11 @@ public final class EngineLoop implements Network {
         if (environment.trace().isEnabled()) {
             environment.trace().log(this, "sends to n" + nodeId, decoded);
         }
+        cluster.getClaims().reportStep(claim -> claim.onSend(this, nodeId, decoded));
+        DiskCopy copy = process.getMachine().findDiskCopy();
+        DiskCopy outdatedCopy = copy != null && copy.recordSend(this, message) ? copy : null;
+        Envelope envelope = new Envelope(
+                this, nodeId == getNodeId() ? Progress.NONE : storage.getProgress(), outdatedCopy, decoded);
         cluster.reportStep(process.getMachine(), message.getClass());
         Machine receiver = cluster.findMachine(nodeId);
         if (receiver != null) {
@@ -90,12 +149,12 @@ public final class EngineLoop implements Network {
             long schemaFence = process.getMachine().getSchemaFence();
             cluster.getNetwork().send(packet, () -> {
                 receiver.raiseSchemaFence(schemaFence);
-                deliver(receiver, nodeId, receiverLoopIndex, decoded);
+                deliver(receiver, nodeId, receiverLoopIndex, envelope);
             });
         }
     }
 
-    private void deliver(Machine machine, int nodeId, int receiverLoopIndex, Message message) {
+    private void deliver(Machine machine, int nodeId, int receiverLoopIndex, Envelope envelope) {
         NodeProcess receiver = machine.getProcess();
         if (receiver == null || receiver.getNodeId() != nodeId) {
             if (environment.random().nextChance(0.2)) {
@@ -105,19 +164,29 @@ public final class EngineLoop implements Network {
         }
         List<EngineLoop> loops = receiver.getLoops();
         long loopMask = receiverLoopIndex == Network.ROUTED
-                ? new MessageRouter(environment.parameters().ranges(), loops.size()).selectLoops(message)
+                ? new MessageRouter(environment.parameters().ranges(), loops.size()).selectLoops(envelope.message())
                 : 1L << receiverLoopIndex;
         for (; loopMask != 0; loopMask &= loopMask - 1) {
             EngineLoop loop = loops.get(Long.numberOfTrailingZeros(loopMask));
-            loop.tasks.execute(() -> loop.receive(this, message));
+            loop.tasks.execute(() -> loop.receive(envelope));
         }
     }
 
-    private void receive(EngineLoop sender, Message message) {
+    private void receive(Envelope envelope) {
+        EngineLoop sender = envelope.sender();
+        Message message = envelope.message();
+        if (!journal.admitMessage(sender.getNodeId(), envelope.progress())) {
+            return;
+        }
+        if (envelope.outdatedCopy() != null) {
+            envelope.outdatedCopy().recordReceipt(this);
+        }
         if (environment.trace().isEnabled()) {
             environment.trace().log(this, "receives from " + sender, message);
         }
-        engine.receive(sender.process.getNodeId(), sender.loopIndex, message);
+        cluster.getClaims().reportStep(claim -> claim.onReceive(this, sender.getNodeId(), message));
+        engine.receive(sender.getNodeId(), sender.loopIndex, message);
+        cluster.getClaims().reportStep(claim -> claim.onHandled(this, sender.getNodeId(), message));
     }
 
     @Override

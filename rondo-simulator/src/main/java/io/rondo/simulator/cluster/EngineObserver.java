@@ -11,6 +11,7 @@ import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.simulator.check.ProtocolChecker;
+import io.rondo.simulator.claim.ClaimCheckers;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Trace;
 import java.util.List;
@@ -23,6 +24,7 @@ final class EngineObserver implements Observer {
     private final Cluster cluster;
     private final Trace trace;
     private final ProtocolChecker checker;
+    private final ClaimCheckers claims;
 
     EngineObserver(NodeProcess process, EngineLoop loop) {
         this.process = process;
@@ -30,6 +32,7 @@ final class EngineObserver implements Observer {
         this.cluster = process.getCluster();
         this.trace = cluster.getEnvironment().trace();
         this.checker = cluster.getChecker();
+        this.claims = cluster.getClaims();
     }
 
     @Override
@@ -45,7 +48,7 @@ final class EngineObserver implements Observer {
     @Override
     public void onProposed(TxnId id, long[] tokens, int commandCount) {
         trace.log(loop, "proposes", id, tokens);
-        checker.checkProposal(id);
+        checker.checkProposal(id, tokens);
         cluster.reportStep(process.getMachine(), Step.PROPOSAL);
     }
 
@@ -53,6 +56,9 @@ final class EngineObserver implements Observer {
     public void onCommitted(TxnId id, Timestamp timestamp, long[] tokens, List<Dependencies> dependencies) {
         trace.log(loop, "commits", id, timestamp, tokens, dependencies);
         checker.checkCommit(id, timestamp, tokens, dependencies);
+        if (!loop.isReplaying()) {
+            claims.reportStep(claim -> claim.onCommit(loop, id, timestamp.micros(), tokens));
+        }
         cluster.reportStep(process.getMachine(), Step.COMMIT);
     }
 
@@ -60,12 +66,14 @@ final class EngineObserver implements Observer {
     public void onInvalidated(TxnId id) {
         trace.log(loop, "invalidates", id);
         checker.checkInvalidation(id);
+        claims.reportStep(claim -> claim.onInvalidation(loop, id));
     }
 
     @Override
     public void onReplicated(TxnId id) {
         trace.log(loop, "has replicated", id);
         checker.recordReplication(id);
+        claims.reportStep(claim -> claim.onReplication(loop, id));
     }
 
     @Override
@@ -80,6 +88,7 @@ final class EngineObserver implements Observer {
                 .toList();
         trace.log(loop, "executes", outcome.id(), effects);
         checker.checkExecution(outcome.id(), effects, outcome.results());
+        claims.reportStep(claim -> claim.onExecution(outcome.id().toTimestamp(outcome.micros()), effects));
         cluster.reportStep(process.getMachine(), Step.EXECUTION);
     }
 
@@ -98,5 +107,6 @@ final class EngineObserver implements Observer {
     public void onComplete(int range, Bound complete, int drainedEpoch) {
         trace.log(loop, "is complete in range, up to, drained epoch:", range, complete, drainedEpoch);
         checker.checkCompleteness(range, complete, drainedEpoch);
+        claims.reportStep(claim -> claim.onCompletion(loop, range, complete));
     }
 }

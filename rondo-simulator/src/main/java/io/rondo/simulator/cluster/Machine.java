@@ -1,5 +1,8 @@
 package io.rondo.simulator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.membership.rollback.Progress;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Trace;
 import io.rondo.simulator.disk.DataDirectory;
@@ -22,6 +25,10 @@ public final class Machine {
     private final int number;
     private DataDirectory dataDirectory;
     private @Nullable NodeProcess process;
+    private @Nullable Progress marker;
+    private @Nullable DiskCopy diskCopy;
+    private @Nullable DiskCopy restoredCopy;
+    private long runCount;
     private long clockOffsetMicros;
     private long extraSyncMicros;
     private long taskMicros;
@@ -82,6 +89,7 @@ public final class Machine {
             process = null;
         }
         if (kind != CrashKind.KILL) {
+            marker = null;
             dataDirectory.journal().losePower(environment.random(), kind == CrashKind.TORN_WRITES);
         }
         dataDirectory.journal().setFailed(false);
@@ -93,6 +101,40 @@ public final class Machine {
         crash(CrashKind.KILL);
         environment.trace().log(this, "is wiped");
         dataDirectory = DataDirectory.createEmpty(dataDirectory.getLoopCount());
+        marker = null;
+        diskCopy = null;
+        restoredCopy = null;
+    }
+
+    /** Replaces the previous copy. The engines must be running. */
+    public DiskCopy copyDisk() {
+        environment.trace().log(this, "has its disk copied");
+        diskCopy = new DiskCopy(requireNonNull(process));
+        return diskCopy;
+    }
+
+    /** Ends the process and replaces the disk with its last copy. */
+    public void restoreDisk(CrashKind kind) {
+        crash(kind);
+        environment.trace().log(this, "has its disk restored");
+        restoredCopy = requireNonNull(diskCopy);
+        dataDirectory = restoredCopy.getContents();
+        diskCopy = null;
+    }
+
+    /** The last copy of the present disk, or null. */
+    public @Nullable DiskCopy findDiskCopy() {
+        return diskCopy;
+    }
+
+    /** The copy from which the present disk was restored, or null. */
+    public @Nullable DiskCopy findRestoredCopy() {
+        return restoredCopy;
+    }
+
+    /** The progress of the last run since the machine has lost power, or null. */
+    public @Nullable Progress getMarker() {
+        return marker;
     }
 
     public void setClockOffsetMicros(long clockOffsetMicros) {
@@ -127,6 +169,14 @@ public final class Machine {
             environment.trace().log(this, "has schema fence", version);
             schemaFence = version;
         }
+    }
+
+    void setMarker(Progress marker) {
+        this.marker = marker;
+    }
+
+    long createRunId() {
+        return ++runCount;
     }
 
     long getExtraSyncMicros() {

@@ -18,6 +18,7 @@ public final class NodeProcess {
     private final List<Runnable> pausedTasks = new ArrayList<>();
     private final List<EngineLoop> loops = new ArrayList<>();
     private @Nullable NodeContext context;
+    private @Nullable NodeStorage storage;
     private boolean isAlive = true;
     private boolean isPaused;
 
@@ -88,14 +89,26 @@ public final class NodeProcess {
         }
     }
 
-    /** Recovers the journal and starts an engine on each event loop. */
+    /** Recovers the journal, unless an earlier call has. */
+    public NodeStorage openStorage(NodeContext context) {
+        if (storage == null) {
+            storage = new NodeStorage(this, context.incarnation());
+        }
+        return storage;
+    }
+
+    /** Starts an engine on each event loop. */
     public void startEngines(NodeContext context, Topology topology) {
         this.context = context;
         environment.trace().log(machine, "runs node, incarnation:", context.nodeId(), context.incarnation());
         cluster.registerNode(context.nodeId(), machine);
-        NodeStorage storage = new NodeStorage(this);
+        NodeStorage storage = openStorage(context);
+        storage.recordRun();
+        cluster.getClaims().addTopology(topology);
         for (int loopIndex = 0; loopIndex < machine.getDataDirectory().getLoopCount(); loopIndex++) {
-            loops.add(new EngineLoop(this, context, loopIndex, storage, topology));
+            EngineLoop loop = new EngineLoop(this, context, loopIndex, storage, topology);
+            loops.add(loop);
+            cluster.getClaims().reportStep(claim -> claim.onStart(loop));
         }
         loops.forEach(loop -> loop.execute(Engine::start));
         cluster.reportStep(machine, Step.ENGINE_START);
@@ -103,6 +116,7 @@ public final class NodeProcess {
 
     public void setTopology(Topology topology) {
         environment.trace().log(machine, "installs", topology);
+        cluster.getClaims().addTopology(topology);
         loops.forEach(loop -> loop.execute(engine -> engine.setTopology(topology)));
         topology.placements().forEach(placement -> cluster.reportStep(machine, placement.phase()));
     }

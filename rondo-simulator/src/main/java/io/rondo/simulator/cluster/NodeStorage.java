@@ -1,6 +1,8 @@
 package io.rondo.simulator.cluster;
 
-import io.rondo.protocol.host.Journal;
+import io.rondo.membership.rollback.Observations;
+import io.rondo.membership.rollback.ObservingJournal;
+import io.rondo.membership.rollback.Progress;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Parameters;
 import io.rondo.simulator.disk.RowTable;
@@ -8,23 +10,30 @@ import io.rondo.simulator.disk.SimulatedDirectory;
 import io.rondo.storage.journal.FlushTracker;
 import io.rondo.storage.journal.JournalHost;
 import io.rondo.storage.journal.JournalOptions;
+import io.rondo.storage.journal.LoopJournal;
 import io.rondo.storage.journal.SharedJournal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs the production journal of one process on the simulated disk, and flushes the rows behind it. */
-final class NodeStorage implements JournalHost, FlushTracker {
+public final class NodeStorage implements JournalHost, FlushTracker {
     private final NodeProcess process;
     private final Machine machine;
     private final Environment environment;
     private final Parameters parameters;
     private final List<RowTable> rowTables;
     private final SharedJournal journal;
+    private final Progress run;
+    private final List<Progress> runs;
+    private final Observations observations;
     private boolean isCommitting;
     private boolean isMaintenanceScheduled;
 
-    NodeStorage(NodeProcess process) {
+    NodeStorage(NodeProcess process, int incarnation) {
         this.process = process;
         this.machine = process.getMachine();
         this.environment = process.getCluster().getEnvironment();
@@ -42,10 +51,35 @@ final class NodeStorage implements JournalHost, FlushTracker {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+        this.run = new Progress(incarnation, machine.createRunId(), journal.getRecoveredOffset());
+        this.runs = Stream.concat(machine.getDataDirectory().runs().stream(), Stream.of(run))
+                .toList();
+        List<ObservingJournal> journals = IntStream.range(0, rowTables.size())
+                .mapToObj(loopIndex -> new ObservingJournal(getJournal(loopIndex), this::updateMarker))
+                .toList();
+        this.observations = new Observations(journals, Map.of());
         scheduleFlush();
     }
 
-    Journal getJournal(int loopIndex) {
+    /** The runs that the disk recorded before this one, and this one. */
+    public List<Progress> getRuns() {
+        return runs;
+    }
+
+    public Observations getObservations() {
+        return observations;
+    }
+
+    Progress getProgress() {
+        return new Progress(run.incarnation(), run.runId(), journal.getDurableOffset());
+    }
+
+    void recordRun() {
+        machine.getDataDirectory().runs().add(run);
+        updateMarker();
+    }
+
+    LoopJournal getJournal(int loopIndex) {
         return journal.getJournal(loopIndex);
     }
 
@@ -104,6 +138,10 @@ final class NodeStorage implements JournalHost, FlushTracker {
     @Override
     public long getFlushedWriteCount() {
         return 0;
+    }
+
+    private void updateMarker() {
+        machine.setMarker(getProgress());
     }
 
     private void writeFrame() {

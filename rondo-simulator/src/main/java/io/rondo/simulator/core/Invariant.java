@@ -15,6 +15,22 @@ public enum Invariant {
     COMPLETENESS,
     /** No replica holds a part of an outcome without the whole before a majority of every shard has synced that. */
     REPLICATION,
+    /** A vote, promise, acceptance, stored outcome, fence, notice or completeness is synced before it is sent. */
+    DURABILITY,
+    /** No reply of a node contradicts or omits an earlier one, even after a restart. */
+    PROMISES,
+    /** Votes, dependencies and the lists of barriers and notices cover every transaction that their sender has acknowledged. */
+    WITNESSES,
+    /** Every commit and invalidation rests on the durable replies of a quorum. */
+    QUORUMS,
+    /** A majority is durably complete up to every watermark and "no record". Any other frontier is a commit. */
+    WATERMARKS,
+    /** A restart notice disowns exactly the lost votes, and a majority holds it before its engine votes. */
+    NOTICES,
+    /** Rows equal the serial order at their label, and a complete replica has the rows below its bound. */
+    ROW_LABELS,
+    /** No node starts on an old disk that its marker or a replica's journal reveals, and none rejects a current disk. */
+    ROLLBACK,
     /** Every execution of a transaction has the same writes and results. */
     EQUAL_EXECUTIONS,
     /** One serial order that respects real time explains every answer that a client received. */

@@ -4,6 +4,7 @@ import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import java.lang.reflect.Array;
 import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -66,6 +67,12 @@ public final class Trace {
                 describeAll(IntStream.range(0, Array.getLength(array)).mapToObj(index -> Array.get(array, index)));
             default -> value.toString();
         };
+    }
+
+    /** A violation whose message is the descriptions of {@code parts}. */
+    public Violation createViolation(Invariant invariant, @Nullable Object... parts) {
+        return invariant.createViolation(
+                "%s", Arrays.stream(parts).map(this::describe).collect(Collectors.joining(" ")));
     }
 
     private String describeNumber(long number) {

@@ -1,21 +1,34 @@
 package io.rondo.simulator.disk;
 
+import io.rondo.membership.rollback.Progress;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** Everything that a node keeps across restarts. */
-public record DataDirectory(SimulatedDirectory journal, List<RowTable> rowTables, Map<String, byte[]> files) {
+public record DataDirectory(
+        SimulatedDirectory journal, List<RowTable> rowTables, Map<String, byte[]> files, List<Progress> runs) {
     public static DataDirectory createEmpty(int loopCount) {
         return new DataDirectory(
                 new SimulatedDirectory(),
                 Stream.generate(RowTable::new).limit(loopCount).toList(),
-                new HashMap<>());
+                new HashMap<>(),
+                new ArrayList<>());
+    }
+
+    /** What a file system snapshot would hold. */
+    public DataDirectory createCopy() {
+        return new DataDirectory(
+                journal.createCopy(),
+                rowTables.stream().map(RowTable::createCopy).toList(),
+                new HashMap<>(files),
+                new ArrayList<>(runs));
     }
 
     public int getLoopCount() {

@@ -106,4 +106,13 @@ public final class RowTable {
         current.copyFrom(flushed);
         writtenPosition = 0;
     }
+
+    /** A table with the flushed rows of this one. */
+    RowTable createCopy() {
+        RowTable copy = new RowTable();
+        copy.flushed.copyFrom(flushed);
+        copy.flushedPosition = flushedPosition;
+        copy.discardUnflushed();
+        return copy;
+    }
 }

@@ -67,6 +67,12 @@ public final class SimulatedDirectory implements JournalDirectory {
         files.values().forEach(file -> file.losePower(random, mayKeepWrites));
     }
 
+    SimulatedDirectory createCopy() {
+        SimulatedDirectory copy = new SimulatedDirectory();
+        files.forEach((name, file) -> copy.putFile(name, file.copyBytes()));
+        return copy;
+    }
+
     private SimulatedFile putFile(String name, byte[] contents) {
         SimulatedFile file = new SimulatedFile(contents, () -> isFailed);
         files.put(name, file);

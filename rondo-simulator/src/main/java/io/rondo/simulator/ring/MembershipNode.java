@@ -9,9 +9,11 @@ import io.rondo.membership.host.SystemClock;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
+import io.rondo.protocol.Engine;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.row.Span;
@@ -41,6 +43,7 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     private final TaskLoop thread;
     private final Membership membership;
     private final List<Address> seeds;
+    private @Nullable DiskCheck diskCheck;
 
     MembershipNode(MembershipRing ring, NodeProcess process, MembershipConfig config) {
         this.ring = ring;
@@ -71,6 +74,11 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
         return membership.getState();
     }
 
+    @Nullable
+    DiskCheck getDiskCheck() {
+        return diskCheck;
+    }
+
     /** The addresses that this node can know: its seeds, and those in its cached state. */
     Stream<Address> getKnownAddresses() {
         return Stream.concat(
@@ -93,7 +101,8 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
                 Membership.extendDecoder(TestCommand::decode),
                 membership::requestTopology,
                 membership::onPeerUnreachable);
-        process.startEngines(context, state.topology());
+        diskCheck = new DiskCheck(ring, this, context);
+        diskCheck.start();
     }
 
     @Override
@@ -140,12 +149,20 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
 
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
-        process.getLoop(command.getTokens()[0]).execute(engine -> engine.submit(command, callback));
+        route(command.getTokens()[0], callback, engine -> engine.submit(command, callback));
     }
 
     @Override
     public void read(List<Span> spans, Callback<ReadResult> callback) {
-        process.getLoop(spans.getFirst().getFirstToken()).execute(engine -> engine.read(spans, callback));
+        route(spans.getFirst().getFirstToken(), callback, engine -> engine.read(spans, callback));
+    }
+
+    private void route(long token, Callback<?> callback, Consumer<Engine> request) {
+        if (process.isServing()) {
+            process.getLoop(token).execute(request);
+        } else {
+            callback.onFailure(Failure.UNAVAILABLE);
+        }
     }
 
     private long poll() {
@@ -153,6 +170,10 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     }
 
     private void collectStatuses(Consumer<List<RangeStatus>> callback) {
+        if (!process.isServing()) {
+            process.schedule(environment.parameters().getRoundMicros(), () -> collectStatuses(callback));
+            return;
+        }
         List<List<RangeStatus>> statuses = new ArrayList<>();
         for (EngineLoop loop : process.getLoops()) {
             loop.execute(engine -> {

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The production control plane: gossip, the cluster clock, the metadata registers and range moves. */
@@ -114,6 +115,13 @@ public final class MembershipRing implements ControlPlane {
     /** The newest state that any node has known. */
     ClusterState getState() {
         return requireNonNull(state);
+    }
+
+    /** Whether both nodes are replicas of one range, before and after any move. */
+    boolean sharesRange(int firstNodeId, int secondNodeId) {
+        return getTopology().placements().stream()
+                .anyMatch(placement -> Stream.of(placement.source(), placement.target())
+                        .allMatch(replicas -> replicas.contains(firstNodeId) && replicas.contains(secondNodeId)));
     }
 
     List<MembershipNode> getRunningNodes() {

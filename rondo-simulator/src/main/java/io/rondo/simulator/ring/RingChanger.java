@@ -6,6 +6,7 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeState;
 import io.rondo.simulator.cluster.Cluster;
+import io.rondo.simulator.cluster.DiskCopy;
 import io.rondo.simulator.cluster.Machine;
 import io.rondo.simulator.cluster.NodeProcess;
 import io.rondo.simulator.core.Environment;
@@ -15,12 +16,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Acts as an operator who adds, decommissions, removes and wipes nodes, and cancels those changes, at random times. At
+ * Acts as an operator who adds, decommissions, removes and wipes nodes, restores old disks, and cancels those changes, at random times. At
  * most one node is lost at a time, so that every range can regain a majority.
  */
 public final class RingChanger {
     private static final int MAX_MACHINE_COUNT = 9;
     private static final int MAX_ATTEMPT_COUNT = 10;
+    private static final double OLD_DISK_SHARE = 0.3;
     private static final long MIN_RETRY_MICROS = 500_000;
     private static final long REPAIR_INTERVAL_MICROS = 5_000_000;
 
@@ -50,6 +52,9 @@ public final class RingChanger {
     public void start() {
         isRunning = true;
         scheduleChange(meanIntervalMicros / 4);
+        if (random.nextChance(OLD_DISK_SHARE)) {
+            scheduleOldDisk();
+        }
     }
 
     /** Starts no further random change. The changes in progress continue. */
@@ -181,6 +186,43 @@ public final class RingChanger {
             cluster.countEvent(RingEvent.NODE_WIPED, 1);
             machine.wipe();
             machine.start();
+        }
+    }
+
+    private void scheduleOldDisk() {
+        environment.queue().schedule(random.nextLong(meanIntervalMicros), () -> {
+            List<NodeProcess> processes = cluster.getServingProcesses();
+            if (isRunning && !processes.isEmpty()) {
+                Machine machine = random.choose(processes).getMachine();
+                DiskCopy copy = machine.copyDisk();
+                environment
+                        .queue()
+                        .schedule(
+                                random.nextLogUniform(
+                                        environment.parameters().getRoundMicros(), 4 * meanIntervalMicros),
+                                () -> {
+                                    restoreDisk(machine, copy);
+                                    scheduleOldDisk();
+                                });
+            }
+        });
+    }
+
+    /** A reboot that leaves no trace of the rollback is beyond any check, and is not injected. */
+    private void restoreDisk(Machine machine, DiskCopy copy) {
+        Node node = ring.getState().findNode(copy.getNodeId());
+        if (!isRunning || node == null || !copy.isOutdated() || tryToLose(node) == null) {
+            return;
+        }
+        boolean isReboot = copy.listWitnessIds().anyMatch(peerId -> ring.sharesRange(node.id(), peerId))
+                && random.nextChance(0.75);
+        machine.restoreDisk(isReboot ? Machine.CrashKind.POWER_LOSS : Machine.CrashKind.KILL);
+        machine.start();
+        if (random.nextBoolean()) {
+            for (NodeProcess peer : cluster.getServingProcesses()) {
+                peer.getMachine().crash(Machine.CrashKind.POWER_LOSS);
+                peer.getMachine().start();
+            }
         }
     }
 

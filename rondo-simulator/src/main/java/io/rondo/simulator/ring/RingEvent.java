@@ -7,6 +7,10 @@ public enum RingEvent {
     REMOVAL_ACCEPTED,
     CANCEL_ACCEPTED,
     NODE_WIPED,
+    OLD_DISK_DETECTED_BY_MARKER,
+    OLD_DISK_DETECTED_BY_PEER,
+    /** The operator confirmed a current disk, because a replica was down after a reboot. */
+    DISK_CONFIRMED,
     /** A node restarted during or after its removal. */
     REMOVED_NODE_RESTARTED,
     /** A node learned that it has been deleted from the directory. */

@@ -51,8 +51,8 @@ class ProtocolCheckerTest {
 
     @Test
     void rejectsReusedTransactionId() {
-        checker.checkProposal(FIRST);
-        assertViolation(Invariant.AGREEMENT, () -> checker.checkProposal(FIRST));
+        checker.checkProposal(FIRST, new long[] {TOKEN});
+        assertViolation(Invariant.AGREEMENT, () -> checker.checkProposal(FIRST, new long[] {TOKEN}));
     }
 
     @Test
@@ -102,6 +102,12 @@ class ProtocolCheckerTest {
     void rejectsCommitBelowCompleteness() {
         checker.checkCompleteness(RANGES.getRange(TOKEN), Bound.of(15), 1);
         assertViolation(Invariant.COMPLETENESS, () -> commit(FIRST, 10, Dependencies.NONE));
+    }
+
+    @Test
+    void rejectsCommitThatWasProposedBelowCompleteness() {
+        checker.checkCompleteness(RANGES.getRange(TOKEN), Bound.of(15), 1);
+        assertViolation(Invariant.COMPLETENESS, () -> commit(FIRST, 30, Dependencies.NONE));
     }
 
     @Test

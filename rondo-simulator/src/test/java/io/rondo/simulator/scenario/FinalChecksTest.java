@@ -64,14 +64,17 @@ class FinalChecksTest {
     @Test
     void convergenceFailsWithLostRow() {
         scenario.awaitSuccess(scenario.append(1, TOKEN_A));
-        scenario.runFor(MILLISECOND);
-        scenario.getMachine(2)
-                .getDataDirectory()
-                .rowTables()
-                .getFirst()
-                .getRows()
-                .pollLastEntry();
+        checks.checkHealedCluster();
+        deleteLastRow();
         assertViolation(Invariant.CONVERGENCE, checks::checkHealedCluster);
+    }
+
+    @Test
+    void completionFailsWithLostRow() {
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.runFor(MILLISECOND);
+        deleteLastRow();
+        assertViolation(Invariant.ROW_LABELS, checks::checkHealedCluster);
     }
 
     @Test
@@ -80,5 +83,14 @@ class FinalChecksTest {
                 .forEach(index ->
                         scenario.getMachine(1).getDataDirectory().journal().createFile("extra" + index, 1));
         assertViolation(Invariant.BOUNDED_RESOURCES, checks::checkHealedCluster);
+    }
+
+    private void deleteLastRow() {
+        scenario.getMachine(2)
+                .getDataDirectory()
+                .rowTables()
+                .getFirst()
+                .getRows()
+                .pollLastEntry();
     }
 }

@@ -1,0 +1,94 @@
+package io.rondo.simulator.claim;
+
+import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Barrier;
+import io.rondo.protocol.message.BarrierReply;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.NoticeStored;
+import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Progress;
+import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.Recover;
+import io.rondo.protocol.message.RestartNotice;
+import io.rondo.protocol.message.StoreOutcome;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.txn.Acceptance;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Bound;
+import io.rondo.simulator.core.Invariant;
+import io.rondo.simulator.core.Trace;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A reply leaves only once the records of its request are synced, and a report of completeness once its record is. */
+final class DurabilityChecker implements ClaimChecker {
+    /** Identifies a reply, and the request or step that causes it. */
+    private record Claim(Replica replica, Class<? extends Message> replyType, Object subject, Object detail) {}
+
+    private final Trace trace;
+    private final Map<Claim, Long> requiredPositions = new HashMap<>();
+    private final Set<List<Object>> completedRanges = new HashSet<>();
+
+    DurabilityChecker(Trace trace) {
+        this.trace = trace;
+    }
+
+    @Override
+    public void onHandled(Replica receiver, int senderNodeId, Message message) {
+        Claim claim = switch (message) {
+            case PreAccept request -> new Claim(receiver, Vote.class, request.id(), senderNodeId);
+            // Below the watermark, the acceptance of a coordinator's own invalidation has no record.
+            case Accept request
+            when !request.value().equals(new Acceptance(Ballot.ZERO, Acceptance.INVALID)) ->
+                new Claim(
+                        receiver, Accepted.class, request.id(), request.value().ballot());
+            case Recover request -> new Claim(receiver, Promise.class, request.id(), request.ballot());
+            case StoreOutcome request
+            when senderNodeId != receiver.getNodeId() ->
+                new Claim(receiver, OutcomeStored.class, request.id(), senderNodeId);
+            case Barrier request -> new Claim(receiver, BarrierReply.class, request.range(), request.micros());
+            case RestartNotice request ->
+                new Claim(
+                        receiver,
+                        NoticeStored.class,
+                        request.range(),
+                        List.of(senderNodeId, request.notice().incarnation()));
+            default -> null;
+        };
+        if (claim != null) {
+            requiredPositions.putIfAbsent(claim, receiver.getEndPosition());
+        }
+    }
+
+    @Override
+    public void onCompletion(Replica replica, int range, Bound complete) {
+        // The first completion of an incarnation may repeat the replayed one.
+        boolean mayBeDurable = completedRanges.add(List.of(replica, range));
+        requiredPositions.putIfAbsent(
+                new Claim(replica, Progress.class, range, complete), mayBeDurable ? 0 : replica.getEndPosition());
+    }
+
+    @Override
+    public void onSend(Replica sender, int receiverNodeId, Message message) {
+        Claim claim = switch (message) {
+            case Vote reply -> new Claim(sender, Vote.class, reply.id(), receiverNodeId);
+            case Accepted reply -> new Claim(sender, Accepted.class, reply.id(), reply.ballot());
+            case Promise reply -> new Claim(sender, Promise.class, reply.id(), reply.ballot());
+            case OutcomeStored reply -> new Claim(sender, OutcomeStored.class, reply.id(), receiverNodeId);
+            case BarrierReply reply -> new Claim(sender, BarrierReply.class, reply.range(), reply.micros());
+            case NoticeStored reply ->
+                new Claim(sender, NoticeStored.class, reply.range(), List.of(receiverNodeId, reply.incarnation()));
+            case Progress report -> new Claim(sender, Progress.class, report.range(), report.complete());
+            default -> null;
+        };
+        if (claim != null && sender.getSyncedPosition() < requiredPositions.getOrDefault(claim, 0L)) {
+            throw trace.createViolation(
+                    Invariant.DURABILITY, sender, "sends", message, "before its records are synced");
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.rondo.simulator.claim;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Invalidate;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.TxnId;
+import io.rondo.protocol.txn.TxnRef;
+import io.rondo.simulator.check.ProtocolChecker;
+import io.rondo.simulator.core.Invariant;
+import io.rondo.simulator.core.Trace;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/** Each commit, invalidation and claim of replication rests on the durable replies of a quorum. */
+final class QuorumChecker implements ClaimChecker {
+    private record Round(Accept request, Set<NodeRef> acceptances) {}
+
+    private final Quorums quorums;
+    private final MemberVotes memberVotes;
+    private final ProtocolChecker decisions;
+    private final Trace trace;
+
+    /** The end of the coordinator's journal after it had handled each yes vote. */
+    private final Map<NodeRef, Long> yesVotePositions = new HashMap<>();
+
+    private final Map<TxnId, Map<Ballot, Round>> rounds = new HashMap<>();
+    private final Set<TxnId> idsWithoutRecord = new HashSet<>();
+    private final Set<NodeRef> storedOutcomes = new HashSet<>();
+
+    QuorumChecker(Quorums quorums, MemberVotes memberVotes, ProtocolChecker decisions, Trace trace) {
+        this.quorums = quorums;
+        this.memberVotes = memberVotes;
+        this.decisions = decisions;
+        this.trace = trace;
+    }
+
+    @Override
+    public void onReceive(Replica receiver, int senderNodeId, Message message) {
+        recordYesVotes(senderNodeId, message, Long.MAX_VALUE);
+    }
+
+    @Override
+    public void onHandled(Replica receiver, int senderNodeId, Message message) {
+        recordYesVotes(senderNodeId, message, receiver.getEndPosition());
+    }
+
+    @Override
+    public void onSend(Replica sender, int receiverNodeId, Message message) {
+        switch (message) {
+            case Accept request ->
+                getRounds(request.id()).putIfAbsent(request.value().ballot(), new Round(request, new HashSet<>()));
+            case Accepted reply -> {
+                Round round = requireNonNull(getRounds(reply.id()).get(reply.ballot()));
+                reply.dependencies()
+                        .forEach(part -> round.acceptances()
+                                .add(new NodeRef(sender.getNodeId(), new TxnRef(reply.id(), part.token()))));
+            }
+            case OutcomeStored reply ->
+                LongStream.of(reply.tokens())
+                        .forEach(token ->
+                                storedOutcomes.add(new NodeRef(sender.getNodeId(), new TxnRef(reply.id(), token))));
+            case Refusal refusal
+            when refusal.reason() == Refusal.Reason.NO_RECORD -> idsWithoutRecord.add(refusal.id());
+            // A replica also infers this from its completeness, without a quorum.
+            case Invalidate invalidate -> decisions.checkInvalidation(invalidate.id());
+            default -> {}
+        }
+    }
+
+    @Override
+    public void onCommit(Replica replica, TxnId id, long micros, long[] tokens) {
+        List<TxnRef> refs = toRefs(id, tokens);
+        boolean isFast = micros == id.micros()
+                && (refs.stream().allMatch(ref -> hasYesVotes(ref, Long.MAX_VALUE, false))
+                        || refs.stream().allMatch(ref -> hasYesVotes(ref, replica.getSyncedPosition(), true)));
+        if (!isFast
+                && getRounds(id).values().stream()
+                        .noneMatch(round -> round.request().value().micros() == micros
+                                && refs.stream().allMatch(ref -> isAccepted(round, ref)))) {
+            throw trace.createViolation(Invariant.QUORUMS, replica, "commits", id, "without a durable quorum");
+        }
+    }
+
+    @Override
+    public void onInvalidation(Replica replica, TxnId id) {
+        if (!idsWithoutRecord.contains(id)
+                && getRounds(id).values().stream()
+                        .noneMatch(round -> round.request().value().isInvalidation()
+                                && toRefs(id, round.request().tokens()).stream()
+                                        .anyMatch(ref -> isAccepted(round, ref)))) {
+            throw trace.createViolation(Invariant.QUORUMS, replica, "invalidates", id, "without a majority");
+        }
+    }
+
+    @Override
+    public void onReplication(Replica replica, TxnId id) {
+        for (TxnRef ref : toRefs(id, decisions.getTokens(id))) {
+            if (!quorums.hasMajority(ref, nodeId -> storedOutcomes.contains(new NodeRef(nodeId, ref)))) {
+                throw trace.createViolation(Invariant.REPLICATION, replica, "claims that a majority has stored", ref);
+            }
+        }
+    }
+
+    private void recordYesVotes(int senderNodeId, Message message, long position) {
+        if (message instanceof Vote vote) {
+            for (Vote.TokenVote part : vote.votes()) {
+                if (part.micros() == vote.id().micros()) {
+                    yesVotePositions.merge(
+                            new NodeRef(senderNodeId, new TxnRef(vote.id(), part.token())), position, Math::min);
+                }
+            }
+        }
+    }
+
+    /** The commit record of the quorum path follows its last vote, so only votes up to {@code maxPosition} count. */
+    private boolean hasYesVotes(TxnRef ref, long maxPosition, boolean isQuorumPath) {
+        return quorums.hasShards(ref, shards -> {
+            int memberBit =
+                    memberVotes.hasDurableVote(ref) ? shards.getBit(ref.id().getNodeId()) : 0;
+            int mask = Quorums.getMask(shards, nodeId -> {
+                Long position = yesVotePositions.get(new NodeRef(nodeId, ref));
+                return position != null && position <= maxPosition;
+            });
+            return shards.hasFastQuorum(mask | memberBit, isQuorumPath ? memberBit : 0);
+        });
+    }
+
+    private boolean isAccepted(Round round, TxnRef ref) {
+        return quorums.hasMajority(ref, nodeId -> round.acceptances().contains(new NodeRef(nodeId, ref)));
+    }
+
+    private Map<Ballot, Round> getRounds(TxnId id) {
+        return rounds.computeIfAbsent(id, _ -> new HashMap<>());
+    }
+
+    private static List<TxnRef> toRefs(TxnId id, long[] tokens) {
+        return LongStream.of(tokens).mapToObj(token -> new TxnRef(id, token)).toList();
+    }
+}

@@ -1,0 +1,98 @@
+package io.rondo.simulator.claim;
+
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.BarrierReply;
+import io.rondo.protocol.message.BarrierResult;
+import io.rondo.protocol.message.CommandRows;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.NoticeStored;
+import io.rondo.protocol.message.ProbeReply;
+import io.rondo.protocol.message.Progress;
+import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.Rows;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TokenDependencies;
+import io.rondo.simulator.check.ProtocolChecker;
+import io.rondo.simulator.core.Invariant;
+import io.rondo.simulator.core.Trace;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/**
+ * A majority has reported completeness up to every watermark, and beyond every transaction of which a replica has "no
+ * record". A frontier is such a watermark, or the timestamp of a commit on its token.
+ */
+final class WatermarkChecker implements ClaimChecker {
+    private final Ranges ranges;
+    private final Quorums quorums;
+    private final ProtocolChecker decisions;
+    private final Trace trace;
+    private final Map<NodeRange, Bound> reportedCompleteness = new HashMap<>();
+
+    WatermarkChecker(Ranges ranges, Quorums quorums, ProtocolChecker decisions, Trace trace) {
+        this.ranges = ranges;
+        this.quorums = quorums;
+        this.decisions = decisions;
+        this.trace = trace;
+    }
+
+    @Override
+    public void onSend(Replica sender, int receiverNodeId, Message message) {
+        boolean isValid = switch (message) {
+            case Progress report -> {
+                reportedCompleteness.merge(
+                        new NodeRange(sender.getNodeId(), report.range()), report.complete(), Bound::max);
+                yield isValidWatermark(report.range(), report.watermark());
+            }
+            case BarrierReply reply -> isValidWatermark(reply.range(), reply.watermark());
+            case BarrierResult result -> isValidWatermark(result.range(), result.watermark());
+            case NoticeStored reply -> isValidWatermark(reply.range(), reply.watermark());
+            case Refusal refusal
+            when refusal.reason() == Refusal.Reason.NO_RECORD ->
+                isValidFrontier(
+                        refusal.token(), Timestamp.createBound(refusal.id().micros() + 1));
+            case Vote vote ->
+                vote.votes().stream()
+                        .allMatch(part -> isValidFrontier(
+                                part.token(), part.dependencies().frontier()));
+            case Accepted reply -> hasValidFrontiers(reply.dependencies());
+            case ProbeReply reply -> hasValidFrontiers(reply.dependencies());
+            case Rows rows -> isValidFrontier(rows.token(), rows.label());
+            case CommandRows reply ->
+                isValidFrontier(reply.rows().token(), reply.rows().label());
+            default -> true;
+        };
+        if (!isValid) {
+            throw trace.createViolation(
+                    Invariant.WATERMARKS, sender, "sends", message, "beyond what is complete or committed");
+        }
+    }
+
+    private boolean hasValidFrontiers(List<TokenDependencies> parts) {
+        return parts.stream()
+                .allMatch(part ->
+                        isValidFrontier(part.token(), part.dependencies().frontier()));
+    }
+
+    private boolean isValidFrontier(long token, Timestamp frontier) {
+        return frontier.isBound()
+                ? isMajorityComplete(ranges.getRange(token), complete -> complete.getMicros(token) >= frontier.micros())
+                : decisions.hasCommit(token, frontier);
+    }
+
+    private boolean isValidWatermark(int range, Bound watermark) {
+        return isMajorityComplete(range, complete -> complete.covers(watermark));
+    }
+
+    private boolean isMajorityComplete(int range, Predicate<Bound> condition) {
+        IntPredicate isComplete =
+                nodeId -> condition.test(reportedCompleteness.getOrDefault(new NodeRange(nodeId, range), Bound.ZERO));
+        return quorums.hasCurrentShards(range, shards -> shards.hasMajority(Quorums.getMask(shards, isComplete)));
+    }
+}
