@@ -75,13 +75,7 @@ class ReleaseCompatibilityIT {
                 "--tls-ca=cluster/tls/admin/ca.crt",
                 "--json",
                 "--file=" + name + ".cql");
-        assertThat(normalizeSpaces(results))
-                .containsExactlyElementsOf(normalizeSpaces(Files.readAllLines(directory.resolve(name + ".expected"))));
-    }
-
-    /** Up to release 0.4.0, the shell printed no space after the separators in a collection. */
-    private static List<String> normalizeSpaces(List<String> lines) {
-        return lines.stream().map(line -> line.replaceAll("([,:]) ", "$1")).toList();
+        assertThat(results).containsExactlyElementsOf(Files.readAllLines(directory.resolve(name + ".expected")));
     }
 
     /** The data directories name their addresses, so concurrent runs of this test take turns. */

@@ -151,7 +151,7 @@ class ShellIT {
         run("COPY extremes TO '" + file + "'; COPY extremes_copy FROM '" + file + "'");
 
         assertThat(run("SELECT JSON * FROM extremes_copy")).isEqualTo(run("SELECT JSON * FROM extremes"));
-        assertThat(run("SELECT times FROM extremes")).contains("['0001-01-01T00:00:00.000Z', ");
+        assertThat(run("SELECT times FROM extremes")).contains("['0001-01-01T00:00:00.000Z','1582-10-10T");
     }
 
     @Test

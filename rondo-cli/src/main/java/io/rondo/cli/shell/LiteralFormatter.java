@@ -47,12 +47,12 @@ final class LiteralFormatter {
     }
 
     private static String formatEntry(ByteReader reader, MapType type) {
-        return formatPart(reader, type.getKeyType()) + ": " + formatPart(reader, type.getValueType());
+        return formatPart(reader, type.getKeyType()) + ":" + formatPart(reader, type.getValueType());
     }
 
     private static String formatField(ByteReader reader, UserDefinedType type, int index) {
         String name = Identifiers.quoteName(type.getFieldNames().get(index).asInternal());
-        return name + ": " + formatPart(reader, type.getFieldTypes().get(index));
+        return name + ":" + formatPart(reader, type.getFieldTypes().get(index));
     }
 
     private static String formatElements(ByteReader reader, IntFunction<String> formatElement) {
@@ -61,7 +61,7 @@ final class LiteralFormatter {
     }
 
     private static String joinParts(ByteReader reader, IntFunction<String> formatPart) {
-        StringJoiner parts = new StringJoiner(", ");
+        StringJoiner parts = new StringJoiner(",");
         for (int index = 0; reader.getRemaining() > 0; index++) {
             parts.add(formatPart.apply(index));
         }
