@@ -54,6 +54,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."
+      - alert: RondoClusterTimeLag
+        expr: min by (job) (rondo_cluster_time_lag_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cluster time is {{ $value | humanizeDuration }} behind the wall clocks. If they are right, see 'rondo admin step-clock'."
       - alert: RondoJournalSyncSlow
         expr: rate(rondo_journal_sync_micros_total[5m]) / rate(rondo_journal_syncs_total[5m]) > 20000
         for: 10m

@@ -11,6 +11,7 @@ import java.util.UUID;
  *
  * @param remainingMoveCount the replica moves that have not finished; 0 when the ring is stable
  * @param remainingMicros the time left at the rate so far, or -1 before the first move has finished
+ * @param clockLagMicros how far cluster time is behind calendar time
  * @param problems what the operator should act on
  */
 public record ClusterReport(
@@ -21,6 +22,8 @@ public record ClusterReport(
         int finishedMoveCount,
         int remainingMoveCount,
         long remainingMicros,
+        long clusterMicros,
+        long clockLagMicros,
         List<String> problems) {
 
     /**

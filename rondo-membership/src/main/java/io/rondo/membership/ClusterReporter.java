@@ -1,5 +1,7 @@
 package io.rondo.membership;
 
+import io.rondo.membership.clock.ClusterClock;
+import io.rondo.membership.clock.TimeFormat;
 import io.rondo.membership.gossip.StatusTable;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Liveness;
@@ -18,9 +20,13 @@ import java.util.stream.IntStream;
 final class ClusterReporter {
     private static final int MAX_LISTED_RANGES = 10;
 
+    /** Slewing removes a smaller lag within a day. */
+    private static final long MAX_CLOCK_LAG_MICROS = 60_000_000;
+
     private ClusterReporter() {}
 
-    static ClusterReport createReport(ClusterState state, StatusTable table, long clusterMicros) {
+    static ClusterReport createReport(ClusterState state, StatusTable table, ClusterClock clock) {
+        long clusterMicros = clock.getClusterMicros();
         Int2IntOpenHashMap rangeCounts = new Int2IntOpenHashMap();
         Int2IntOpenHashMap goalCounts = new Int2IntOpenHashMap();
         Plan plan = state.plan();
@@ -45,10 +51,12 @@ final class ClusterReporter {
                 finishedCount,
                 remainingCount,
                 remainingMicros,
-                listProblems(state, table));
+                clusterMicros,
+                clock.getLagMicros(),
+                listProblems(state, table, clock.getLagMicros()));
     }
 
-    private static List<String> listProblems(ClusterState state, Liveness liveness) {
+    private static List<String> listProblems(ClusterState state, Liveness liveness, long clockLagMicros) {
         List<String> problems = new ArrayList<>();
         for (Node node : state.nodes()) {
             if (node.state().isOwner() && !liveness.isUp(node.id())) {
@@ -77,6 +85,10 @@ final class ClusterReporter {
         if (ownerCount < state.replicationFactor()) {
             problems.add("the cluster has " + ownerCount + " nodes, fewer than its replication factor "
                     + state.replicationFactor());
+        }
+        if (clockLagMicros > MAX_CLOCK_LAG_MICROS) {
+            problems.add("cluster time is " + TimeFormat.formatLag(clockLagMicros)
+                    + "; if they are right, see 'rondo admin step-clock'");
         }
         return problems;
     }

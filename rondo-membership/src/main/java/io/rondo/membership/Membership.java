@@ -47,6 +47,7 @@ import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.ring.NodeSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -187,9 +188,7 @@ public final class Membership {
     /** The report for {@code admin status}, or null until this node has joined. Thread-safe. */
     public @Nullable ClusterReport createReport() {
         ClusterState state = context.findState();
-        return state == null
-                ? null
-                : ClusterReporter.createReport(state, gossiper.getTable(), context.clock.getClusterMicros());
+        return state == null ? null : ClusterReporter.createReport(state, gossiper.getTable(), context.clock);
     }
 
     /** Founds a cluster on {@code hosts}. It succeeds without a change if they already form one. */
@@ -218,6 +217,11 @@ public final class Membership {
      */
     public void recoverRanges(NodeSet lostIds, AcceptedLoss acceptedLoss, Consumer<LossReport> callback) {
         rangeRecovery.recoverRanges(lostIds, acceptedLoss, callback);
+    }
+
+    /** Describes a step of cluster time to {@code targetMicros}, or to calendar time. With {@code isExpiryAccepted}, takes it. */
+    public AdminResult stepClock(OptionalLong targetMicros, boolean isExpiryAccepted) {
+        return estimator.stepClock(targetMicros, isExpiryAccepted);
     }
 
     /** Runs with the first input, so that the constructor calls no listener. */

@@ -6,17 +6,22 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
+import io.rondo.membership.runtime.Files;
+import io.rondo.membership.state.AdminResult;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
-    private static final long YEAR = 365 * 24 * 3600 * SECOND;
+    private static final long HOUR = 3600 * SECOND;
+    private static final long YEAR = 365 * 24 * HOUR;
     private static final long TOLERANCE_MICROS = 2000;
 
     private final FakeCluster cluster = new FakeCluster(1);
@@ -88,16 +93,154 @@ class ClusterClockTest {
         assertThat(cluster.getRunningNodes()).hasSize(6).allMatch(FakeNode::isReady);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {YEAR, -YEAR})
+    void wrongZoneWhoseNodesDisagreeDoesNotSetTimeAfterFullStop(long skewMicros) {
+        cluster.addNodes(4, 3);
+        cluster.initializeAndWait(FakeCluster.PARAMETERS);
+        cluster.nodes.forEach(FakeNode::kill);
+        cluster.events.runFor(HOUR);
+        cluster.getNode(1).skewMicros = skewMicros;
+        cluster.getNode(4).skewMicros = skewMicros + SECOND;
+        Stream.of(1, 2, 4).map(cluster::getNode).forEach(FakeNode::start);
+
+        assertTimeStaysTrue(10 * SECOND);
+
+        assertThat(cluster.getRunningNodes()).allMatch(FakeNode::isReady);
+        assertCalendarIsTrue();
+    }
+
     @Test
-    void wrongZoneThatStartsAloneWaits() {
+    void wrongZoneThatStartsAloneResumesSavedTime() {
         startNineNodes();
         cluster.nodes.forEach(FakeNode::kill);
         getZone("z1").forEach(node -> node.skewMicros = YEAR);
         getZone("z1").forEach(FakeNode::start);
 
-        cluster.events.runFor(60 * SECOND);
+        assertTimeStaysTrue(60 * SECOND);
 
-        assertThat(cluster.nodes).noneMatch(FakeNode::isReady);
+        assertThat(getZone("z1")).allMatch(FakeNode::isReady);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, YEAR, -YEAR})
+    void outageWithoutPowerCountsOnlyAfterStep(long skewMicros) {
+        startNineNodes();
+        cluster.nodes.forEach(FakeNode::losePower);
+        cluster.events.runFor(72 * HOUR);
+        cluster.nodes.forEach(node -> node.skewMicros = skewMicros);
+        cluster.nodes.forEach(FakeNode::start);
+        cluster.events.runFor(60 * SECOND);
+        cluster.nodes.forEach(node -> node.skewMicros = 0);
+        cluster.events.runFor(3 * SECOND);
+
+        assertErrorIsBetween(-72 * HOUR - 5 * SECOND, -72 * HOUR + 70_000);
+        assertCalendarIsTrue();
+        assertThat(cluster.getNode(1).membership.createReport().problems())
+                .singleElement()
+                .asString()
+                .contains("step-clock");
+        assertThat(stepClock(OptionalLong.empty(), false).message()).contains("Nothing was changed");
+
+        assertThat(stepClock(OptionalLong.empty(), true).isAccepted()).isTrue();
+        cluster.events.runFor(10 * SECOND);
+
+        assertTimeStaysTrue(10 * SECOND);
+        assertThat(cluster.getNode(1).membership.createReport().problems()).isEmpty();
+    }
+
+    @Test
+    void stepNeedsAgreeingZonesOrTargetAndNeverGoesBack() {
+        startNineNodes();
+        getZone("z1").forEach(node -> node.skewMicros = YEAR);
+        cluster.events.runFor(3 * SECOND);
+        assertThat(stepClock(OptionalLong.empty(), true).message()).contains("differ by more than 1 s");
+        assertThat(stepClock(OptionalLong.of(cluster.getTrueMicros() - HOUR), true)
+                        .message())
+                .contains("never steps back");
+        assertTimeStaysTrue(3 * SECOND);
+    }
+
+    @Test
+    void stepReachesMajorityThatWasCutOffAndSurvivesFullStop() {
+        startNineNodes();
+        cluster.isolatedNodes.add(cluster.getNode(2));
+        assertThat(stepClock(OptionalLong.of(cluster.getTrueMicros() + HOUR), true)
+                        .isAccepted())
+                .isTrue();
+        cluster.getNode(2).losePower();
+        cluster.isolatedNodes.clear();
+        cluster.getNode(2).start();
+        cluster.events.runFor(10 * SECOND);
+        assertErrorIsBetween(HOUR - SECOND, HOUR);
+
+        cluster.nodes.forEach(FakeNode::losePower);
+        cluster.nodes.forEach(FakeNode::start);
+        cluster.events.runFor(10 * SECOND);
+        assertErrorIsBetween(HOUR - 6 * SECOND, HOUR);
+    }
+
+    @Test
+    void nodesThatStoppedEarlierAndStartFirstDoNotSetTimeBack() {
+        startNineNodes();
+        List<FakeNode> earlyNodes = getZones("z1", "z2");
+        earlyNodes.forEach(FakeNode::losePower);
+        cluster.events.runFor(HOUR);
+        getZone("z3").forEach(FakeNode::losePower);
+        earlyNodes.forEach(FakeNode::start);
+        cluster.events.runFor(10 * SECOND);
+        getZone("z3").forEach(FakeNode::start);
+        cluster.events.runFor(10 * SECOND);
+
+        assertErrorIsBetween(-16 * SECOND, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {YEAR, -YEAR})
+    void clusterFoundedWithWrongClocksKeepsItsRateAndLearnsDate(long skewMicros) {
+        cluster.addNodes(3, 3).forEach(node -> node.skewMicros = skewMicros);
+        cluster.initializeAndWait(FakeCluster.PARAMETERS);
+        cluster.nodes.forEach(node -> node.skewMicros = 0);
+        cluster.addNodes(3, 3);
+        cluster.events.runFor(100 * SECOND);
+
+        assertErrorIsBetween(skewMicros - 105_000, skewMicros + 105_000);
+        assertCalendarIsTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"z1", "z1,z2"})
+    void suspendedZonesCatchUpWithRunningOnes(String zones) {
+        startNineNodes();
+        getZones(zones.split(",", -1)).forEach(node -> node.suspend(HOUR));
+        cluster.events.runFor(HOUR + 10 * SECOND);
+
+        assertTimeStaysTrue(10 * SECOND);
+    }
+
+    @Test
+    void jumpOfOneMonotonicClockIsCorrected() {
+        startNineNodes();
+        cluster.getNode(1).uptimeOffsetMicros = HOUR;
+        cluster.events.runFor(10 * SECOND);
+
+        assertTimeStaysTrue(10 * SECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-300, 0, 0", "86400, 0, 0", "-300, 86400, -300"})
+    void resumesFromClockFileOfPreviousRelease(long savedSeconds, long skewSeconds, long expectedSeconds) {
+        startNineNodes();
+        for (FakeNode node : cluster.nodes) {
+            node.kill();
+            new Files(node).write("clock", buffer -> buffer.writeLong(cluster.getTrueMicros() + savedSeconds * SECOND));
+            node.skewMicros = skewSeconds * SECOND;
+        }
+        cluster.events.runFor(SECOND / 10);
+        cluster.nodes.forEach(FakeNode::start);
+        cluster.events.runFor(5 * SECOND);
+
+        assertErrorIsBetween((expectedSeconds - 1) * SECOND, expectedSeconds * SECOND + 10_000);
     }
 
     @Test
@@ -110,14 +253,29 @@ class ClusterClockTest {
         assertTimeStaysTrue(30 * SECOND);
     }
 
-    @Test
-    void followsCorrectionOfAllClocks() {
+    @ParameterizedTest
+    @ValueSource(longs = {3 * SECOND, YEAR, -YEAR})
+    void ignoresTwoWrongZones(long skewMicros) {
         startNineNodes();
-        cluster.nodes.forEach(node -> node.skewMicros = -3600 * SECOND);
-        cluster.events.runFor(3 * SECOND);
+        getZones("z1", "z2").forEach(node -> node.skewMicros = skewMicros);
 
-        assertThat(cluster.nodes)
-                .allMatch(node -> Math.abs(node.membership.getClock().getOffsetMicros()) < TOLERANCE_MICROS);
+        assertTimeStaysTrue(100 * SECOND);
+        assertCalendarIsTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void onlySlewsWhileAllClocksAreWrong(int sign) {
+        startNineNodes();
+        cluster.nodes.forEach(node -> node.skewMicros = sign * YEAR);
+        cluster.events.runFor(1000 * SECOND);
+        assertErrorIsBetween(sign * SECOND - 10_000, sign * SECOND + 10_000);
+
+        cluster.nodes.forEach(node -> node.skewMicros = 0);
+        cluster.events.runFor(3 * SECOND);
+        assertCalendarIsTrue();
+        cluster.events.runFor(1010 * SECOND);
+        assertTimeStaysTrue(SECOND);
     }
 
     @Test
@@ -151,21 +309,11 @@ class ClusterClockTest {
     @Test
     void followsLastingMedianOfZonesThatAllDisagree() {
         startNineNodes();
+        getZone("z1").forEach(node -> node.skewMicros = -200_000);
         getZone("z2").forEach(node -> node.skewMicros = 200_000);
         getZone("z3").forEach(node -> node.skewMicros = 400_000);
         cluster.events.runFor(60 * SECOND);
         assertThat(getZone("z2"))
-                .allMatch(node -> Math.abs(node.membership.getClock().getOffsetMicros()) < TOLERANCE_MICROS);
-    }
-
-    @Test
-    void followsLastingStepForwardOfAllClocks() {
-        startNineNodes();
-        cluster.nodes.forEach(node -> node.skewMicros = 3600 * SECOND);
-        assertTimeStaysTrue(20 * SECOND);
-        cluster.events.runFor(20 * SECOND);
-
-        assertThat(cluster.nodes)
                 .allMatch(node -> Math.abs(node.membership.getClock().getOffsetMicros()) < TOLERANCE_MICROS);
     }
 
@@ -204,6 +352,33 @@ class ClusterClockTest {
         assertTimeStaysTrue(10 * SECOND);
 
         assertThat(cluster.getNode(1).isReady()).isTrue();
+    }
+
+    private AdminResult stepClock(OptionalLong targetMicros, boolean isExpiryAccepted) {
+        return cluster.request(
+                cluster.getNode(2),
+                (membership, callback) -> callback.accept(membership.stepClock(targetMicros, isExpiryAccepted)));
+    }
+
+    /** Asserts that all nodes agree on cluster time, and bounds how far that is ahead of the true time. */
+    private void assertErrorIsBetween(long minMicros, long maxMicros) {
+        assertThat(cluster.nodes).allMatch(FakeNode::isReady);
+        LongSummaryStatistics errors = cluster.nodes.stream()
+                .mapToLong(node -> node.membership.getClock().getClusterMicros() - cluster.getTrueMicros())
+                .summaryStatistics();
+        assertThat(errors.getMax()).isBetween(minMicros, maxMicros);
+        assertThat(errors.getMax() - errors.getMin()).isLessThan(2 * TOLERANCE_MICROS);
+    }
+
+    private void assertCalendarIsTrue() {
+        for (FakeNode node : cluster.getRunningNodes()) {
+            assertThat(node.membership.getClock().getCalendarMicros())
+                    .isCloseTo(cluster.getTrueMicros(), within(TOLERANCE_MICROS));
+        }
+    }
+
+    private List<FakeNode> getZones(String... zones) {
+        return Stream.of(zones).flatMap(zone -> getZone(zone).stream()).toList();
     }
 
     private void startNineNodes() {

@@ -1,5 +1,6 @@
 package io.rondo.cli.admin;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.LossReport;
@@ -125,7 +126,13 @@ public final class AdminClient {
             }
             // Only /health answers 503, with its usual body.
             if (code == HttpURLConnection.HTTP_OK || code == HttpURLConnection.HTTP_UNAVAILABLE) {
-                return Json.MAPPER.readValue(body, answerType);
+                // A node of an older release omits the newer fields.
+                return Json.MAPPER
+                        .readerFor(answerType)
+                        .withoutFeatures(
+                                DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
+                                DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                        .readValue(body);
             }
             throw new IOException(Json.MAPPER.readValue(body, AdminResult.class).message());
         } catch (IOException e) {

@@ -12,6 +12,7 @@ import io.rondo.server.admin.InitRequest;
 import io.rondo.server.admin.NodeRequest;
 import io.rondo.server.admin.RecoverRangeRequest;
 import io.rondo.server.admin.RingStatus;
+import io.rondo.server.admin.StepClockRequest;
 import io.rondo.server.admin.SuperuserRequest;
 import io.rondo.server.format.Json;
 import java.io.IOException;
@@ -187,6 +188,21 @@ public final class AdminCommand {
             @Mixin AdminOptions options)
             throws IOException {
         getOutput().println(options.createClient().runOperation(options.getAddress(host), "confirm-disk", Map.of()));
+    }
+
+    @Command(
+            name = "step-clock",
+            description = "Advances cluster time to the wall clocks, so that an outage counts toward every TTL.")
+    void stepClock(
+            @Mixin Target target,
+            @Option(names = "--to", paramLabel = "TIME", description = "Another target, such as 2030-01-31T12:00:00Z.")
+                    @Nullable
+                    Instant targetTime,
+            @Option(names = "--accept-expiry", description = "Without it, the command only describes the step.")
+                    boolean isExpiryAccepted)
+            throws IOException {
+        long targetSeconds = targetTime == null ? StepClockRequest.CALENDAR_TIME : targetTime.getEpochSecond();
+        runOperation("step-clock", target, new StepClockRequest(targetSeconds, isExpiryAccepted));
     }
 
     @Command(name = "superuser", description = "Creates a superuser for CQL login, or resets its password.")

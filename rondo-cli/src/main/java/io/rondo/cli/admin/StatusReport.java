@@ -1,6 +1,7 @@
 package io.rondo.cli.admin;
 
 import io.rondo.cli.Table;
+import io.rondo.membership.clock.TimeFormat;
 import io.rondo.membership.state.Address;
 import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.metrics.NodeStatus;
@@ -85,6 +86,11 @@ public record StatusReport(ClusterStatus cluster, Map<Integer, NodeStatus> nodeS
                     status == null ? "-" : "%+.1f".formatted(status.clockOffsetMicros() / 1000.0));
         }
         table.print(output);
+        if (cluster.clusterMicros() != 0) {
+            output.printf(
+                    "Cluster time is %s, %s.%n",
+                    TimeFormat.formatInstant(cluster.clusterMicros()), TimeFormat.formatLag(cluster.clockLagMicros()));
+        }
         output.println(cluster.isStable() ? "The ring is stable." : "The ring is changing: " + describeMoves() + ".");
         problems.forEach(problem -> output.println("Problem: " + problem));
     }

@@ -48,7 +48,7 @@ public final class Bindings {
         return rowTimeMicros;
     }
 
-    long getClusterMicros() {
-        return execution.getClock().getClusterMicros();
+    long getCalendarMicros() {
+        return execution.getClock().getCalendarMicros();
     }
 }

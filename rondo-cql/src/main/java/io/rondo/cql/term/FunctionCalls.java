@@ -90,10 +90,10 @@ final class FunctionCalls {
         };
     }
 
-    private Term compileVolatile(NativeType type, LongFunction<byte[]> ofClusterMicros) {
+    private Term compileVolatile(NativeType type, LongFunction<byte[]> ofCalendarMicros) {
         checkArgumentCount(0);
         compiler.recordVolatileCall();
-        return new Term(type, bindings -> ofClusterMicros.apply(bindings.getClusterMicros()));
+        return new Term(type, bindings -> ofCalendarMicros.apply(bindings.getCalendarMicros()));
     }
 
     private Term compileInstantFunction(NativeType type, LongFunction<byte[]> ofUnixMillis) {

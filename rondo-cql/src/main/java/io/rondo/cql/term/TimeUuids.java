@@ -20,8 +20,8 @@ final class TimeUuids {
     private TimeUuids() {}
 
     /** A unique value. Values increase within a process, unless the clock steps back by more than a second. */
-    static byte[] generate(long clusterMicros) {
-        long clockTicks = clusterMicros * TICKS_PER_MICRO;
+    static byte[] generate(long calendarMicros) {
+        long clockTicks = calendarMicros * TICKS_PER_MICRO;
         long ticks = LAST_TICKS.updateAndGet(
                 last -> last < clockTicks || last > clockTicks + MAX_LEAD_TICKS ? clockTicks : last + 1);
         // The sequence keeps values unique when ticks repeat after a step of the clock.

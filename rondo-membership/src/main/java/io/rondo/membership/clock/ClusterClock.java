@@ -3,15 +3,20 @@ package io.rondo.membership.clock;
 import io.rondo.membership.host.SystemClock;
 import io.rondo.protocol.host.Clock;
 
-/** Cluster time, for the engines: the monotonic clock plus an estimated offset. Thread-safe. */
+/**
+ * Cluster time and calendar time, for the engines. Each is the monotonic clock plus an <em>origin</em>: the time at which the
+ * monotonic clock was 0. Clocks are compared by their origins, which do not advance. Thread-safe.
+ */
 public final class ClusterClock implements Clock {
     private final SystemClock system;
     private volatile long originMicros;
+    private volatile long calendarOriginMicros;
     private volatile boolean isTrusted;
 
     public ClusterClock(SystemClock system) {
         this.system = system;
         this.originMicros = getWallOriginMicros();
+        this.calendarOriginMicros = originMicros;
     }
 
     @Override
@@ -20,23 +25,36 @@ public final class ClusterClock implements Clock {
     }
 
     @Override
+    public long getCalendarMicros() {
+        return system.getMonotonicMicros() + calendarOriginMicros;
+    }
+
+    @Override
     public long getMonotonicMicros() {
         return system.getMonotonicMicros();
     }
 
-    /** How far this node's wall clock is ahead of cluster time. */
+    /** How far this node's wall clock is ahead of calendar time. */
     public long getOffsetMicros() {
-        return getWallOriginMicros() - originMicros;
+        return getWallOriginMicros() - calendarOriginMicros;
     }
 
-    /** Whether other clocks have confirmed the estimate. Until then it follows the wall clock of the node's start. */
+    /** How far cluster time is behind calendar time. */
+    public long getLagMicros() {
+        return calendarOriginMicros - originMicros;
+    }
+
+    /** Whether the node has chosen its cluster time. Until then both times follow the wall clock of the node's start. */
     public boolean isTrusted() {
         return isTrusted;
     }
 
-    /** The cluster time at which the monotonic clock was 0. Clocks are compared by their origins, which do not advance. */
     long getOriginMicros() {
         return originMicros;
+    }
+
+    long getCalendarOriginMicros() {
+        return calendarOriginMicros;
     }
 
     long getWallOriginMicros() {
@@ -46,5 +64,9 @@ public final class ClusterClock implements Clock {
     void setTrustedOrigin(long micros) {
         originMicros = micros;
         isTrusted = true;
+    }
+
+    void setCalendarOrigin(long micros) {
+        calendarOriginMicros = micros;
     }
 }

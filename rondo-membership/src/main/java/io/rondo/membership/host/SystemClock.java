@@ -7,4 +7,10 @@ public interface SystemClock {
 
     /** Non-negative and non-decreasing. */
     long getMonotonicMicros();
+
+    /** Identifies the current boot of the machine. Empty if the platform has no such ID. */
+    String getBootId();
+
+    /** A monotonic clock that all processes of one boot share. */
+    long getUptimeMicros();
 }

@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
-/** The wire format of control messages. */
+/** The wire format of control messages. New fields go at the end of a message, where older releases ignore them. */
 public final class ControlCodec {
     private record Format<T extends ControlMessage>(
             Class<T> type, BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reader) {
@@ -51,8 +51,16 @@ public final class ControlCodec {
                                 .writeLong(pong.wallMicros())
                                 .writeLong(pong.clusterMicros());
                         writeVersions(buffer, pong.versions());
+                        Wire.writeVarint(buffer, pong.stepMicros());
+                        Wire.writeVarint(buffer, pong.resumedMicros());
                     },
-                    buffer -> new Pong(buffer.readLong(), buffer.readLong(), buffer.readLong(), readVersions(buffer))),
+                    buffer -> new Pong(
+                            buffer.readLong(),
+                            buffer.readLong(),
+                            buffer.readLong(),
+                            readVersions(buffer),
+                            buffer.isReadable() ? Wire.readVarint(buffer) : Pong.LEGACY_STEP,
+                            buffer.isReadable() ? Wire.readVarint(buffer) : 0)),
             new Format<>(
                     Announcement.class,
                     (buffer, announcement) -> {

@@ -13,9 +13,24 @@ public sealed interface ControlMessage {
     /** Probes liveness, samples the clock, and lets the receiver see what either side lacks. */
     record Ping(long sentMicros, List<Long> versions, long statusDigest) implements ControlMessage {}
 
-    /** Answers {@link Ping}. {@code clusterMicros} is 0 while the sender's estimate is not trusted. */
-    record Pong(long pingSentMicros, long wallMicros, long clusterMicros, List<Long> versions)
-            implements ControlMessage {}
+    /**
+     * Answers {@link Ping}.
+     *
+     * @param clusterMicros 0 while the sender has not chosen its cluster time
+     * @param stepMicros identifies the newest step of cluster time that the sender has followed
+     * @param resumedMicros the cluster time that a starting sender derives from its disk, and otherwise 0
+     */
+    record Pong(
+            long pingSentMicros,
+            long wallMicros,
+            long clusterMicros,
+            List<Long> versions,
+            long stepMicros,
+            long resumedMicros)
+            implements ControlMessage {
+        /** The {@code stepMicros} of release 0.4.0, whose message ends before that field. */
+        public static final long LEGACY_STEP = -1;
+    }
 
     /** Floods changes through the overlay, or repairs a status table whose digest differs. */
     record Announcement(List<Long> versions, List<NodeStatus> statuses) implements ControlMessage {}

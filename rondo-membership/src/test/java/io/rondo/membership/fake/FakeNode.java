@@ -25,6 +25,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     public NodeDescriptor descriptor;
     public Membership membership;
     public long skewMicros;
+    public long uptimeOffsetMicros;
     public int replacedNodeId;
     /** Whether copies and drains make no progress. */
     public boolean isStalled;
@@ -45,8 +46,10 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
 
     private final FakeCluster cluster;
     private FakeEngines engines;
-    private long bootMicros;
+    private int bootCount;
+    private long startMicros;
     private long nextPollMicros;
+    private boolean isSuspended;
 
     FakeNode(FakeCluster cluster, NodeDescriptor descriptor) {
         this.cluster = cluster;
@@ -55,7 +58,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
 
     public void start() {
         kill();
-        bootMicros = cluster.events.getNowMicros();
+        startMicros = getUptimeMicros();
         nextPollMicros = Long.MAX_VALUE;
         isRemoved = false;
         Membership[] process = new Membership[1];
@@ -84,9 +87,25 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
         engines = null;
     }
 
+    /** Ends the process and the boot of the machine. */
+    public void losePower() {
+        kill();
+        bootCount++;
+    }
+
     public void wipe() {
         kill();
         files.clear();
+    }
+
+    /** Stops the process and its monotonic clock for {@code durationMicros}. */
+    public void suspend(long durationMicros) {
+        isSuspended = true;
+        cluster.events.schedule(durationMicros, () -> {
+            isSuspended = false;
+            uptimeOffsetMicros -= durationMicros;
+            run(() -> nextPollMicros = Long.MAX_VALUE);
+        });
     }
 
     public boolean isRunning() {
@@ -107,7 +126,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     }
 
     private void runIn(Membership process, Runnable task) {
-        if (process == null || process != membership) {
+        if (process == null || process != membership || isSuspended) {
             return;
         }
         task.run();
@@ -139,7 +158,17 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
 
     @Override
     public long getMonotonicMicros() {
-        return cluster.events.getNowMicros() - bootMicros;
+        return getUptimeMicros() - startMicros;
+    }
+
+    @Override
+    public String getBootId() {
+        return Integer.toString(bootCount);
+    }
+
+    @Override
+    public long getUptimeMicros() {
+        return cluster.events.getNowMicros() + uptimeOffsetMicros;
     }
 
     @Override

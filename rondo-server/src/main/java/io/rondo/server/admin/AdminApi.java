@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -91,6 +92,7 @@ public final class AdminApi {
             case "POST /admin/remove" -> changeNode(body, membership::remove);
             case "POST /admin/cancel" -> changeNode(body, membership::cancel);
             case "POST /admin/recover-range" -> recoverRanges(parseBody(body, RecoverRangeRequest.class));
+            case "POST /admin/step-clock" -> stepClock(parseBody(body, StepClockRequest.class));
             case "POST /admin/superuser" -> setSuperuser(parseBody(body, SuperuserRequest.class));
             case "POST /admin/reload-faults" -> reloadFaults();
             case "GET /admin/backup/metadata" -> runBackupOperation(BackupService::readMetadata);
@@ -165,6 +167,12 @@ public final class AdminApi {
                 report.completeOnTimeout(
                                 LossReport.refuse(TIMEOUT_MESSAGE), OPERATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                         .join());
+    }
+
+    private HttpAnswer stepClock(StepClockRequest request) {
+        OptionalLong targetMicros = request.toTargetMicros();
+        return runOperation(
+                callback -> callback.accept(membership.stepClock(targetMicros, request.isExpiryAccepted())));
     }
 
     private static Node getNode(ClusterState state, String name) {

@@ -13,6 +13,8 @@ import java.util.UUID;
  *
  * @param isStable whether every node is active and no move remains
  * @param remainingSeconds the estimated time until the moves end, or -1 if it is unknown
+ * @param clusterMicros cluster time, or 0 from a node of release 0.4.0
+ * @param clockLagMicros how far cluster time is behind calendar time
  */
 public record ClusterStatus(
         UUID clusterId,
@@ -22,6 +24,8 @@ public record ClusterStatus(
         int finishedMoveCount,
         int remainingMoveCount,
         long remainingSeconds,
+        long clusterMicros,
+        long clockLagMicros,
         List<Member> nodes,
         List<String> problems) {
 
@@ -50,6 +54,8 @@ public record ClusterStatus(
                 report.finishedMoveCount(),
                 report.remainingMoveCount(),
                 Math.floorDiv(report.remainingMicros(), 1_000_000),
+                report.clusterMicros(),
+                report.clockLagMicros(),
                 report.nodes().stream().map(ClusterStatus::toMember).toList(),
                 report.problems());
     }

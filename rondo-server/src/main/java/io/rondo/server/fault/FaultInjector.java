@@ -4,6 +4,7 @@ import io.rondo.membership.host.SystemClock;
 import io.rondo.membership.state.Address;
 import io.rondo.server.loop.EventLoop;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The faults that currently apply to this node, and its clock. Thread-safe. */
 public final class FaultInjector implements SystemClock {
+    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+
+    private final String bootId;
     private final @Nullable Path file;
     private final String localHost;
     private volatile Map<String, LinkFault> linkFaults = Map.of();
@@ -19,6 +23,9 @@ public final class FaultInjector implements SystemClock {
 
     /** @param file a {@link FaultPlan}, or null for a node without fault injection */
     public FaultInjector(@Nullable Path file, String localHost) throws IOException {
+        this.bootId = Files.isReadable(BOOT_ID_FILE)
+                ? Files.readAllLines(BOOT_ID_FILE).getFirst()
+                : "";
         this.file = file;
         this.localHost = localHost;
         reload();
@@ -47,5 +54,16 @@ public final class FaultInjector implements SystemClock {
     @Override
     public long getMonotonicMicros() {
         return EventLoop.getMonotonicMicros();
+    }
+
+    @Override
+    public String getBootId() {
+        return bootId;
+    }
+
+    /** On Linux this is {@code CLOCK_MONOTONIC}. */
+    @Override
+    public long getUptimeMicros() {
+        return System.nanoTime() / 1000;
     }
 }

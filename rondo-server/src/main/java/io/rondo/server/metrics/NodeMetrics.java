@@ -145,7 +145,7 @@ public final class NodeMetrics {
                         status.laggingRangeCount()),
                 createGauge(
                         "rondo_clock_offset_seconds",
-                        "How far the wall clock is ahead of cluster time.",
+                        "How far the wall clock is ahead of calendar time.",
                         status.clockOffsetMicros() / MICROS_PER_SECOND));
     }
 
@@ -161,6 +161,10 @@ public final class NodeMetrics {
                 createGauge(
                         "rondo_nodes", "Nodes in the cluster.", report.nodes().size()),
                 createGauge("rondo_nodes_down", "Nodes that this node considers down.", (double) downCount),
+                createGauge(
+                        "rondo_cluster_time_lag_seconds",
+                        "How far cluster time is behind calendar time.",
+                        report.clockLagMicros() / MICROS_PER_SECOND),
                 createGauge("rondo_remaining_moves", "Replica moves not yet finished.", report.remainingMoveCount()));
     }
 

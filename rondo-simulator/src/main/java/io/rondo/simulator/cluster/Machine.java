@@ -30,6 +30,7 @@ public final class Machine {
     private @Nullable DiskCopy restoredCopy;
     private long runCount;
     private long clockOffsetMicros;
+    private int bootCount;
     private long extraSyncMicros;
     private long taskMicros;
     private long schemaFence;
@@ -58,6 +59,10 @@ public final class Machine {
 
     public long getWallMicros() {
         return Trace.START_WALL_MICROS + environment.getNowMicros() + clockOffsetMicros;
+    }
+
+    public int getBootCount() {
+        return bootCount;
     }
 
     public boolean isEnabled() {
@@ -90,6 +95,7 @@ public final class Machine {
         }
         if (kind != CrashKind.KILL) {
             marker = null;
+            bootCount++;
             dataDirectory.journal().losePower(environment.random(), kind == CrashKind.TORN_WRITES);
         }
         dataDirectory.journal().setFailed(false);

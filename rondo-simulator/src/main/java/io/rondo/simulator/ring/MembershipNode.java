@@ -138,6 +138,16 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     }
 
     @Override
+    public String getBootId() {
+        return Integer.toString(machine.getBootCount());
+    }
+
+    @Override
+    public long getUptimeMicros() {
+        return environment.getNowMicros();
+    }
+
+    @Override
     public byte @Nullable [] read(String name) {
         return machine.getDataDirectory().files().get(name);
     }
