@@ -101,9 +101,10 @@ class ClockIT {
         cluster.run("kill --node 3");
         cluster.run("restart --node 3");
 
-        CommandResult result = runAdmin("recover-range", "--lost-nodes", "1,2", "--accept-data-loss");
-
-        assertThat(result.exitCode()).as(result.output()).isZero();
+        await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> {
+            CommandResult result = runAdmin("recover-range", "--lost-nodes", "1,2", "--accept-data-loss");
+            assertThat(result.exitCode()).as(result.output()).isZero();
+        });
         try (CqlSession session = cluster.connect(3)) {
             assertThat(readRow(session, DAILY_ROW)).isNotNull();
         }
@@ -118,11 +119,11 @@ class ClockIT {
         }
     }
 
-    /** {@code dateOffset} is the date of the nodes and the client minus that of this machine. */
+    /** {@code dateOffset} is the date of the nodes minus that of this machine. */
     private static void assertWorksNormally(CqlSession session, Duration dateOffset) {
         assertThat(readRow(session, DAILY_ROW)).isNotNull();
         for (int id = 100; id < 200; id++) {
-            long nowMillis = Instant.now().plus(dateOffset).toEpochMilli();
+            long nowMillis = Instant.now().toEpochMilli();
             execute(session, "INSERT INTO game.t (id) VALUES (?) USING REQUEST_ID ?", id, Uuids.startOf(nowMillis));
         }
         assertThat(execute(session, "SELECT currentTimestamp() FROM system.local")

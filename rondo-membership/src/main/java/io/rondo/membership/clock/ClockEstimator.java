@@ -72,8 +72,8 @@ public final class ClockEstimator {
             samples.stream().forEach(this::followStep);
             calendar.updateEstimate();
             correctOrigin(maxSlewMicros);
-        } else if (firstEstimate.chooseOrigin() instanceof FirstEstimate.Choice choice) {
-            startClock(choice);
+        } else {
+            startClockIfPossible();
         }
     }
 
@@ -108,7 +108,11 @@ public final class ClockEstimator {
         return AdminResult.accept("cluster time has advanced" + description);
     }
 
-    private void startClock(FirstEstimate.Choice choice) {
+    private void startClockIfPossible() {
+        FirstEstimate.Choice choice = firstEstimate.chooseOrigin();
+        if (choice == null) {
+            return;
+        }
         clock.setTrustedOrigin(choice.originMicros());
         clock.setCalendarOrigin(choice.originMicros());
         stepMicros =

@@ -152,7 +152,7 @@ public final class BackupSource {
 
     private long getBoundMicros(RangeState range) {
         long appliedBoundMicros = Math.max(range.getComplete().getHighestMicros(), range.getAppliedBoundMicros());
-        return Math.max(appliedBoundMicros, context.getClusterMicros());
+        return Math.max(appliedBoundMicros, state.getCurrentMicros(range));
     }
 
     /** The cursor of rows is the next key. */

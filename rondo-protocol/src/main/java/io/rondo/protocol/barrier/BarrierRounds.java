@@ -170,7 +170,7 @@ public final class BarrierRounds {
     private void startRound(RangeState range, Schedule schedule) {
         Shards shards = context.getRing().getBarrierShards(range.getIndex());
         long intervalMicros = context.getSettings().barrierIntervalMicros();
-        long clusterMicros = context.getClusterMicros();
+        long clusterMicros = state.getCurrentMicros(range);
         // The barrier stays behind the transactions in flight. If timestamps have run far ahead of the clock, it
         // follows them.
         long micros = schedule.previousHighestMicros > clusterMicros + intervalMicros

@@ -76,7 +76,8 @@ public final class Coordinator {
             TokenState token = state.findToken(tokens[index]);
             isMember[index] = range != null && handshake.isVoter(range);
             micros = Math.max(micros, knownFencesMicros.get(rangeIndex));
-            micros = Math.max(micros, range == null ? 0 : range.getFenceMicros());
+            micros = Math.max(
+                    micros, range == null ? 0 : Math.max(range.getFenceMicros(), state.getCurrentMicros(range)));
             micros = Math.max(micros, token == null ? 0 : token.getHighestMicros() + 1);
         }
         int epoch = context.getRing().getEpoch(tokens);

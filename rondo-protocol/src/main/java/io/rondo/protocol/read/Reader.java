@@ -323,7 +323,7 @@ public final class Reader {
                 long appliedMicros = isScan
                         ? replica.getAppliedBoundMicros()
                         : state.getFrontier(replica, probe.firstToken()).micros();
-                long upperMicros = Math.max(Math.max(observedMicros, appliedMicros), context.getClusterMicros());
+                long upperMicros = Math.max(Math.max(observedMicros, appliedMicros), state.getCurrentMicros(replica));
                 succeed(new ReadResult(pages, committedMicros, upperMicros), Event.READ_LOCAL);
             });
         }

@@ -38,6 +38,7 @@ public final class RangeState {
     boolean hasRows;
     long appliedBoundMicros;
     long highestMicros;
+    final RangeClock clock = new RangeClock();
     int copyCount;
     int pendingCount;
     long oldestPosition = ReplicaState.NO_POSITION;

@@ -230,12 +230,23 @@ public final class ReplicaState {
         return txn != null ? txn : findTxn(id);
     }
 
-    /** Votes yes if the proposed timestamp is above all others on the token, and otherwise no with a higher one. */
+    /** The time of {@code range}: see {@link RangeClock}. */
+    public long getCurrentMicros(RangeState range) {
+        return range.clock.computeCurrentMicros(
+                context.getHost().clock(), Math.max(range.fenceMicros, range.highestMicros));
+    }
+
+    /**
+     * Votes yes if the proposed timestamp is above all others on the token, and otherwise no with a higher one. A timestamp far in the
+     * past gets a no too: the clock of a suspended coordinator has stopped, and its cells would expire early.
+     */
     public Entry castVote(RangeState range, TxnId id, long token) {
         TokenState tokenState = tables.tokens.get(token);
         long voteMicros = tokenState == null ? id.micros() : Math.max(id.micros(), tokenState.highestMicros + 1);
+        long currentMicros = getCurrentMicros(range);
         Entry entry = witness(range, id, token);
-        entry.voteMicros = voteMicros;
+        entry.voteMicros =
+                voteMicros < currentMicros - context.getSettings().requestTimeoutMicros() ? currentMicros : voteMicros;
         return entry;
     }
 

@@ -10,6 +10,7 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
 import io.rondo.simulator.workload.Operation;
@@ -37,6 +38,38 @@ class ClockScenarioTest {
         }
         assertThat(scenario.getEventCount(Event.ACCEPTED_BELOW_WATERMARK)).isPositive();
         scenario.finish();
+    }
+
+    @Test
+    void rangeWithTimestampsInTheFutureAdvancesWithTheMonotonicClock() {
+        scenario.getMachine(3).setClockOffsetMicros(365 * 86_400 * SECOND);
+        scenario.awaitSuccess(scenario.append(3, TOKEN_A));
+        scenario.getMachine(3).setClockOffsetMicros(0);
+        IntStream.of(1, 2, 3).forEach(scenario::restart);
+        for (int nodeId = 1; nodeId <= 4; nodeId++) {
+            long startMicros = readTimes(nodeId).observedMicros();
+            scenario.runFor(10 * SECOND);
+            assertThat(readTimes(nodeId).observedMicros() - startMicros).isBetween(9 * SECOND, 11 * SECOND);
+            scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A));
+            assertThat(readTimes(nodeId).committedMicros() - startMicros).isBetween(9 * SECOND, 11 * SECOND);
+        }
+        scenario.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void writeOfCoordinatorWithStoppedClockCommitsAtCurrentTime(int nodeId) {
+        scenario.getMachine(nodeId).setClockOffsetMicros(-3600 * SECOND);
+        long startMicros = scenario.getMachine(2).getWallMicros();
+
+        scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A));
+
+        assertThat(readTimes(2).committedMicros()).isGreaterThanOrEqualTo(startMicros);
+        scenario.finish();
+    }
+
+    private ReadResult readTimes(int nodeId) {
+        return ((Operation.Answer.RowsRead) scenario.awaitAnswer(scenario.read(nodeId, TOKEN_A))).result();
     }
 
     @Test
