@@ -1,6 +1,7 @@
 package io.rondo.simulator.claim;
 
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
@@ -30,5 +31,8 @@ public interface ClaimChecker {
 
     default void onReplication(Replica replica, TxnId id) {}
 
-    default void onCompletion(Replica replica, int range, Bound complete) {}
+    default void onCompletion(Replica replica, int range, Bound complete, int drainedEpoch) {}
+
+    /** {@code replica} gives {@code status} to the driver of range moves. */
+    default void onStatus(Replica replica, RangeStatus status) {}
 }

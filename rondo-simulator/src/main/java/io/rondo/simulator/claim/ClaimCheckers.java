@@ -23,6 +23,7 @@ public final class ClaimCheckers {
                 new PromiseChecker(ranges, quorums, requests, trace),
                 new WitnessChecker(ranges, quorums, requests, decisions, trace),
                 new QuorumChecker(quorums, memberVotes, decisions, trace),
+                new BarrierChecker(quorums, trace),
                 new WatermarkChecker(ranges, quorums, decisions, trace),
                 new NoticeChecker(ranges, quorums, memberVotes, decisions, trace),
                 new RowChecker(ranges, decisions, trace));

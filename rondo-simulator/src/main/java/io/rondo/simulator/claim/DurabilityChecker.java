@@ -14,6 +14,7 @@ import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.RestartNotice;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
@@ -28,7 +29,7 @@ import java.util.Set;
 /** A reply leaves only once the records of its request are synced, and a report of completeness once its record is. */
 final class DurabilityChecker implements ClaimChecker {
     /** Identifies a reply, and the request or step that causes it. */
-    private record Claim(Replica replica, Class<? extends Message> replyType, Object subject, Object detail) {}
+    private record Claim(Replica replica, Class<?> type, Object subject, Object detail) {}
 
     private final Trace trace;
     private final Map<Claim, Long> requiredPositions = new HashMap<>();
@@ -66,11 +67,16 @@ final class DurabilityChecker implements ClaimChecker {
     }
 
     @Override
-    public void onCompletion(Replica replica, int range, Bound complete) {
+    public void onCompletion(Replica replica, int range, Bound complete, int drainedEpoch) {
         // The first completion of an incarnation may repeat the replayed one.
-        boolean mayBeDurable = completedRanges.add(List.of(replica, range));
-        requiredPositions.putIfAbsent(
-                new Claim(replica, Progress.class, range, complete), mayBeDurable ? 0 : replica.getEndPosition());
+        long position = completedRanges.add(List.of(replica, range)) ? 0 : replica.getEndPosition();
+        requiredPositions.putIfAbsent(new Claim(replica, Progress.class, range, complete), position);
+        requiredPositions.putIfAbsent(new Claim(replica, RangeStatus.class, range, drainedEpoch), position);
+    }
+
+    @Override
+    public void onStatus(Replica replica, RangeStatus status) {
+        checkSynced(new Claim(replica, RangeStatus.class, status.range(), status.drainedEpoch()), status);
     }
 
     @Override
@@ -86,9 +92,15 @@ final class DurabilityChecker implements ClaimChecker {
             case Progress report -> new Claim(sender, Progress.class, report.range(), report.complete());
             default -> null;
         };
-        if (claim != null && sender.getSyncedPosition() < requiredPositions.getOrDefault(claim, 0L)) {
+        if (claim != null) {
+            checkSynced(claim, message);
+        }
+    }
+
+    private void checkSynced(Claim claim, Object report) {
+        if (claim.replica().getSyncedPosition() < requiredPositions.getOrDefault(claim, 0L)) {
             throw trace.createViolation(
-                    Invariant.DURABILITY, sender, "sends", message, "before its records are synced");
+                    Invariant.DURABILITY, claim.replica(), "sends", report, "before its records are synced");
         }
     }
 }

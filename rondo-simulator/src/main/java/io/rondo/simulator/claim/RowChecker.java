@@ -56,7 +56,7 @@ final class RowChecker implements ClaimChecker {
     }
 
     @Override
-    public void onCompletion(Replica replica, int range, Bound complete) {
+    public void onCompletion(Replica replica, int range, Bound complete, int drainedEpoch) {
         versionsByToken.forEach((token, versions) -> {
             List<Row> stored = ranges.getRange(token) == range ? replica.findRows(token) : null;
             if (stored == null) {

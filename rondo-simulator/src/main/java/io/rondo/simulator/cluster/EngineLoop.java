@@ -11,6 +11,7 @@ import io.rondo.protocol.host.Network;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.MessageRouter;
+import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
@@ -111,6 +112,13 @@ public final class EngineLoop implements Replica, Network {
         return table.getDamage().intersects(span)
                 ? null
                 : span.readFrom(table.getRows()).rows();
+    }
+
+    /** Call on this loop. */
+    public List<RangeStatus> reportRangeStatuses() {
+        List<RangeStatus> statuses = engine.getRangeStatuses();
+        statuses.forEach(status -> cluster.getClaims().reportStep(claim -> claim.onStatus(this, status)));
+        return statuses;
     }
 
     boolean isReplaying() {

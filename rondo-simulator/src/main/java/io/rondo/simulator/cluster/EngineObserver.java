@@ -107,6 +107,6 @@ final class EngineObserver implements Observer {
     public void onComplete(int range, Bound complete, int drainedEpoch) {
         trace.log(loop, "is complete in range, up to, drained epoch:", range, complete, drainedEpoch);
         checker.checkCompleteness(range, complete, drainedEpoch);
-        claims.reportStep(claim -> claim.onCompletion(loop, range, complete));
+        claims.reportStep(claim -> claim.onCompletion(loop, range, complete, drainedEpoch));
     }
 }

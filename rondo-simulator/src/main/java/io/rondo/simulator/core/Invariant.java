@@ -21,7 +21,7 @@ public enum Invariant {
     PROMISES,
     /** Votes, dependencies and the lists of barriers and notices cover every transaction that their sender has acknowledged. */
     WITNESSES,
-    /** Every commit and invalidation rests on the durable replies of a quorum. */
+    /** Every commit, invalidation and barrier result rests on the durable replies of a quorum. */
     QUORUMS,
     /** A majority is durably complete up to every watermark and "no record". Any other frontier is a commit. */
     WATERMARKS,

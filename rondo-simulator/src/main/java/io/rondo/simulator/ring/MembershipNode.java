@@ -186,8 +186,8 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
         }
         List<List<RangeStatus>> statuses = new ArrayList<>();
         for (EngineLoop loop : process.getLoops()) {
-            loop.execute(engine -> {
-                statuses.add(engine.getRangeStatuses());
+            loop.execute(_ -> {
+                statuses.add(loop.reportRangeStatuses());
                 if (statuses.size() == process.getLoops().size()) {
                     callback.accept(statuses.stream().flatMap(List::stream).toList());
                 }

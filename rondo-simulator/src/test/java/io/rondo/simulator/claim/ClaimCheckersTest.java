@@ -5,6 +5,7 @@ import static io.rondo.simulator.Violations.assertViolation;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.BarrierReply;
+import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NoticeStored;
@@ -20,6 +21,7 @@ import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.row.Row;
@@ -34,6 +36,7 @@ import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenDependencies;
 import io.rondo.protocol.txn.TxnId;
+import io.rondo.protocol.txn.TxnRef;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.core.EventQueue;
 import io.rondo.simulator.core.Invariant;
@@ -124,11 +127,13 @@ class ClaimCheckersTest {
 
     @Test
     void rejectsUnsyncedCompleteness() {
-        claims.reportStep(claim -> claim.onCompletion(voter, RANGE, Bound.of(5)));
+        claims.reportStep(claim -> claim.onCompletion(voter, RANGE, Bound.of(5), 1));
         voter.endPosition++;
-        claims.reportStep(claim -> claim.onCompletion(voter, RANGE, BOUND));
+        claims.reportStep(claim -> claim.onCompletion(voter, RANGE, BOUND, 2));
 
         assertRejected(Invariant.DURABILITY, voter, createProgress(Bound.ZERO));
+        RangeStatus status = new RangeStatus(RANGE, true, true, 2, 15, 0);
+        assertViolation(Invariant.DURABILITY, () -> claims.reportStep(claim -> claim.onStatus(voter, status)));
     }
 
     @Test
@@ -225,6 +230,17 @@ class ClaimCheckersTest {
     }
 
     @Test
+    void rejectsBarrierResultThatDropsAListOrDrainsBelowAFence() {
+        List<TxnRef> listed = List.of(new TxnRef(FIRST, TOKEN));
+        receive(coordinator, 1, createEmptyBarrierReply(), 0);
+        receive(coordinator, 2, new BarrierReply(RANGE, 1, 15, 16, Bound.ZERO, listed), 0);
+
+        assertRejected(Invariant.QUORUMS, coordinator, new BarrierResult(RANGE, 1, BOUND, 0, Bound.ZERO, List.of()));
+        assertRejected(Invariant.QUORUMS, coordinator, new BarrierResult(RANGE, 1, BOUND, 1, Bound.ZERO, listed));
+        send(coordinator, new BarrierResult(RANGE, 1, BOUND, 0, Bound.ZERO, listed));
+    }
+
+    @Test
     void rejectsInferredInvalidationOfACommit() {
         executeFirst();
 
@@ -290,7 +306,7 @@ class ClaimCheckersTest {
         executeFirst();
 
         assertViolation(
-                Invariant.ROW_LABELS, () -> claims.reportStep(claim -> claim.onCompletion(voter, RANGE, BOUND)));
+                Invariant.ROW_LABELS, () -> claims.reportStep(claim -> claim.onCompletion(voter, RANGE, BOUND, 2)));
     }
 
     private void send(Replica sender, Message message) {
