@@ -1,5 +1,7 @@
 package io.rondo.server.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
@@ -11,8 +13,6 @@ import io.rondo.server.loop.EventLoop;
 import io.rondo.server.metrics.LoopMetrics;
 import io.rondo.server.metrics.RequestKind;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,47 +37,44 @@ public final class RoutingDatabase implements Database {
 
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
-        if (command.getTokens().length == 1) {
-            route(
-                    command.getTokens()[0],
-                    RequestKind.WRITE,
-                    callback,
-                    (engine, answer) -> engine.submit(command, answer));
-            return;
-        }
         Command reordered = homeTokenSelector.reorder(command);
         long[] tokens = reordered.getTokens();
-        long nowMicros = EventLoop.getMonotonicMicros();
-        route(contentionGroups.getHomeToken(tokens, nowMicros), RequestKind.WRITE, callback, (engine, answer) -> {
-            if (engine.isContended(tokens)) {
-                contentionGroups.recordContention(tokens, nowMicros);
+        long homeToken =
+                tokens.length == 1 ? tokens[0] : contentionGroups.getHomeToken(tokens, EventLoop.getMonotonicMicros());
+        route(new RoutedRequest<>(RequestKind.WRITE, homeToken, callback) {
+            @Override
+            void start() {
+                Engine engine = getEngine(getToken());
+                if (tokens.length > 1 && engine.isContended(tokens)) {
+                    contentionGroups.recordContention(tokens, EventLoop.getMonotonicMicros());
+                }
+                engine.submit(reordered, this);
             }
-            engine.submit(reordered, answer);
         });
     }
 
     @Override
     public void read(List<Span> spans, Callback<ReadResult> callback) {
-        route(
-                spans.getFirst().getFirstToken(),
-                RequestKind.READ,
-                callback,
-                (engine, answer) -> engine.read(spans, answer));
+        route(new RoutedRequest<>(RequestKind.READ, spans.getFirst().getFirstToken(), callback) {
+            @Override
+            void start() {
+                getEngine(getToken()).read(spans, this);
+            }
+        });
     }
 
-    private <T> void route(long token, RequestKind kind, Callback<T> callback, BiConsumer<Engine, Callback<T>> call) {
+    private void route(RoutedRequest<?> request) {
         EngineGroup group = engines;
         if (group == null) {
-            callback.onFailure(Failure.UNAVAILABLE);
-            return;
+            request.refuse(Failure.UNAVAILABLE);
+        } else {
+            int loopIndex = group.getLoopIndex(request.getToken());
+            request.sendTo(group.getLoop(loopIndex), metrics.get(loopIndex));
         }
-        int loopIndex = group.getLoopIndex(token);
-        EventLoop engineLoop = group.getLoop(loopIndex);
-        EventLoop callbackLoop = Objects.requireNonNullElse(EventLoop.findCurrent(), engineLoop);
-        Callback<T> answer = new LoopCallback<>(
-                callback, callbackLoop, metrics.get(loopIndex), kind, token, EventLoop.getMonotonicMicros());
-        if (!engineLoop.offer(() -> call.accept(group.getEngine(loopIndex), answer))) {
-            callback.onFailure(Failure.OVERLOADED);
-        }
+    }
+
+    private Engine getEngine(long token) {
+        EngineGroup group = requireNonNull(engines);
+        return group.getEngine(group.getLoopIndex(token));
     }
 }

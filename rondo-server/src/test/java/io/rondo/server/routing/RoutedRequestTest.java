@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class LoopCallbackTest {
+class RoutedRequestTest {
     @Test
     void exceptionOnResultEndsRequestWithTimeout() throws InterruptedException {
         CompletableFuture<Failure> reportedFailure = new CompletableFuture<>();
@@ -29,14 +29,12 @@ class LoopCallbackTest {
         EventLoop loop = new EventLoop("test-loop", reportedFailure::completeExceptionally);
         loop.start();
         try {
-            new LoopCallback<>(
-                            callback,
-                            loop,
-                            new LoopMetrics(Long.MAX_VALUE),
-                            RequestKind.READ,
-                            1,
-                            EventLoop.getMonotonicMicros())
-                    .onSuccess("result");
+            new RoutedRequest<>(RequestKind.READ, 1, callback) {
+                @Override
+                void start() {
+                    onSuccess("result");
+                }
+            }.sendTo(loop, new LoopMetrics(Long.MAX_VALUE));
 
             assertThat(reportedFailure).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(Failure.TIMEOUT);
         } finally {
