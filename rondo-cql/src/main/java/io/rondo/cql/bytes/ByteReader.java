@@ -2,6 +2,9 @@ package io.rondo.cql.bytes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The inverse of {@link ByteWriter}. A read past the end throws {@link IndexOutOfBoundsException}. */
 public final class ByteReader {
-    private final byte[] buffer;
+    static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private byte[] buffer;
     private int offset;
 
     public ByteReader(byte[] buffer) {
@@ -21,6 +27,13 @@ public final class ByteReader {
     public ByteReader(byte[] buffer, int offset) {
         this.buffer = buffer;
         this.offset = offset;
+    }
+
+    /** Continues at {@code newOffset} of {@code newBuffer}. */
+    public ByteReader reset(byte[] newBuffer, int newOffset) {
+        buffer = newBuffer;
+        offset = newOffset;
+        return this;
     }
 
     public int getOffset() {
@@ -42,9 +55,17 @@ public final class ByteReader {
 
     /** Reads a two's complement number of {@code byteCount} bytes. */
     public long readFixed(int byteCount) {
-        long value = buffer[offset++];
+        offset += byteCount;
+        return getFixed(buffer, offset - byteCount, byteCount);
+    }
+
+    static long getFixed(byte[] bytes, int start, int byteCount) {
+        if (byteCount == Long.BYTES) {
+            return (long) LONG.get(bytes, start);
+        }
+        long value = bytes[start];
         for (int index = 1; index < byteCount; index++) {
-            value = value << Byte.SIZE | readByte();
+            value = value << Byte.SIZE | (bytes[start + index] & 0xFF);
         }
         return value;
     }
@@ -65,7 +86,7 @@ public final class ByteReader {
     }
 
     public int readVarint() {
-        return (int) readVarlong();
+        return buffer[offset] >= 0 ? buffer[offset++] : (int) readVarlong();
     }
 
     public byte[] readRaw(int byteCount) {
@@ -76,6 +97,17 @@ public final class ByteReader {
 
     public byte[] readBytes() {
         return readRaw(readVarint());
+    }
+
+    /** As {@link #readBytes}, without a copy. */
+    public void readBytesInto(ByteView view) {
+        readRawInto(view, readVarint());
+    }
+
+    /** As {@link #readNullableBytes}, without a copy. */
+    public @Nullable ByteView readNullableView() {
+        int lengthPlusOne = readVarint();
+        return lengthPlusOne == 0 ? null : readRawInto(new ByteView(), lengthPlusOne - 1);
     }
 
     public String readString() {
@@ -114,5 +146,10 @@ public final class ByteReader {
                 new ByteWriter(getRemaining()).writeRaw(Arrays.copyOfRange(buffer, offset, buffer.length));
         inverted.invertFrom(0);
         return new ByteReader(inverted.toArray());
+    }
+
+    private ByteView readRawInto(ByteView view, int byteCount) {
+        skip(byteCount);
+        return view.set(buffer, offset - byteCount, byteCount);
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.cql.command;
 
 import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.syntax.Relation.Operator;
@@ -39,10 +40,14 @@ public record Check(
                 statementIndex, subject, isPresent ? Operator.IS_NOT_NULL : Operator.IS_NULL, List.of(Operand.NULL));
     }
 
-    boolean test(List<StoredRow> rows) {
-        byte[] actual = subject.getValue(rows);
-        for (Operand operand : operands) {
-            if (Comparison.test(subject.getValueType(), actual, operator, operand.getValue(rows))) {
+    boolean test(StoredRow subjectRow, List<StoredRow> initialRows) {
+        ByteView actual = subject.getValue(subjectRow);
+        for (int index = 0; index < operands.size(); index++) {
+            if (Comparison.test(
+                    subject.getValueType(),
+                    actual,
+                    operator,
+                    operands.get(index).getValue(initialRows))) {
                 return true;
             }
         }

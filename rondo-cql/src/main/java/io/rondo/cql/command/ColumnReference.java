@@ -1,6 +1,7 @@
 package io.rondo.cql.command;
 
 import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.StoredRow;
@@ -8,7 +9,6 @@ import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Elements;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.TypeCodec;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param key if not null, selects one of the {@link Elements} of the column
  */
 public record ColumnReference(int rowIndex, int columnId, DataType columnType, byte @Nullable [] key) {
+    private static final ByteView EMPTY_VALUE = new ByteView();
+
     public static ColumnReference ofRow(int rowIndex) {
         return new ColumnReference(rowIndex, Cell.ROW_MARKER, NativeType.BLOB, null);
     }
@@ -27,13 +29,16 @@ public record ColumnReference(int rowIndex, int columnId, DataType columnType, b
         return key == null ? columnType : Elements.getValueType(columnType, key);
     }
 
-    byte @Nullable [] getValue(List<StoredRow> rows) {
-        StoredRow row = rows.get(rowIndex);
+    /** The value in {@code row}, which is a state of the row at {@link #rowIndex}. */
+    @Nullable
+    ByteView getValue(StoredRow row) {
         if (columnId == Cell.ROW_MARKER) {
-            return row.isLive() ? new byte[0] : null;
+            return row.isLive() ? EMPTY_VALUE : null;
         }
-        byte[] value = row.getValue(columnId, columnType);
-        return key == null ? value : Elements.find(columnType, value, key);
+        ByteView value = row.findValue(columnId, columnType);
+        return key == null
+                ? value
+                : ByteView.ofNullable(Elements.find(columnType, ByteView.toNullableArray(value), key));
     }
 
     void write(ByteWriter writer) {

@@ -8,6 +8,7 @@ import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.ReadResult;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,12 @@ public record CommandResult(
     private static final int UNPROVEN = 0x7E;
     private static final int ERROR = 0x7F;
     private static final Status[] STATUSES = Status.values();
+    private static final List<byte[]> ENCODED_STATUSES = Arrays.stream(STATUSES)
+            .map(status -> new byte[] {(byte) status.ordinal()})
+            .toList();
+    private static final List<CommandResult> PLAIN_RESULTS = Arrays.stream(STATUSES)
+            .map(status -> new CommandResult(status, 0, List.of(), null))
+            .toList();
 
     /** Decodes a result, or throws the {@link CqlException} with which the command ended without changing a table. */
     public static CommandResult decode(byte[] encoded) {
@@ -36,7 +43,7 @@ public record CommandResult(
             throw invalid(Values.toText(reader.readBytes()));
         }
         if (reader.getRemaining() == 0) {
-            return new CommandResult(STATUSES[tag], 0, List.of(), null);
+            return PLAIN_RESULTS.get(tag);
         }
         int failedStatement = reader.readVarint();
         List<byte @Nullable []> rows = new ArrayList<>();
@@ -51,7 +58,7 @@ public record CommandResult(
     }
 
     static byte[] encodeStatus(Status status) {
-        return new byte[] {(byte) status.ordinal()};
+        return ENCODED_STATUSES.get(status.ordinal());
     }
 
     /** Encodes all but the selection, which the caller may append. */

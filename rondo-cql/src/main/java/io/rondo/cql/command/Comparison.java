@@ -1,5 +1,6 @@
 package io.rondo.cql.command;
 
+import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.syntax.Relation.Operator;
 import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.DataType;
@@ -11,19 +12,25 @@ public final class Comparison {
     private Comparison() {}
 
     /** Evaluates {@code actual operator expected}. For IN, {@code expected} is one of the candidates. */
-    public static boolean test(DataType type, byte @Nullable [] actual, Operator operator, byte @Nullable [] expected) {
+    public static boolean test(
+            DataType type, @Nullable ByteView actual, Operator operator, @Nullable ByteView expected) {
         return switch (operator) {
             case IS_NULL -> actual == null;
             case IS_NOT_NULL -> actual != null;
             case CONTAINS, CONTAINS_KEY ->
-                actual != null && expected != null && contains((CollectionType) type, actual, operator, expected);
+                actual != null
+                        && expected != null
+                        && contains((CollectionType) type, actual.toArray(), operator, expected.toArray());
             default -> compare(type, actual, operator, isEmptyMultiCellCollection(type, expected) ? null : expected);
         };
     }
 
     /** Whether {@code value} is stored as no cells, and is therefore the same as null. */
-    public static boolean isEmptyMultiCellCollection(DataType type, byte @Nullable [] value) {
-        return value != null && value.length == Integer.BYTES && type instanceof CollectionType && type.isMultiCell();
+    public static boolean isEmptyMultiCellCollection(DataType type, @Nullable ByteView value) {
+        return value != null
+                && value.getLength() == Integer.BYTES
+                && type instanceof CollectionType
+                && type.isMultiCell();
     }
 
     public static boolean isOrdering(Operator operator) {
@@ -39,7 +46,7 @@ public final class Comparison {
     }
 
     private static boolean compare(
-            DataType type, byte @Nullable [] actual, Operator operator, byte @Nullable [] expected) {
+            DataType type, @Nullable ByteView actual, Operator operator, @Nullable ByteView expected) {
         if (actual == null || expected == null) {
             boolean isEqual = actual == null && expected == null;
             return !isOrdering(operator) && isEqual != (operator == Operator.NOT_EQUAL);

@@ -46,10 +46,10 @@ public final class GuardedSubmission implements Callback<byte[]> {
                 ? new RequestGuard(
                         id, chooseProof(execution, id), chooseLossRule(execution.getClock(), id), execution.getRanges())
                 : RequestGuard.createBeforeUpgrade(id);
-        Command command = commandFactory.apply(guard);
-        GuardedSubmission submission = new GuardedSubmission(execution, guard, commandFactory, callback);
-        InputSizeCheck.run(
-                execution, command.getReads(), () -> execution.getDatabase().submit(command, submission));
+        InputSizeCheck.submit(
+                execution,
+                commandFactory.apply(guard),
+                new GuardedSubmission(execution, guard, commandFactory, callback));
     }
 
     @Override

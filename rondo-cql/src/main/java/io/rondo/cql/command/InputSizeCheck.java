@@ -4,6 +4,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.row.Limits;
 import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Row;
@@ -52,6 +53,15 @@ public final class InputSizeCheck implements Callback<ReadResult> {
             new InputSizeCheck(execution, spans, continuation).startRound();
         } else {
             continuation.run();
+        }
+    }
+
+    /** Submits {@code command} if its rows are within the limit, and fails {@code execution} if not. */
+    public static void submit(Execution execution, Command command, Callback<byte[]> callback) {
+        if (isNeeded(command.getReads())) {
+            run(execution, command.getReads(), () -> execution.getDatabase().submit(command, callback));
+        } else {
+            execution.getDatabase().submit(command, callback);
         }
     }
 

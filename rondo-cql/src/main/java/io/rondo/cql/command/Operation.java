@@ -4,6 +4,7 @@ import static io.rondo.cql.CqlException.invalid;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.Limits;
@@ -68,17 +69,19 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
 
     /** @throws CqlException if the operation is undefined for the contents of {@code row} */
     void applyTo(StoredRow row, List<StoredRow> initialRows, long writeMicros, int ttlSeconds) {
-        byte[] value = operand.getValue(initialRows);
+        ByteView input = operand.getValue(initialRows);
         if (type instanceof NativeType || !type.isMultiCell()) {
-            byte[] newValue = kind == Kind.SET ? value : calculate(row.getValue(columnId, type), value);
+            ByteView newValue = kind == Kind.SET ? input : calculate(row.findValue(columnId, type), input);
             int cellTtlSeconds = columnId == Cell.EXACT_CLUSTERING ? 0 : ttlSeconds;
             row.setCell(
                     columnId,
-                    newValue == null ? null : new Cell(columnId, null, newValue, writeMicros, cellTtlSeconds));
+                    newValue == null ? null : row.createCell(columnId, null, newValue, writeMicros, cellTtlSeconds));
             return;
         }
+        byte[] value = ByteView.toNullableArray(input);
         List<Cell> cells = row.getCells(columnId);
-        CellFactory factory = (cellKey, cellValue) -> new Cell(columnId, cellKey, cellValue, writeMicros, ttlSeconds);
+        CellFactory factory = (cellKey, cellValue) ->
+                row.createCell(columnId, cellKey, ByteView.of(cellValue), writeMicros, ttlSeconds);
         if (kind == Kind.SET) {
             cells.clear();
         }
@@ -112,13 +115,13 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
         Cell create(byte @Nullable [] key, byte[] value);
     }
 
-    private byte[] calculate(byte @Nullable [] current, byte @Nullable [] value) {
+    private ByteView calculate(@Nullable ByteView current, @Nullable ByteView value) {
         boolean isCounter = type == NativeType.COUNTER;
-        byte[] left = current == null && isCounter ? Values.ofLong(0) : current;
+        byte[] left = current == null && isCounter ? Values.ofLong(0) : ByteView.toNullableArray(current);
         if (left == null || value == null) {
             throw invalid("Arithmetic on a null value; nothing was applied");
         }
-        return Numbers.apply((NativeType) type, left, kind.operator, value, !isCounter);
+        return ByteView.of(Numbers.apply((NativeType) type, left, kind.operator, value.toArray(), !isCounter));
     }
 
     private void applyToList(ListType list, List<Cell> cells, byte @Nullable [] value, CellFactory factory) {
@@ -137,7 +140,7 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
         if (kind == Kind.SUBTRACT) {
             Set<byte[]> removed = new TreeSet<>(list.element()::compare);
             removed.addAll(elements);
-            cells.removeIf(cell -> removed.contains(cell.value()));
+            cells.removeIf(cell -> removed.contains(cell.getValue().toArray()));
         } else {
             cells.addAll(
                     kind == Kind.PREPEND ? 0 : cells.size(),
@@ -177,7 +180,7 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
         int index = Collections.binarySearch(
                 cells,
                 cell,
-                (first, second) -> keyType.compare(requireNonNull(first.key()), requireNonNull(second.key())));
+                (first, second) -> keyType.compare(requireNonNull(first.getKey()), requireNonNull(second.getKey())));
         if (index >= 0) {
             cells.remove(index);
         }

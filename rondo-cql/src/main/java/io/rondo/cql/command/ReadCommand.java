@@ -14,6 +14,8 @@ import java.util.List;
 
 /** Reads spans of any tokens at one commit timestamp. Each span lies in one token. */
 public record ReadCommand(List<Span> spans) implements Command {
+    public static final ReadCommand EMPTY = new ReadCommand(List.of());
+
     @Override
     public long[] getTokens() {
         return spans.stream().mapToLong(Span::getFirstToken).distinct().toArray();

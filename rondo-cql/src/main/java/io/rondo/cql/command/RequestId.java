@@ -94,7 +94,7 @@ public record RequestId(byte[] uuid) {
 
     private static ByteWriter startKey(long token, byte keySpace, int remainingLength) {
         return new ByteWriter(TIME_OFFSET + remainingLength)
-                .writeRaw(Keys.getTokenStart(token))
+                .writeLong(Keys.toOrderedBits(token))
                 .writeByte(keySpace);
     }
 }

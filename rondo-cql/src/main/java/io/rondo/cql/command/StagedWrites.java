@@ -16,12 +16,20 @@ import org.jspecify.annotations.Nullable;
 final class StagedWrites {
     private final NavigableMap<byte[], StoredRow> rows = new TreeMap<>(Keys.ORDER);
     private final List<Write.DeleteInterval> deletedIntervals = new ArrayList<>();
+    private final List<Write> rowWrites = new ArrayList<>();
+    private final RowPool rowPool;
+
+    StagedWrites(RowPool rowPool) {
+        this.rowPool = rowPool;
+    }
 
     /** The modifiable current state of the row {@code key}, which was {@code initialRow} before the command. */
     StoredRow getRow(byte[] key, StoredRow initialRow) {
         StoredRow row = rows.get(key);
         if (row == null) {
-            row = isInDeletedInterval(key) ? StoredRow.createEmpty() : initialRow.copy();
+            row = isInDeletedInterval(key)
+                    ? rowPool.allocate()
+                    : rowPool.allocate().copyFrom(initialRow);
             rows.put(key, row);
         }
         return row;
@@ -29,7 +37,7 @@ final class StagedWrites {
 
     void delete(byte[] start, byte @Nullable [] end) {
         if (end == null) {
-            rows.put(start, StoredRow.createEmpty());
+            rows.put(start, rowPool.allocate());
         } else {
             rows.subMap(start, end).clear();
             deletedIntervals.add(new Write.DeleteInterval(start, end));
@@ -38,21 +46,30 @@ final class StagedWrites {
 
     /** Writes all changes, or none if they exceed the size limit. */
     void commitTo(Workspace workspace) {
-        List<Write> writes = new ArrayList<>(deletedIntervals);
+
         long byteCount = 0;
         for (Map.Entry<byte[], StoredRow> entry : rows.entrySet()) {
             if (entry.getValue().isLive()) {
                 byte[] value = entry.getValue().encode();
                 byteCount += value.length;
                 Limits.check("size in bytes of the written rows", byteCount, Limits.MAX_REQUEST_BYTES);
-                writes.add(new Write.Put(entry.getKey(), value));
+                rowWrites.add(new Write.Put(entry.getKey(), value));
             } else {
-                writes.add(new Write.Delete(entry.getKey()));
+                rowWrites.add(new Write.Delete(entry.getKey()));
             }
         }
-        for (Write write : writes) {
-            workspace.write(write);
+        for (int index = 0; index < deletedIntervals.size(); index++) {
+            workspace.write(deletedIntervals.get(index));
         }
+        for (int index = 0; index < rowWrites.size(); index++) {
+            workspace.write(rowWrites.get(index));
+        }
+    }
+
+    void clear() {
+        rows.clear();
+        deletedIntervals.clear();
+        rowWrites.clear();
     }
 
     private boolean isInDeletedInterval(byte[] key) {

@@ -44,24 +44,19 @@ public final class WriteCommand implements Command {
         if (guard != null) {
             guard.addReads(tokens, reads);
         }
-        reads.addAll(program.selection().spans());
+        if (!program.selection().spans().isEmpty()) {
+            reads.addAll(program.selection().spans());
+        }
     }
 
     /**
      * Creates a command, and refuses one above the size limit.
      *
      * @param fingerprint equal for two requests if they have the same statement and values
-     * @param expectedLength the initial capacity of the encoding buffer
      */
     public static WriteCommand create(
-            long[] tokens,
-            @Nullable RequestGuard guard,
-            long fingerprint,
-            WriteProgram program,
-            long schemaVersion,
-            int expectedLength) {
-        ByteWriter writer =
-                new ByteWriter(expectedLength).writeByte(Commands.WRITE).writeVarint(tokens.length);
+            long[] tokens, @Nullable RequestGuard guard, long fingerprint, WriteProgram program, long schemaVersion) {
+        ByteWriter writer = ByteWriter.takeScratch().writeByte(Commands.WRITE).writeVarint(tokens.length);
         for (long token : tokens) {
             writer.writeLong(token);
         }
@@ -71,7 +66,7 @@ public final class WriteCommand implements Command {
         }
         program.write(writer);
         Limits.check("size in bytes of the request", writer.getLength(), Limits.MAX_REQUEST_BYTES);
-        return new WriteCommand(tokens, guard, fingerprint, program, schemaVersion, writer.toArray());
+        return new WriteCommand(tokens, guard, fingerprint, program, schemaVersion, writer.releaseToArray());
     }
 
     static WriteCommand read(ByteReader reader, byte[] encoded) {

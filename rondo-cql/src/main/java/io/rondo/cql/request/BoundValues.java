@@ -1,15 +1,11 @@
 package io.rondo.cql.request;
 
-import com.datastax.oss.protocol.internal.ProtocolConstants;
-import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.ColumnSpec;
-import io.rondo.cql.plan.Execution;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -18,46 +14,35 @@ import org.jspecify.annotations.Nullable;
 final class BoundValues {
     private BoundValues() {}
 
-    static byte[] @Nullable [] bind(List<ColumnSpec> variables, QueryOptions options) {
-        if (!options.namedValues.isEmpty()) {
-            return bindByName(variables, options.namedValues);
+    static byte[] @Nullable [] bind(List<ColumnSpec> variables, StatementMessage message) {
+        if (!message.names.isEmpty()) {
+            return bindByName(variables, message);
         }
-        checkCount(variables, options.positionalValues);
-        return toArrays(options.positionalValues);
+        checkCount(variables, message.values.length);
+        return message.values;
     }
 
-    static void checkCount(List<ColumnSpec> variables, List<ByteBuffer> values) {
-        if (variables.size() != values.size()) {
+    static void checkCount(List<ColumnSpec> variables, int valueCount) {
+        if (variables.size() != valueCount) {
             throw CqlException.invalid("The statement has " + variables.size() + " bind markers, but the request has "
-                    + values.size() + " values");
+                    + valueCount + " values");
         }
     }
 
-    static byte[] @Nullable [] toArrays(List<ByteBuffer> values) {
-        byte[] @Nullable [] arrays = new byte[values.size()][];
-        for (int index = 0; index < arrays.length; index++) {
-            arrays[index] = toArray(values.get(index));
+    private static byte[] @Nullable [] bindByName(List<ColumnSpec> variables, StatementMessage message) {
+        Map<String, byte @Nullable []> valuesByName = new TreeMap<>();
+        for (int index = 0; index < message.values.length; index++) {
+            valuesByName.put(message.names.get(index), message.values[index]);
         }
-        return arrays;
-    }
-
-    /** The frame decoder wraps a whole new array for each value, so nothing is copied. */
-    @SuppressWarnings({"ReferenceEquality", "ByteBufferBackingArray"})
-    static byte @Nullable [] toArray(@Nullable ByteBuffer value) {
-        if (value == null) {
-            return null;
-        }
-        return value == ProtocolConstants.UNSET_VALUE ? Execution.UNSET : value.array();
-    }
-
-    private static byte[] @Nullable [] bindByName(List<ColumnSpec> variables, Map<String, ByteBuffer> namedValues) {
-        Map<String, ByteBuffer> values = new HashMap<>(namedValues);
         Set<String> names = variables.stream().map(ColumnSpec::name).collect(Collectors.toCollection(TreeSet::new));
-        if (!names.equals(values.keySet())) {
+        if (!names.equals(valuesByName.keySet())) {
             throw CqlException.invalid("The statement has the variables " + names + ", but the request has values for "
-                    + new TreeSet<>(values.keySet()));
+                    + valuesByName.keySet());
         }
-        return toArrays(
-                variables.stream().map(variable -> values.get(variable.name())).toList());
+        byte[] @Nullable [] values = new byte[variables.size()][];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = valuesByName.get(variables.get(index).name());
+        }
+        return values;
     }
 }

@@ -7,7 +7,6 @@ import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Plan;
-import io.rondo.cql.plan.Result;
 import io.rondo.cql.planner.Planner;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
@@ -30,8 +29,8 @@ final class PlannedStatement {
     private final Set<Table> tables;
     private final List<Grant> requiredGrants;
     private final List<ColumnSpec> resultColumns;
-    private final RowsMetadata resultMetadata;
-    private final @Nullable RowsMetadata skippedMetadata;
+    private final boolean mayBeRedefined;
+    private final ResultMetadata.Cache metadataCache = new ResultMetadata.Cache();
 
     PlannedStatement(ParsedStatement parsed, @Nullable String sessionKeyspace, StoredValue.Snapshot<Schema> schema) {
         this.parsed = parsed;
@@ -55,9 +54,7 @@ final class PlannedStatement {
         }
         generatedTable =
                 tables.stream().filter(SystemSchema::isGenerated).findAny().orElse(null);
-        RowsMetadata countOnly = Responses.toSkippedMetadata(resultColumns.size(), null);
-        resultMetadata = resultColumns.isEmpty() ? countOnly : Responses.toMetadata(resultColumns, null, null);
-        skippedMetadata = tables.stream().anyMatch(schema.value().history()::mayBeRedefined) ? null : countOnly;
+        mayBeRedefined = tables.stream().anyMatch(schema.value().history()::mayBeRedefined);
     }
 
     PlannedStatement replan(StoredValue.Snapshot<Schema> schema) {
@@ -104,7 +101,7 @@ final class PlannedStatement {
 
     /** Whether an earlier preparation of the statement may have had other result columns. */
     boolean mayHaveChangedResultColumns() {
-        return skippedMetadata == null && !resultColumns.isEmpty();
+        return mayBeRedefined && !resultColumns.isEmpty();
     }
 
     boolean isWrite() {
@@ -118,19 +115,18 @@ final class PlannedStatement {
                 : plan.getPartitionKeyIndexes().stream()
                         .mapToInt(Integer::intValue)
                         .toArray();
-        return new Prepared(id, null, Responses.toMetadata(variables, null, keyIndexes), resultMetadata);
+        RowsMetadata resultMetadata = resultColumns.isEmpty()
+                ? new RowsMetadata(0, null, null, null)
+                : Responses.toMetadata(resultColumns, null);
+        return new Prepared(id, null, Responses.toMetadata(variables, keyIndexes), resultMetadata);
     }
 
-    /** The metadata for {@code rows}, without the columns if the client asks for that and is sure to know them. */
-    RowsMetadata getMetadata(Result.Rows rows, boolean isSkipRequested) {
-        boolean hasPreparedColumns = !resultColumns.isEmpty() && rows.columns().equals(resultColumns);
-        if (hasPreparedColumns && isSkipRequested && skippedMetadata != null) {
-            return rows.pagingState() == null
-                    ? skippedMetadata
-                    : Responses.toSkippedMetadata(resultColumns.size(), rows.pagingState());
-        }
-        return hasPreparedColumns && rows.pagingState() == null
-                ? resultMetadata
-                : Responses.toMetadata(rows.columns(), rows.pagingState(), null);
+    /** Whether every client that has prepared the statement knows the columns of all its results. */
+    boolean hasKnownResultColumns() {
+        return !mayBeRedefined && !resultColumns.isEmpty();
+    }
+
+    ResultMetadata.Cache getMetadataCache() {
+        return metadataCache;
     }
 }

@@ -3,6 +3,7 @@ package io.rondo.cql.request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rondo.cql.StoredValue;
+import io.rondo.cql.bytes.ByteReader;
 import io.rondo.cql.schema.Schema;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -26,8 +27,8 @@ final class PreparedStatement {
         static final int BYTE_COUNT = 2 * Long.BYTES;
 
         static Key of(byte[] id) {
-            ByteBuffer buffer = ByteBuffer.wrap(id);
-            return new Key(buffer.getLong(), buffer.getLong());
+            ByteReader reader = new ByteReader(id);
+            return new Key(reader.readLong(), reader.readLong());
         }
     }
 

@@ -2,14 +2,8 @@ package io.rondo.cql.request;
 
 import static java.util.Objects.requireNonNull;
 
-import com.datastax.oss.protocol.internal.Frame;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
-import com.datastax.oss.protocol.internal.request.Batch;
-import com.datastax.oss.protocol.internal.request.Execute;
-import com.datastax.oss.protocol.internal.request.Query;
-import com.datastax.oss.protocol.internal.request.query.QueryOptions;
-import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StaleSchemaException;
 import io.rondo.cql.StoredValue;
@@ -25,8 +19,8 @@ import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
-import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,21 +31,20 @@ import org.slf4j.LoggerFactory;
 /** One request, from its frame to its response. One thread at a time works on it. */
 final class Request implements Execution {
     private static final Logger LOG = LoggerFactory.getLogger(Request.class);
-    private static final String REQUEST_ID_KEY = "request-id";
+
     private static final int UUID_BYTES = 16;
     private static final int MAX_RESTART_COUNT = 8;
-    private static final byte[] @Nullable [] NO_VALUES = {};
 
     private final Environment environment;
     private final Session session;
-    private final Frame frame;
-    private final QueryOptions options;
+    private final RequestFrame frame;
     private final @Nullable String keyspace;
     private final Consumer<Request> dispatcher;
     private Database database;
     private Ranges ranges;
-    private byte[] @Nullable [] values = NO_VALUES;
-    private @Nullable PlannedStatement statement;
+    private byte[] @Nullable [] values = StatementMessage.NO_VALUES;
+    private ResultMetadata.@Nullable Cache metadataCache;
+    private boolean omitsColumns;
     private long schemaVersion = Command.ANY_SCHEMA_VERSION;
     private long preparedVersion;
     private int restartCount;
@@ -59,17 +52,13 @@ final class Request implements Execution {
     private boolean isAnswered;
 
     /** @param dispatcher plans and runs the request, again each time its schema turns out to be stale */
-    Request(Environment environment, Session session, Frame frame, Consumer<Request> dispatcher) {
+    Request(Environment environment, Session session, RequestFrame frame, Consumer<Request> dispatcher) {
         this.environment = environment;
         this.session = session;
         this.frame = frame;
         this.dispatcher = dispatcher;
         keyspace = session.getKeyspace();
-        options = switch (frame.message) {
-            case Execute execute -> execute.options;
-            case Query query -> query.options;
-            default -> QueryOptions.DEFAULT;
-        };
+
         database = environment.database();
         ranges = environment.cluster().getRanges();
     }
@@ -79,7 +68,7 @@ final class Request implements Execution {
     }
 
     Message getMessage() {
-        return frame.message;
+        return frame.message();
     }
 
     /** The session's keyspace when the request arrived. */
@@ -97,8 +86,9 @@ final class Request implements Execution {
     }
 
     void executeStatement(PlannedStatement planned, Plan plan) {
-        statement = planned;
-        values = BoundValues.bind(plan.getVariables(), options);
+        metadataCache = planned.getMetadataCache();
+        omitsColumns = skipsMetadata() && planned.hasKnownResultColumns();
+        values = BoundValues.bind(plan.getVariables(), (StatementMessage) frame.message());
         Table generatedTable = planned.getGeneratedTable();
         if (generatedTable != null) {
             database = SystemTables.generate(
@@ -111,15 +101,16 @@ final class Request implements Execution {
         plan.execute(this);
     }
 
-    void executeBatch(Plan plan, long planSchemaVersion, List<ByteBuffer> batchValues) {
-        schemaVersion = planSchemaVersion;
-        values = BoundValues.toArrays(batchValues);
+    void executeBatch(PlannedBatch batch, byte[] @Nullable [] batchValues) {
+        schemaVersion = batch.schemaVersion();
+        metadataCache = batch.metadataCache();
+        values = batchValues;
         mayHaveWritten = true;
-        plan.execute(this);
+        batch.plan().execute(this);
     }
 
     boolean skipsMetadata() {
-        return options.skipMetadata && frame.message instanceof Execute;
+        return frame.message() instanceof StatementMessage statement && statement.skipsMetadata;
     }
 
     /** From now on an unexpected exception is reported as a timeout, because drivers resend after a server error. */
@@ -168,7 +159,7 @@ final class Request implements Execution {
             fail(error);
             return;
         }
-        LOG.error("Unexpected failure of a request with opcode {}", frame.message.opcode, exception);
+        LOG.error("Unexpected failure of a request with opcode {}", frame.message().opcode, exception);
         fail(
                 mayHaveWritten
                         ? CqlException.ofWriteFailure(Failure.TIMEOUT)
@@ -182,7 +173,7 @@ final class Request implements Execution {
     void respond(Message response, List<String> warnings) {
         if (!isAnswered) {
             isAnswered = true;
-            session.getResponder().respond(frame.streamId, response, warnings);
+            session.getResponder().respond(frame.streamId(), response, warnings);
         }
     }
 
@@ -196,10 +187,9 @@ final class Request implements Execution {
             respond(com.datastax.oss.protocol.internal.response.result.Void.INSTANCE);
             return;
         }
-        RowsMetadata metadata = statement == null
-                ? Responses.toMetadata(rows.columns(), rows.pagingState(), null)
-                : statement.getMetadata(rows, skipsMetadata());
-        respond(new RowsMessage(metadata, rows.rows(), mayHaveWritten));
+        ResultMetadata metadata = Objects.requireNonNullElseGet(metadataCache, ResultMetadata.Cache::new)
+                .getMetadata(rows.columns());
+        respond(new RowsMessage(metadata, omitsColumns, rows, mayHaveWritten));
     }
 
     @Override
@@ -230,7 +220,11 @@ final class Request implements Execution {
     }
 
     private void respondWithError(CqlException error) {
-        int consistency = frame.message instanceof Batch batch ? batch.consistency : options.consistency;
+        int consistency = switch (frame.message()) {
+            case StatementMessage statement -> statement.consistency;
+            case BatchMessage batch -> batch.consistency;
+            default -> ConsistencyLevel.ONE;
+        };
         // Drivers cannot decode an error with an unknown consistency level.
         int knownConsistency = consistency <= ConsistencyLevel.LOCAL_ONE ? consistency : ConsistencyLevel.QUORUM;
         respond(Responses.toError(error, knownConsistency, environment.cluster().getReplicationFactor()));
@@ -243,22 +237,22 @@ final class Request implements Execution {
 
     @Override
     public int getPageSize() {
-        return options.pageSize > 0 ? options.pageSize : Integer.MAX_VALUE;
+        return frame.message() instanceof StatementMessage statement ? statement.pageSize : Integer.MAX_VALUE;
     }
 
     @Override
     public byte @Nullable [] getPagingState() {
-        return BoundValues.toArray(options.pagingState);
+        return frame.message() instanceof StatementMessage statement ? statement.pagingState : null;
     }
 
     @Override
     public byte @Nullable [] getRequestId() {
-        byte[] requestId = BoundValues.toArray(frame.customPayload.get(REQUEST_ID_KEY));
+        byte[] requestId = frame.requestId();
         if (requestId != null && requestId.length != UUID_BYTES) {
             throw CqlException.invalid(
                     ("The custom payload '%s' has %d bytes; expected the %d bytes of a UUID. The Java"
                                     + " driver's advanced.request-id.generator overwrites this key, and must be off or use another")
-                            .formatted(REQUEST_ID_KEY, requestId.length, UUID_BYTES));
+                            .formatted(RequestFrame.REQUEST_ID_KEY, requestId.length, UUID_BYTES));
         }
         return requestId;
     }

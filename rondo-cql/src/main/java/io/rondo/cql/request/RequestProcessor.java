@@ -3,14 +3,10 @@ package io.rondo.cql.request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.datastax.oss.protocol.internal.Frame;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
 import com.datastax.oss.protocol.internal.request.AuthResponse;
-import com.datastax.oss.protocol.internal.request.Batch;
-import com.datastax.oss.protocol.internal.request.Execute;
 import com.datastax.oss.protocol.internal.request.Prepare;
-import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.response.AuthSuccess;
 import com.datastax.oss.protocol.internal.response.Event;
 import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
@@ -20,7 +16,6 @@ import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.auth.Identity;
 import io.rondo.cql.plan.Plan;
-import io.rondo.cql.planner.Planner;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.syntax.DataStatement;
@@ -32,12 +27,10 @@ import io.rondo.cql.syntax.StatementParser;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.system.Describer;
 import io.rondo.cql.system.SystemSchema;
-import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.host.Clock;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +49,6 @@ public final class RequestProcessor {
     private static final int MAX_INLINE_TEXT_LENGTH = 8192;
 
     private static final int MAX_QUEUED_REQUESTS = 4096;
-    private static final List<DataStatement.Batch.Kind> BATCH_KINDS = List.of(DataStatement.Batch.Kind.values());
 
     private final Environment environment;
     private final SchemaCommands schemaCommands;
@@ -129,12 +121,12 @@ public final class RequestProcessor {
     }
 
     /** Starts the request in {@code frame}. The session's responder gets exactly one response. */
-    public void process(Session session, Frame frame) {
+    public void process(Session session, RequestFrame frame) {
         Request request = new Request(environment, session, frame, dispatcher);
         try {
             AccessControl accessControl = environment.accessControl();
             if (accessControl != null && !session.isLoggedIn()) {
-                logIn(request, frame.message, accessControl);
+                logIn(request, frame.message(), accessControl);
             } else {
                 dispatch(request);
             }
@@ -151,14 +143,15 @@ public final class RequestProcessor {
 
     private void dispatch(Request request) {
         switch (request.getMessage()) {
-            case Execute execute -> executePrepared(request, execute.queryId);
-            case Query query ->
+            case StatementMessage execute
+            when execute.id != null -> executePrepared(request, requireNonNull(execute.id));
+            case StatementMessage query ->
                 runBySize(
                         request,
-                        query.query.length(),
-                        () -> planText(request, query.query, statement -> execute(request, statement)));
+                        query.text.length(),
+                        () -> planText(request, query.text, statement -> execute(request, statement)));
             case Prepare prepare -> runOnExecutor(request, () -> prepare(request, prepare.cqlQuery));
-            case Batch batch -> runBySize(request, getTextLength(batch), () -> executeBatch(request, batch));
+            case BatchMessage batch -> runBySize(request, batch.getTextLength(), () -> executeBatch(request, batch));
             default -> throw CqlException.protocol("Unexpected message with opcode " + request.getMessage().opcode);
         }
     }
@@ -168,8 +161,9 @@ public final class RequestProcessor {
         if (!(message instanceof AuthResponse response)) {
             throw CqlException.protocol("Expected AUTH_RESPONSE, but got opcode " + message.opcode);
         }
-        byte[] token = BoundValues.toArray(response.token);
-        String[] fields = token == null ? new String[0] : new String(token, UTF_8).split("\0", -1);
+        String[] fields = response.token == null
+                ? new String[0]
+                : UTF_8.decode(response.token).toString().split("\0", -1);
         if (fields.length != 3) {
             throw CqlException.badCredentials("The credentials are not in the form of SASL PLAIN");
         }
@@ -306,20 +300,18 @@ public final class RequestProcessor {
                 request::complete);
     }
 
-    private void executeBatch(Request request, Batch batch) {
-        if (batch.type < 0 || batch.type >= BATCH_KINDS.size()) {
-            throw CqlException.protocol("Unknown batch type " + batch.type);
-        }
+    private void executeBatch(Request request, BatchMessage batch) {
         String keyspace = request.getKeyspace();
         List<Function<StoredValue.Snapshot<Schema>, PlannedStatement>> planners = new ArrayList<>();
-        for (Object entry : batch.queriesOrIds) {
-            if (entry instanceof byte[] id) {
+        for (BatchMessage.Entry entry : batch.entries) {
+            byte[] id = entry.id();
+            if (id != null) {
                 PreparedStatement statement = getPreparedStatement(id);
                 long preparedVersion = request.getSession().getPreparedVersion(statement);
                 planners.add(schema ->
                         checkCurrent(request, id, preparedVersion, preparedStatements.replan(statement, schema)));
             } else {
-                ParsedStatement parsed = StatementParser.parse((String) entry);
+                ParsedStatement parsed = StatementParser.parse(entry.text());
                 planners.add(schema -> new PlannedStatement(parsed, keyspace, schema));
             }
         }
@@ -329,38 +321,19 @@ public final class RequestProcessor {
                 statements -> executeBatch(request, batch, statements));
     }
 
-    private void executeBatch(Request request, Batch batch, List<PlannedStatement> statements) {
-        List<Plan> plans = new ArrayList<>(statements.size());
-        List<ByteBuffer> values = new ArrayList<>();
-        List<Grant> required = new ArrayList<>();
-        for (PlannedStatement statement : statements) {
-            if (!(statement.getStatement() instanceof DataStatement.Modification)) {
-                throw CqlException.invalid(
-                        "Statement " + plans.size() + " of the batch is not an INSERT, UPDATE or DELETE");
-            }
-            Plan plan = requireNonNull(statement.getPlan());
-            BoundValues.checkCount(plan.getVariables(), batch.values.get(plans.size()));
-            values.addAll(batch.values.get(plans.size()));
-            required.addAll(statement.getRequiredGrants());
-            plans.add(plan);
+    private void executeBatch(Request request, BatchMessage batch, List<PlannedStatement> statements) {
+        PlannedBatch planned = PlannedBatch.combine(batch.kind, statements);
+        for (int index = 0; index < statements.size(); index++) {
+            BoundValues.checkCount(
+                    requireNonNull(statements.get(index).getPlan()).getVariables(),
+                    batch.entries.get(index).values().length);
         }
-        Plan combined = Planner.combine(BATCH_KINDS.get(batch.type), plans);
-        long schemaVersion = statements.isEmpty()
-                ? Command.ANY_SCHEMA_VERSION
-                : statements.getFirst().getSchemaVersion();
-        if (isPermitted(request, required)) {
-            request.executeBatch(combined, schemaVersion, values);
+        if (isPermitted(request, planned.requiredGrants())) {
+            request.executeBatch(planned, batch.concatenateValues());
         } else {
-            authorize(request, required, () -> request.executeBatch(combined, schemaVersion, values));
+            authorize(
+                    request, planned.requiredGrants(), () -> request.executeBatch(planned, batch.concatenateValues()));
         }
-    }
-
-    private static int getTextLength(Batch batch) {
-        int length = 0;
-        for (Object entry : batch.queriesOrIds) {
-            length += entry instanceof String text ? text.length() : 0;
-        }
-        return length;
     }
 
     private void runBySize(Request request, int textLength, Runnable step) {

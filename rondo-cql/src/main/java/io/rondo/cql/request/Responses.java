@@ -11,7 +11,6 @@ import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.ddl.AlreadyExistsException;
 import io.rondo.cql.plan.ColumnSpec;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +39,7 @@ final class Responses {
         };
     }
 
-    static RowsMetadata toMetadata(
-            List<ColumnSpec> columns, byte @Nullable [] pagingState, int @Nullable [] partitionKeyIndexes) {
+    static RowsMetadata toMetadata(List<ColumnSpec> columns, int @Nullable [] partitionKeyIndexes) {
         var specs = new ArrayList<com.datastax.oss.protocol.internal.response.result.ColumnSpec>(columns.size());
         for (ColumnSpec column : columns) {
             specs.add(new com.datastax.oss.protocol.internal.response.result.ColumnSpec(
@@ -51,15 +49,7 @@ final class Responses {
                     specs.size(),
                     column.type().toRawType()));
         }
-        return new RowsMetadata(specs, wrap(pagingState), partitionKeyIndexes, null);
-    }
-
-    static RowsMetadata toSkippedMetadata(int columnCount, byte @Nullable [] pagingState) {
-        return new RowsMetadata(columnCount, wrap(pagingState), null, null);
-    }
-
-    private static @Nullable ByteBuffer wrap(byte @Nullable [] bytes) {
-        return bytes == null ? null : ByteBuffer.wrap(bytes);
+        return new RowsMetadata(specs, null, partitionKeyIndexes, null);
     }
 
     private static String getMessage(CqlException error) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one client connection that statements depend on. Thread-safe. */
 public final class Session {
-    /** Receives the one response to each request, on any thread. */
+    /** Receives the one response to each request, on any thread. A {@link RowsMessage} is valid only during the call. */
     public interface Responder {
         void respond(int streamId, Message response, List<String> warnings);
     }

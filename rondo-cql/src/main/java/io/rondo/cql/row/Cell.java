@@ -1,22 +1,60 @@
 package io.rondo.cql.row;
 
+import io.rondo.cql.bytes.ByteView;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The value of a column, or one part of a multi-cell column.
- *
- * @param key the map key, set member or field index; null for a list element and for a whole value
- * @param writeMicros the commit timestamp of the write
- * @param ttlSeconds 0 if the cell never expires
- */
-public record Cell(int columnId, byte @Nullable [] key, byte[] value, long writeMicros, int ttlSeconds) {
+/** The value of a column, or one part of a multi-cell column. It is constant until its {@link StoredRow} is cleared. */
+public final class Cell {
     /** The pseudo-column that INSERT writes, so that a row exists even if all of its columns are null. */
     public static final int ROW_MARKER = -1;
 
     /** The pseudo-column with the clustering values as written, for types whose ordered encoding is lossy. */
     public static final int EXACT_CLUSTERING = -2;
 
+    private final ByteView value = new ByteView();
+    private int columnId;
+    private byte @Nullable [] key;
+    private long writeMicros;
+    private int ttlSeconds;
+
+    Cell() {}
+
+    public int getColumnId() {
+        return columnId;
+    }
+
+    /** The map key, set member or field index; null for a list element and for a whole value. */
+    public byte @Nullable [] getKey() {
+        return key;
+    }
+
+    public ByteView getValue() {
+        return value;
+    }
+
+    /** The commit timestamp of the write. */
+    public long getWriteMicros() {
+        return writeMicros;
+    }
+
+    /** The lifetime of the cell, or 0 if it never expires. */
+    public int getTtlSeconds() {
+        return ttlSeconds;
+    }
+
     public long getExpiryMicros() {
         return ttlSeconds == 0 ? Long.MAX_VALUE : writeMicros + ttlSeconds * 1_000_000L;
+    }
+
+    void setHeader(int newColumnId, byte @Nullable [] newKey, long newWriteMicros, int newTtlSeconds) {
+        columnId = newColumnId;
+        key = newKey;
+        writeMicros = newWriteMicros;
+        ttlSeconds = newTtlSeconds;
+    }
+
+    void clear() {
+        key = null;
+        value.clear();
     }
 }

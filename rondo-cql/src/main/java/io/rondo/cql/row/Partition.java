@@ -20,25 +20,26 @@ public record Partition(long token, byte[] prefix) {
     /** The result of {@link #getTableId} for a key that belongs to no table. */
     public static final int NO_TABLE = 0;
 
-    public static Partition create(int tableId, List<byte[]> keyValues) {
-        byte[] partitionKey = serializeKey(keyValues);
+    /** The partition with the {@linkplain #serializeKey serialized} key {@code partitionKey}. */
+    public static Partition create(int tableId, byte[] partitionKey) {
         if (partitionKey.length == 0) {
             throw invalid("Key may not be empty");
         }
-        long token = Murmur3Partitioner.getToken(partitionKey);
+        long token = Murmur3Partitioner.getToken(checkLength(partitionKey));
         return new Partition(
-                token,
-                startKey(token, tableId, partitionKey.length)
-                        .writeBytes(partitionKey)
-                        .toArray());
+                token, startKey(token, tableId).writeBytes(partitionKey).releaseToArray());
     }
 
     /** The partition of the table row at {@code key}. */
     public static Partition ofKey(byte[] key) {
+        return new Partition(Keys.getToken(key), Arrays.copyOf(key, getPrefixLength(key)));
+    }
+
+    static int getPrefixLength(byte[] key) {
         ByteReader reader = new ByteReader(key, TABLE_ID_OFFSET);
         reader.readVarint();
         reader.skip(reader.readVarint());
-        return new Partition(Keys.getToken(key), Arrays.copyOf(key, reader.getOffset()));
+        return reader.getOffset();
     }
 
     /** The bytes that drivers and the partitioner hash. */
@@ -51,6 +52,10 @@ public record Partition(long token, byte[] prefix) {
             }
             partitionKey = writer.toArray();
         }
+        return checkLength(partitionKey);
+    }
+
+    private static byte[] checkLength(byte[] partitionKey) {
         Limits.check("length of the partition key", partitionKey.length, Limits.MAX_KEY_BYTES);
         return partitionKey;
     }
@@ -63,7 +68,7 @@ public record Partition(long token, byte[] prefix) {
 
     /** The common prefix of the keys of one table in one token. */
     public static byte[] getTablePrefix(long token, int tableId) {
-        return startKey(token, tableId, 0).toArray();
+        return startKey(token, tableId).releaseToArray();
     }
 
     public byte[] getKey(byte[] suffix) {
@@ -81,17 +86,13 @@ public record Partition(long token, byte[] prefix) {
         return key.length > prefix.length && Arrays.equals(prefix, 0, prefix.length, key, 0, prefix.length);
     }
 
-    public boolean isStaticRow(byte[] key) {
-        return key[prefix.length] == Slice.STATIC_ROW.start()[0];
-    }
-
     public byte[] getSuffix(byte[] key) {
         return Arrays.copyOfRange(key, prefix.length, key.length);
     }
 
-    /** The value of the partition key column at {@code position}, of {@code columnCount}. */
-    public byte[] getKeyValue(int position, int columnCount) {
-        ByteReader reader = new ByteReader(prefix, TABLE_ID_OFFSET);
+    /** The value of the partition key column at {@code position}, of {@code columnCount}, in a row key or its prefix. */
+    public static byte[] getKeyValue(byte[] key, int position, int columnCount) {
+        ByteReader reader = new ByteReader(key, TABLE_ID_OFFSET);
         reader.readVarint();
         int keyLength = reader.readVarint();
         if (columnCount == 1) {
@@ -103,9 +104,9 @@ public record Partition(long token, byte[] prefix) {
         return reader.readRaw((char) reader.readFixed(Short.BYTES));
     }
 
-    private static ByteWriter startKey(long token, int tableId, int keyLength) {
-        return new ByteWriter(TABLE_ID_OFFSET + 2 + keyLength)
-                .writeRaw(Keys.getTokenStart(token))
+    private static ByteWriter startKey(long token, int tableId) {
+        return ByteWriter.takeScratch()
+                .writeLong(Keys.toOrderedBits(token))
                 .writeByte(KeySpace.TABLE_ROW)
                 .writeVarint(tableId);
     }

@@ -3,70 +3,142 @@ package io.rondo.cql.row;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.schema.Column;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A row as CQL sees it: its key, its cells and the static cells of its partition. */
+/** A row as CQL sees it: its key, its cells and the static cells of its partition. One instance visits row after row. */
 public final class RowView {
-    private final TableLayout layout;
-    private final @Nullable Partition partition;
-    private final StoredRow staticRow;
-    private final byte @Nullable [] key;
-    private final StoredRow row;
-    private @Nullable List<byte[]> clusteringValues;
+    private final StoredRow staticRow = new StoredRow();
+    private final StoredRow row = new StoredRow();
 
-    /** With a null {@code key}, the view has only the partition key and the static columns. */
-    public RowView(
-            TableLayout layout,
-            @Nullable Partition partition,
-            StoredRow staticRow,
-            byte @Nullable [] key,
-            StoredRow row) {
-        this.layout = layout;
-        this.partition = partition;
-        this.staticRow = staticRow;
-        this.key = key;
-        this.row = row;
+    /** Empty until a clustering value of the current row is needed. */
+    private final List<byte[]> clusteringValues = new ArrayList<>();
+
+    private @Nullable TableLayout layout;
+
+    /** The key of the row that was loaded last, or null if every column is null. */
+    private byte @Nullable [] key;
+
+    private int prefixLength;
+    private boolean hasClustering;
+
+    /** Makes this a view of {@code newLayout} in which every column is null. */
+    public RowView reset(TableLayout newLayout) {
+        layout = newLayout;
+        if (key != null) {
+            key = null;
+            staticRow.clear();
+            removeClusteredRow();
+        }
+        return this;
     }
 
-    /** A view in which every column is null. It has no key. */
-    public static RowView createAbsent(TableLayout layout) {
-        return new RowView(layout, null, StoredRow.createEmpty(), null, StoredRow.createEmpty());
+    /** Whether the view has a key, and {@code otherKey} is in the same partition. */
+    public boolean isInPartitionOf(byte[] otherKey) {
+        return key != null
+                && otherKey.length > prefixLength
+                && Arrays.equals(key, 0, prefixLength, otherKey, 0, prefixLength);
+    }
+
+    /**
+     * Shows the cells of a stored row that are live at {@code nowMicros}. A static row stays in the view until {@link #reset},
+     * which must precede a row of another partition.
+     */
+    public void load(byte[] rowKey, byte @Nullable [] value, long nowMicros) {
+        if (key == null) {
+            prefixLength = Partition.getPrefixLength(rowKey);
+        }
+        key = rowKey;
+        clusteringValues.clear();
+        hasClustering = !Slice.isStaticRow(rowKey, prefixLength);
+        (hasClustering ? row : staticRow)
+                .load(value, nowMicros)
+                .removeColumns(getLayout().droppedColumnIds());
+    }
+
+    /** Leaves only the partition key and the static columns. */
+    public void removeClusteredRow() {
+        hasClustering = false;
+        row.clear();
+    }
+
+    /** Whether the view has a row other than the static one, live or not. */
+    public boolean hasClusteredRow() {
+        return hasClustering;
+    }
+
+    public boolean isClusteredRowLive() {
+        return hasClustering && row.isLive();
+    }
+
+    public boolean isStaticRowLive() {
+        return staticRow.isLive();
+    }
+
+    /** A view that keeps the current row. */
+    public RowView copy() {
+        RowView copy = new RowView().reset(getLayout());
+        copy.key = key;
+        copy.prefixLength = prefixLength;
+        copy.hasClustering = hasClustering;
+        copy.staticRow.load(staticRow.encode(), Long.MIN_VALUE);
+        copy.row.load(row.encode(), Long.MIN_VALUE);
+        return copy;
     }
 
     /** The key of the row, or that of the static row if the view has no other. */
     public byte[] getKey() {
-        return key == null ? requireNonNull(partition).getKey(Slice.STATIC_ROW.start()) : key;
+        byte[] lastKey = requireNonNull(key);
+        return hasClustering ? lastKey : Partition.ofKey(lastKey).getKey(Slice.STATIC_ROW.start());
     }
 
     public byte @Nullable [] getValue(Column column) {
-        return switch (column.kind()) {
-            case PARTITION_KEY ->
-                partition == null
-                        ? null
-                        : partition.getKeyValue(
-                                column.position(), layout.partitionKey().size());
-            case CLUSTERING -> key == null ? null : getClusteringValues(key).get(column.position());
-            case STATIC -> staticRow.getValue(column.id(), column.type());
-            case REGULAR -> row.getValue(column.id(), column.type());
-        };
+        return column.isPrimaryKey() ? getKeyValue(column) : ByteView.toNullableArray(findValue(column));
+    }
+
+    /** As {@link #getValue}, without copying a cell. The result is valid until the view changes. */
+    public @Nullable ByteView findValue(Column column) {
+        return column.isPrimaryKey()
+                ? ByteView.ofNullable(getKeyValue(column))
+                : getRow(column).findValue(column.id(), column.type());
     }
 
     public List<Cell> getCells(Column column) {
-        return (column.kind() == Column.Kind.STATIC ? staticRow : row).getCells(column.id());
+        return getRow(column).getCells(column.id());
     }
 
-    private List<byte[]> getClusteringValues(byte[] rowKey) {
-        if (clusteringValues == null) {
-            Cell exact = layout.needsExactClustering() ? row.findCell(Cell.EXACT_CLUSTERING) : null;
-            clusteringValues = exact == null
-                    ? Slice.readClustering(
-                            layout.clusteringKey(),
-                            rowKey,
-                            requireNonNull(partition).prefix().length)
-                    : new ByteReader(exact.value()).readList(ByteReader::readBytes);
+    private StoredRow getRow(Column column) {
+        return column.kind() == Column.Kind.STATIC ? staticRow : row;
+    }
+
+    private TableLayout getLayout() {
+        return requireNonNull(layout);
+    }
+
+    private byte @Nullable [] getKeyValue(Column column) {
+        if (key == null) {
+            return null;
         }
-        return clusteringValues;
+        if (column.kind() == Column.Kind.PARTITION_KEY) {
+            return Partition.getKeyValue(
+                    key, column.position(), getLayout().partitionKey().size());
+        }
+        if (hasClustering && clusteringValues.isEmpty()) {
+            readClusteringValues(key);
+        }
+        return hasClustering ? clusteringValues.get(column.position()) : null;
+    }
+
+    private void readClusteringValues(byte[] rowKey) {
+        Cell exact = getLayout().needsExactClustering() ? row.findCell(Cell.EXACT_CLUSTERING) : null;
+        if (exact == null) {
+            Slice.readClustering(getLayout().clusteringKey(), rowKey, prefixLength, clusteringValues);
+        } else {
+            clusteringValues.addAll(new ByteReader(exact.getValue().toArray()).readList(ByteReader::readBytes));
+        }
     }
 }

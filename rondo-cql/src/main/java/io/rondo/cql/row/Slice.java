@@ -3,10 +3,8 @@ package io.rondo.cql.row;
 import io.rondo.cql.bytes.ByteReader;
 import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.schema.Column;
-import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.OrderedEncoding;
 import io.rondo.protocol.row.Keys;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -42,20 +40,22 @@ public record Slice(byte[] start, byte @Nullable [] end) {
     /** Extends {@code prefix} by the value of the next clustering column. */
     public static byte[] append(byte[] prefix, Column column, byte[] value) {
         Limits.check("length of a clustering value", value.length, Limits.MAX_KEY_BYTES);
-        int terminatorLength = column.type() instanceof NativeType type && type.getFixedLength() > 0 ? 0 : 2;
-        ByteWriter writer = new ByteWriter(prefix.length + value.length + terminatorLength).writeRaw(prefix);
+        ByteWriter writer = ByteWriter.takeScratch().writeRaw(prefix);
         OrderedEncoding.write(column.type(), value, column.isDescending(), writer);
-        return writer.toArray();
+        return writer.releaseToArray();
     }
 
-    /** The clustering values in the row key {@code key}, whose suffix starts at {@code suffixOffset}. */
-    public static List<byte[]> readClustering(List<Column> clusteringKey, byte[] key, int suffixOffset) {
+    public static boolean isStaticRow(byte[] key, int suffixOffset) {
+        return key[suffixOffset] == STATIC_ROW.start[0];
+    }
+
+    /** Adds to {@code values} the clustering values in the row key {@code key}, whose suffix starts at {@code suffixOffset}. */
+    public static void readClustering(List<Column> clusteringKey, byte[] key, int suffixOffset, List<byte[]> values) {
         ByteReader reader = new ByteReader(key, suffixOffset + 1);
-        List<byte[]> values = new ArrayList<>(clusteringKey.size());
-        for (Column column : clusteringKey) {
+        for (int index = 0; index < clusteringKey.size(); index++) {
+            Column column = clusteringKey.get(index);
             values.add(OrderedEncoding.read(column.type(), column.isDescending(), reader));
         }
-        return values;
     }
 
     public boolean contains(byte[] suffix) {

@@ -4,6 +4,7 @@ import static io.rondo.cql.CqlException.invalid;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.DataType;
@@ -11,6 +12,7 @@ import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.StructType;
 import io.rondo.cql.type.Values;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +21,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cells of a row, ordered by column ID and then as the elements of their column.
+ * The cells of a row, ordered by column ID and then as the elements of their column. Their values are views of the stored
+ * row or of a command, so only {@link #encode} copies them. An instance can be reused for any number of rows.
  *
  * <p>Stored as the format version, flags and the newest write time, then for each cell a varint of its column ID and
  * flags, its optional age, TTL and key, and its value.
@@ -34,46 +37,74 @@ public final class StoredRow {
     private static final int HEADER_LENGTH = 2 + Long.BYTES;
     private static final int LOWEST_COLUMN_ID = Cell.EXACT_CLUSTERING;
 
-    private final List<Cell> cells;
+    private static final int MAX_POOLED_CELLS = 256;
+    private static final byte[] NO_BYTES = new byte[0];
 
-    private StoredRow(List<Cell> cells) {
-        this.cells = cells;
-    }
+    private final ObjectArrayList<Cell> cells = new ObjectArrayList<>(4);
+    private final ByteReader reader = new ByteReader(NO_BYTES);
 
-    public static StoredRow createEmpty() {
-        return new StoredRow(new ArrayList<>());
-    }
+    /** The cells that this instance has created and may reuse. The first {@code usedCellCount} belong to the current row. */
+    private final List<Cell> cellPool = new ArrayList<>(4);
 
-    /** Decodes the cells of {@code encoded} that have not expired at {@code nowMicros}. Null is the empty row. */
+    private int usedCellCount;
+
+    /** A new instance after {@link #load}. */
     public static StoredRow decode(byte @Nullable [] encoded, long nowMicros) {
-        StoredRow row = createEmpty();
+        return new StoredRow().load(encoded, nowMicros);
+    }
+
+    /** Replaces the cells by those of {@code encoded} that have not expired at {@code nowMicros}. Null is the empty row. */
+    public StoredRow load(byte @Nullable [] encoded, long nowMicros) {
+        clear();
         if (encoded == null) {
-            return row;
+            return this;
         }
-        ByteReader reader = new ByteReader(encoded);
-        int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
-            throw invalid("A stored row has format version " + version + ", which this release cannot read");
+        if (encoded[0] != FORMAT_VERSION) {
+            throw invalid("A stored row has format version " + Byte.toUnsignedInt(encoded[0])
+                    + ", which this release cannot read");
         }
-        reader.skip(1);
-        long newestMicros = reader.readLong();
+        long newestMicros = reader.reset(encoded, HEADER_LENGTH - Long.BYTES).readLong();
         while (reader.getRemaining() > 0) {
             int header = reader.readVarint();
             long writeMicros = (header & HAS_AGE) == 0 ? newestMicros : newestMicros - reader.readVarlong();
             int ttlSeconds = (header & HAS_TTL) == 0 ? 0 : reader.readVarint();
             byte[] key = (header & HAS_KEY) == 0 ? null : reader.readBytes();
-            Cell cell = new Cell(
-                    (header >>> FLAG_BITS) + LOWEST_COLUMN_ID, key, reader.readBytes(), writeMicros, ttlSeconds);
+            Cell cell = allocateCell();
+            cell.setHeader((header >>> FLAG_BITS) + LOWEST_COLUMN_ID, key, writeMicros, ttlSeconds);
+            reader.readBytesInto(cell.getValue());
             if (cell.getExpiryMicros() > nowMicros) {
-                row.cells.add(cell);
+                cells.add(cell);
             }
         }
-        return row;
+        return this;
     }
 
-    /** Decodes a row from which a command has already removed the expired cells. */
-    public static StoredRow decodeAll(byte @Nullable [] encoded) {
-        return decode(encoded, Long.MIN_VALUE);
+    /** Replaces the cells by those of {@code other}, which stay valid until that is cleared. */
+    public StoredRow copyFrom(StoredRow other) {
+        clear();
+        for (int index = 0; index < other.cells.size(); index++) {
+            cells.add(other.cells.get(index));
+        }
+        return this;
+    }
+
+    /** Empties the row, and releases the arrays that its cells refer to. */
+    public void clear() {
+        for (int index = 0; index < usedCellCount; index++) {
+            cellPool.get(index).clear();
+        }
+        usedCellCount = 0;
+        cells.clear();
+        cells.trim(MAX_POOLED_CELLS);
+        reader.reset(NO_BYTES, 0);
+    }
+
+    /** A cell that the caller can add to this row. */
+    public Cell createCell(int columnId, byte @Nullable [] key, ByteView value, long writeMicros, int ttlSeconds) {
+        Cell cell = allocateCell();
+        cell.setHeader(columnId, key, writeMicros, ttlSeconds);
+        cell.getValue().set(value);
+        return cell;
     }
 
     /** Whether a cell of the table row {@code encoded} expires after {@code afterMicros} and by {@code byMicros}. */
@@ -96,59 +127,38 @@ public final class StoredRow {
     public byte[] encode() {
         long newestMicros = Long.MIN_VALUE;
         int rowFlags = 0;
-        int capacity = HEADER_LENGTH;
-        for (Cell cell : cells) {
-            newestMicros = Math.max(newestMicros, cell.writeMicros());
-            rowFlags |= cell.ttlSeconds() == 0 ? 0 : HAS_TTL;
-            capacity += cell.value().length + Long.BYTES;
+        for (int index = 0; index < cells.size(); index++) {
+            Cell cell = cells.get(index);
+            newestMicros = Math.max(newestMicros, cell.getWriteMicros());
+            rowFlags |= cell.getTtlSeconds() == 0 ? 0 : HAS_TTL;
         }
-        ByteWriter writer = new ByteWriter(capacity)
+        ByteWriter writer = ByteWriter.takeScratch()
                 .writeByte(FORMAT_VERSION)
                 .writeByte(rowFlags)
                 .writeLong(newestMicros);
-        for (Cell cell : cells) {
-            long ageMicros = newestMicros - cell.writeMicros();
-            byte[] key = cell.key();
-            int flags = (ageMicros == 0 ? 0 : HAS_AGE)
-                    | (cell.ttlSeconds() == 0 ? 0 : HAS_TTL)
-                    | (key == null ? 0 : HAS_KEY);
-            writer.writeVarint((cell.columnId() - LOWEST_COLUMN_ID) << FLAG_BITS | flags);
-            if (ageMicros != 0) {
-                writer.writeVarint(ageMicros);
-            }
-            if (cell.ttlSeconds() != 0) {
-                writer.writeVarint(cell.ttlSeconds());
-            }
-            if (key != null) {
-                writer.writeBytes(key);
-            }
-            writer.writeBytes(cell.value());
+        for (int index = 0; index < cells.size(); index++) {
+            writeCell(cells.get(index), newestMicros, writer);
         }
-        return writer.toArray();
-    }
-
-    public StoredRow copy() {
-        return new StoredRow(new ArrayList<>(cells));
+        return writer.releaseToArray();
     }
 
     /** Whether the row exists for CQL. */
     public boolean isLive() {
-        return !cells.isEmpty() && cells.getLast().columnId() != Cell.EXACT_CLUSTERING;
+        return !cells.isEmpty() && cells.getLast().getColumnId() != Cell.EXACT_CLUSTERING;
     }
 
     /** Removes the cells of {@code columnIds}, which is sorted, and returns this row. */
     public StoredRow removeColumns(int[] columnIds) {
         if (columnIds.length > 0) {
-            cells.removeIf(cell -> Arrays.binarySearch(columnIds, cell.columnId()) >= 0);
+            cells.removeIf(cell -> Arrays.binarySearch(columnIds, cell.getColumnId()) >= 0);
         }
         return this;
     }
 
-    /** A copy with only {@code columnIds}, which is sorted. */
-    public StoredRow project(int[] columnIds) {
-        StoredRow projection = copy();
-        projection.cells.removeIf(cell -> Arrays.binarySearch(columnIds, cell.columnId()) < 0);
-        return projection;
+    /** Removes the cells of all but {@code columnIds}, which is sorted, and returns this row. */
+    public StoredRow retainColumns(int[] columnIds) {
+        cells.removeIf(cell -> Arrays.binarySearch(columnIds, cell.getColumnId()) < 0);
+        return this;
     }
 
     /** A modifiable view of the cells of a column. */
@@ -158,13 +168,13 @@ public final class StoredRow {
 
     public @Nullable Cell findCell(int columnId) {
         int index = findFirstIndex(columnId);
-        return index < cells.size() && cells.get(index).columnId() == columnId ? cells.get(index) : null;
+        return index < cells.size() && cells.get(index).getColumnId() == columnId ? cells.get(index) : null;
     }
 
     /** Sets or, with null, removes the only cell of a single-cell column. */
     public void setCell(int columnId, @Nullable Cell cell) {
         int index = findFirstIndex(columnId);
-        if (index < cells.size() && cells.get(index).columnId() == columnId) {
+        if (index < cells.size() && cells.get(index).getColumnId() == columnId) {
             cells.remove(index);
         }
         if (cell != null) {
@@ -173,22 +183,25 @@ public final class StoredRow {
     }
 
     /** The serialized value of a column of {@code type}, or null. */
-    public byte @Nullable [] getValue(int columnId, DataType type) {
+    public @Nullable ByteView findValue(int columnId, DataType type) {
         Cell first = findCell(columnId);
         if (first == null) {
             return null;
         }
-        if (type instanceof NativeType || !type.isMultiCell()) {
-            return first.value();
-        }
+        return type instanceof NativeType || !type.isMultiCell()
+                ? first.getValue()
+                : ByteView.of(packCells(columnId, type));
+    }
+
+    private byte[] packCells(int columnId, DataType type) {
         if (type instanceof CollectionType collection) {
             List<byte[]> elements = new ArrayList<>();
             for (Cell cell : getCells(columnId)) {
-                if (cell.key() != null) {
-                    elements.add(cell.key());
+                if (cell.getKey() != null) {
+                    elements.add(cell.getKey());
                 }
                 if (!(type instanceof SetType)) {
-                    elements.add(cell.value());
+                    elements.add(cell.getValue().toArray());
                 }
             }
             return collection.pack(elements);
@@ -196,12 +209,41 @@ public final class StoredRow {
         List<byte @Nullable []> fields = new ArrayList<>(
                 Collections.<byte @Nullable []>nCopies(type.getSubtypes().size(), null));
         for (Cell cell : getCells(columnId)) {
-            int index = (int) Values.toLong(requireNonNull(cell.key()));
+            int index = (int) Values.toLong(requireNonNull(cell.getKey()));
             if (index < fields.size()) {
-                fields.set(index, cell.value());
+                fields.set(index, cell.getValue().toArray());
             }
         }
         return StructType.pack(fields);
+    }
+
+    private static void writeCell(Cell cell, long newestMicros, ByteWriter writer) {
+        long ageMicros = newestMicros - cell.getWriteMicros();
+        byte[] key = cell.getKey();
+        int flags = (ageMicros == 0 ? 0 : HAS_AGE)
+                | (cell.getTtlSeconds() == 0 ? 0 : HAS_TTL)
+                | (key == null ? 0 : HAS_KEY);
+        writer.writeVarint((cell.getColumnId() - LOWEST_COLUMN_ID) << FLAG_BITS | flags);
+        if (ageMicros != 0) {
+            writer.writeVarint(ageMicros);
+        }
+        if (cell.getTtlSeconds() != 0) {
+            writer.writeVarint(cell.getTtlSeconds());
+        }
+        if (key != null) {
+            writer.writeBytes(key);
+        }
+        writer.writeBytes(cell.getValue());
+    }
+
+    private Cell allocateCell() {
+        if (usedCellCount == MAX_POOLED_CELLS) {
+            return new Cell();
+        }
+        if (usedCellCount == cellPool.size()) {
+            cellPool.add(new Cell());
+        }
+        return cellPool.get(usedCellCount++);
     }
 
     private int findFirstIndex(int columnId) {
@@ -209,7 +251,7 @@ public final class StoredRow {
         int high = cells.size();
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (cells.get(middle).columnId() < columnId) {
+            if (cells.get(middle).getColumnId() < columnId) {
                 low = middle + 1;
             } else {
                 high = middle;

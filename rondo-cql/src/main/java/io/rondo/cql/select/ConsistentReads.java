@@ -25,21 +25,6 @@ import java.util.List;
 final class ConsistentReads {
     private ConsistentReads() {}
 
-    /** Reads table rows of any tokens at one instant. The result may lack the pages of the last spans. */
-    static void readSnapshot(Database database, List<Span> spans, Callback<ReadResult> callback) {
-        if (!isSingleToken(spans)) {
-            readByCommand(database, spans, callback);
-            return;
-        }
-        database.read(spans, Callbacks.then(callback, result -> {
-            if (hasUnsettledRow(result)) {
-                readByCommand(database, spans, callback);
-            } else {
-                callback.onSuccess(result);
-            }
-        }));
-    }
-
     /** Reads a span of one range. Each row of {@code tableId} is read linearizably, but not all at one instant. */
     static void scan(Database database, Span span, int tableId, Callback<ReadResult> callback) {
         database.read(List.of(span), Callbacks.then(callback, result -> {
@@ -58,7 +43,8 @@ final class ConsistentReads {
         }));
     }
 
-    private static void readByCommand(Database database, List<Span> spans, Callback<ReadResult> callback) {
+    /** Reads table rows of any tokens at one instant. The result may lack the pages of the last spans. */
+    static void readByCommand(Database database, List<Span> spans, Callback<ReadResult> callback) {
         List<Span> limited = spans.stream()
                 .map(span -> PartitionSpans.limit(
                         span, span.isReversed(), span.rowLimit(), Math.min(span.byteLimit(), Limits.MAX_REQUEST_BYTES)))
@@ -77,10 +63,12 @@ final class ConsistentReads {
         return true;
     }
 
-    private static boolean hasUnsettledRow(ReadResult result) {
-        for (Page page : result.pages()) {
-            for (Row row : page.rows()) {
-                if (isUnsettled(row, result)) {
+    /** Whether the read of table rows that gave {@code result} must be repeated by {@link #readByCommand}. */
+    static boolean hasUnsettledRow(ReadResult result) {
+        for (int pageIndex = 0; pageIndex < result.pages().size(); pageIndex++) {
+            List<Row> rows = result.pages().get(pageIndex).rows();
+            for (int index = 0; index < rows.size(); index++) {
+                if (isUnsettled(rows.get(index), result)) {
                     return true;
                 }
             }

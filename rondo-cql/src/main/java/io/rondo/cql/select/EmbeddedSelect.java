@@ -49,8 +49,9 @@ public final class EmbeddedSelect {
      * values are refused now, before the transaction runs.
      */
     public Function<ReadResult, Result> bindFormatter(Bindings bindings) {
-        ResultBuilder builder = new ResultBuilder(query, bindings, Integer.MAX_VALUE, null);
+        BoundQuery bound = BoundQuery.bind(query, bindings, Integer.MAX_VALUE, null);
         return result -> {
+            ResultBuilder builder = ResultBuilder.take(bound);
             boolean isExhausted = result.pages().stream()
                     .flatMap(page -> page.rows().stream())
                     .allMatch(row -> builder.add(row, result));

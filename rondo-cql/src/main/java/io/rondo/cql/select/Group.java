@@ -15,17 +15,17 @@ final class Group {
     private final List<Aggregate.Accumulator> accumulators;
     private final RowView firstRow;
     private final int ordinalInPartition;
-    private RowView lastRow;
+    private byte @Nullable [] lastKey;
 
     Group(List<Aggregate> aggregates, RowView firstRow, int ordinalInPartition) {
         this.accumulators = aggregates.stream().map(Aggregate.Accumulator::new).toList();
-        this.firstRow = firstRow;
-        this.lastRow = firstRow;
+        this.firstRow = firstRow.copy();
         this.ordinalInPartition = ordinalInPartition;
     }
 
-    RowView getLastRow() {
-        return lastRow;
+    /** Null while the group has no rows. */
+    byte @Nullable [] getLastKey() {
+        return lastKey;
     }
 
     int getOrdinalInPartition() {
@@ -35,7 +35,7 @@ final class Group {
     boolean includes(RowView row, List<Column> groupKey) {
         for (Column column : groupKey) {
             if (!Comparison.test(
-                    column.type(), firstRow.getValue(column), Relation.Operator.EQUAL, row.getValue(column))) {
+                    column.type(), firstRow.findValue(column), Relation.Operator.EQUAL, row.findValue(column))) {
                 return false;
             }
         }
@@ -43,7 +43,7 @@ final class Group {
     }
 
     void add(RowView row, Bindings bindings, long timeMicros) {
-        lastRow = row;
+        lastKey = row.getKey();
         bindings.setRow(row, timeMicros);
         accumulators.forEach(accumulator -> accumulator.add(bindings));
     }

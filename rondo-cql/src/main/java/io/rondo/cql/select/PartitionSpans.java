@@ -20,9 +20,10 @@ final class PartitionSpans {
         List<Slice> slices = query.where().getClustering().bindSlices(bindings);
         Limits.check(
                 "number of rows that IN selects", (long) partitions.size() * slices.size(), Limits.MAX_REQUEST_ROWS);
-        List<Span> spans = new ArrayList<>(partitions.size() * (slices.size() + 1));
+        List<Span> spans = new ArrayList<>(partitions.size() * (slices.size() + (query.readsStaticRow() ? 1 : 0)));
         boolean isBeforeState = state != null;
-        for (Partition partition : partitions) {
+        for (int partitionIndex = 0; partitionIndex < partitions.size(); partitionIndex++) {
+            Partition partition = partitions.get(partitionIndex);
             Slice remaining = null;
             if (state != null && isBeforeState) {
                 if (!partition.contains(state.lastKey())) {
@@ -37,7 +38,8 @@ final class PartitionSpans {
             if (query.readsStaticRow()) {
                 spans.add(partition.getSpan(Slice.STATIC_ROW));
             }
-            for (Slice slice : query.isReversed() ? slices.reversed() : slices) {
+            for (int index = 0; index < slices.size(); index++) {
+                Slice slice = slices.get(query.isReversed() ? slices.size() - 1 - index : index);
                 Slice unread = remaining == null ? slice : slice.intersect(remaining);
                 if (unread != null) {
                     spans.add(partition.getSpan(unread));

@@ -2,13 +2,11 @@ package io.rondo.cql.select;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.plan.Execution;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.Expression;
-import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.NativeType;
@@ -90,19 +88,6 @@ public record Query(
 
     boolean mergesPartitions() {
         return !mergeKey.isEmpty();
-    }
-
-    /** The value of {@link #limit} or {@link #perPartitionLimit}. */
-    static int bindLimit(@Nullable Term limit, Bindings bindings) {
-        byte[] value = limit == null ? Execution.UNSET : limit.evaluateOrUnset(bindings);
-        if (Term.isUnset(value)) {
-            return Integer.MAX_VALUE;
-        }
-        int rowCount = (int) Values.toLong(Term.checkPresent(value, "LIMIT"));
-        if (rowCount <= 0) {
-            throw invalid("LIMIT must be strictly positive");
-        }
-        return rowCount;
     }
 
     private static @Nullable Term compileLimit(TermCompiler compiler, @Nullable Expression limit, String name) {

@@ -2,22 +2,19 @@ package io.rondo.cql.select;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.bytes.ThreadCache;
 import io.rondo.cql.plan.Result;
-import io.rondo.cql.row.Limits;
-import io.rondo.cql.row.Partition;
+import io.rondo.cql.plan.ResultRows;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.row.Slice;
-import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.term.Bindings;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
-import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,21 +23,20 @@ final class ResultBuilder {
     /** A page ends after the row with which it reaches this size. */
     private static final int PAGE_BYTES = 4 << 20;
 
-    private static final StoredRow EMPTY_ROW = StoredRow.createEmpty();
+    private static final ThreadCache<ResultBuilder> CACHE = new ThreadCache<>(ResultBuilder::new);
 
-    private final Query query;
-    private final Bindings bindings;
-    private final Predicate<RowView> filter;
-    private final int limit;
-    private final int perPartitionLimit;
-    private final int pageSize;
-    private final List<byte[] @Nullable []> rows = new ArrayList<>();
+    private final ResultRows rows = new ResultRows();
+    private final RowView view = new RowView();
 
     /** The ordered encoding of the merge key of each row, if the query merges partitions. */
     private final List<byte[]> sortKeys = new ArrayList<>();
 
-    private int returnedCount;
-    private long byteCount;
+    @SuppressWarnings("NullAway.Init") // Set by take.
+    private BoundQuery bound;
+
+    @SuppressWarnings("NullAway.Init")
+    private Query query;
+
     private long timeMicros;
     private @Nullable Group group;
 
@@ -48,46 +44,42 @@ final class ResultBuilder {
     private byte @Nullable [] lastKey;
 
     private int lastPartitionCount;
-
-    private @Nullable Partition partition;
-    private StoredRow staticRow = EMPTY_ROW;
     private boolean partitionHasRows;
     private int partitionCount;
 
-    ResultBuilder(Query query, Bindings bindings, int pageSize, @Nullable PagingState state) {
-        this.query = query;
-        this.bindings = bindings;
-        this.pageSize = query.mergesPartitions() ? Integer.MAX_VALUE : pageSize;
-        filter = query.where().bindFilter(bindings);
-        limit = Query.bindLimit(query.limit(), bindings);
-        perPartitionLimit = Query.bindLimit(query.perPartitionLimit(), bindings);
-        if (state != null) {
-            returnedCount = state.returnedCount();
-            partition = state.getPartition();
-            partitionHasRows = true;
-            partitionCount = state.partitionReturnedCount();
-        }
+    private ResultBuilder() {}
+
+    /** An empty page of {@code bound}. */
+    static ResultBuilder take(BoundQuery bound) {
+        ResultBuilder builder = CACHE.take();
+        builder.start(bound);
+        return builder;
     }
 
-    /** How many more live rows of one partition can be of use; {@link Span#UNLIMITED} if that is unknown. */
+    /** Makes this builder available to {@link #take}, which invalidates its result. */
+    void release() {
+        rows.clear();
+        sortKeys.clear();
+        view.reset(query.layout());
+        group = null;
+        lastKey = null;
+        CACHE.release(this);
+    }
+
     int getRowDemand() {
-        if (query.groupKey() != null || query.where().findFilteredColumn() != null) {
-            return Span.UNLIMITED;
-        }
-        int remaining = query.mergesPartitions() ? limit : Math.min(limit - returnedCount, pageSize - rows.size());
-        return Math.max(1, query.where().namesPartitions() ? Math.min(remaining, perPartitionLimit) : remaining);
+        return bound.getRowDemand(rows.getRowCount());
     }
 
     boolean isFull() {
-        return (returnedCount >= limit && !query.mergesPartitions())
-                || (pageSize != Integer.MAX_VALUE && (rows.size() >= pageSize || byteCount >= PAGE_BYTES));
+        return (getReturnedCount() >= bound.limit() && !query.mergesPartitions())
+                || (bound.isPaged() && (rows.getRowCount() >= bound.pageSize() || rows.getByteCount() >= PAGE_BYTES));
     }
 
     /** Whether no further row of the partition of {@code key} can enter the result. */
     boolean isPartitionComplete(byte[] key) {
-        boolean isAtLimit =
-                partitionCount >= perPartitionLimit || (query.mergesPartitions() && partitionCount >= limit);
-        return isAtLimit && partition != null && partition.contains(key) && (group == null || query.isDistinct());
+        boolean isAtLimit = partitionCount >= bound.perPartitionLimit()
+                || (query.mergesPartitions() && partitionCount >= bound.limit());
+        return isAtLimit && view.isInPartitionOf(key) && (group == null || query.isDistinct());
     }
 
     /** Adds a row of the table from {@code source}, or returns false if the page is full. */
@@ -95,26 +87,20 @@ final class ResultBuilder {
         if (isFull()) {
             return false;
         }
-        byte[] key = stored.key();
         timeMicros = source.observedMicros();
-        if (partition == null || !partition.contains(key)) {
+        if (!view.isInPartitionOf(stored.key())) {
             finishPartition();
             if (isFull()) {
                 return false;
             }
-            partition = Partition.ofKey(key);
         }
-        Partition current = partition;
-        StoredRow row = StoredRow.decode(stored.value(), source.committedMicros())
-                .removeColumns(query.layout().droppedColumnIds());
-        if (current.isStaticRow(key)) {
-            staticRow = row;
-        } else if (row.isLive()) {
+        view.load(stored.key(), stored.value(), source.committedMicros());
+        if (view.isClusteredRowLive()) {
             partitionHasRows = true;
-            addView(new RowView(query.layout(), current, staticRow, key, row));
+            addView();
         }
-        if (query.groupKey() == null && !current.isStaticRow(key) && !hasStaticOnlyRow()) {
-            lastKey = key;
+        if (query.groupKey() == null && view.hasClusteredRow() && !hasStaticOnlyRow()) {
+            lastKey = stored.key();
             lastPartitionCount = partitionCount;
         }
         return true;
@@ -127,7 +113,7 @@ final class ResultBuilder {
             hasMore = group != null || hasStaticOnlyRow();
         } else if (isExhausted) {
             finishPartition();
-            hasMore = isFull() && group != null;
+            hasMore = group != null && isFull();
             if (!hasMore) {
                 finishLastGroup();
             }
@@ -135,15 +121,15 @@ final class ResultBuilder {
         if (query.mergesPartitions()) {
             return new Result.Rows(query.selection().columns(), getSortedRows(), null);
         }
-        byte[] state = hasMore && returnedCount < limit && lastKey != null
-                ? new PagingState(lastKey, returnedCount, lastPartitionCount).encode()
+        byte[] state = hasMore && getReturnedCount() < bound.limit() && lastKey != null
+                ? new PagingState(lastKey, getReturnedCount(), lastPartitionCount).encode()
                 : null;
         return new Result.Rows(query.selection().columns(), rows, state);
     }
 
     /** Ends the page after the rows so far, because a snapshot holds at most {@code maxBytes}. Throws if no page can end here. */
     Result.Rows buildShortPage(int maxBytes) {
-        if (!isFull() && (pageSize == Integer.MAX_VALUE || lastKey == null)) {
+        if (!isFull() && (!bound.isPaged() || lastKey == null)) {
             throw invalid(("The result needs more stored rows than the limit of %d bytes for one snapshot; "
                             + "select fewer rows, or read pages of them without an aggregate")
                     .formatted(maxBytes));
@@ -151,30 +137,41 @@ final class ResultBuilder {
         return build(false);
     }
 
-    /** Whether the query has aggregates and no GROUP BY. */
-    private boolean isSingleAggregate() {
-        List<Column> groupKey = query.groupKey();
-        return groupKey != null && groupKey.isEmpty();
+    private void start(BoundQuery newQuery) {
+        bound = newQuery;
+        query = newQuery.query();
+        view.reset(query.layout());
+        PagingState state = newQuery.state();
+        partitionHasRows = state != null;
+        partitionCount = state == null ? 0 : state.partitionReturnedCount();
+        if (state != null) {
+            view.load(state.lastKey(), null, 0);
+        }
+    }
+
+    private int getReturnedCount() {
+        return bound.getPreviousRowCount() + rows.getRowCount();
     }
 
     private boolean hasStaticOnlyRow() {
-        return !partitionHasRows && staticRow.isLive() && query.returnsStaticOnlyRows();
+        return !partitionHasRows && view.isStaticRowLive() && query.returnsStaticOnlyRows();
     }
 
     private void finishPartition() {
-        if (partition != null && hasStaticOnlyRow()) {
-            addView(new RowView(query.layout(), partition, staticRow, null, EMPTY_ROW));
+        if (hasStaticOnlyRow()) {
+            view.removeClusteredRow();
+            addView();
         }
-        partition = null;
-        staticRow = EMPTY_ROW;
+        view.reset(query.layout());
         partitionHasRows = false;
         partitionCount = 0;
     }
 
-    private void addView(RowView view) {
-        if (!filter.test(view)) {
+    private void addView() {
+        if (!bound.filter().test(view)) {
             return;
         }
+        Bindings bindings = bound.bindings();
         List<Column> groupKey = query.groupKey();
         if (group != null && groupKey != null && group.includes(view, groupKey)) {
             if (!query.isDistinct() || partitionCount++ == 0) {
@@ -182,12 +179,12 @@ final class ResultBuilder {
             }
             return;
         }
-        if (partitionCount >= perPartitionLimit) {
+        if (partitionCount >= bound.perPartitionLimit()) {
             return;
         }
         if (groupKey == null) {
             bindings.setRow(view, timeMicros);
-            emit(view, ++partitionCount);
+            appendRow(view.getKey(), ++partitionCount);
             return;
         }
         finishGroup();
@@ -196,34 +193,29 @@ final class ResultBuilder {
     }
 
     private void finishLastGroup() {
-        if (group == null && isSingleAggregate()) {
+        List<Column> groupKey = query.groupKey();
+        if (group == null && groupKey != null && groupKey.isEmpty()) {
             // An aggregate without GROUP BY yields a row even for no input.
-            group = new Group(query.selection().aggregates(), RowView.createAbsent(query.layout()), 1);
+            group = new Group(query.selection().aggregates(), view, 1);
         }
         finishGroup();
     }
 
     private void finishGroup() {
         if (group != null) {
-            group.bindResults(bindings, timeMicros);
-            emit(group.getLastRow(), group.getOrdinalInPartition());
+            group.bindResults(bound.bindings(), timeMicros);
+            appendRow(group.getLastKey(), group.getOrdinalInPartition());
             group = null;
         }
     }
 
-    /** Appends the result row of the current bindings, which covers the table up to {@code coveredRow}. */
-    private void emit(RowView coveredRow, int ordinalInPartition) {
-        byte[] @Nullable [] values = query.selection().evaluate(bindings);
-        for (byte[] value : values) {
-            byteCount += Integer.BYTES + (value == null ? 0 : value.length);
-        }
-        Limits.check("size in bytes of a result without paging", byteCount, Limits.MAX_RESULT_BYTES);
-        rows.add(values);
-        returnedCount++;
-        lastKey = isSingleAggregate() ? null : coveredRow.getKey();
+    /** Appends the result row of the current bindings, which covers the table up to {@code coveredKey}. */
+    private void appendRow(byte @Nullable [] coveredKey, int ordinalInPartition) {
+        query.selection().appendRow(bound.bindings(), rows);
+        lastKey = coveredKey;
         lastPartitionCount = ordinalInPartition;
         if (query.mergesPartitions()) {
-            sortKeys.add(getSortKey(bindings.getRow()));
+            sortKeys.add(getSortKey(bound.bindings().getRow()));
         }
     }
 
@@ -236,14 +228,16 @@ final class ResultBuilder {
         return sortKey;
     }
 
-    private List<byte[] @Nullable []> getSortedRows() {
+    private ResultRows getSortedRows() {
         Comparator<byte[]> order = query.isReversed() ? Keys.ORDER.reversed() : Keys.ORDER;
-        List<byte[] @Nullable []> sorted = new ArrayList<>();
-        IntStream.range(0, rows.size())
+        List<byte[] @Nullable []> unsorted =
+                rows.decode(query.selection().columns().size());
+        ResultRows sorted = new ResultRows();
+        IntStream.range(0, unsorted.size())
                 .boxed()
                 .sorted(Comparator.comparing(sortKeys::get, order))
-                .limit(limit)
-                .forEachOrdered(index -> sorted.add(rows.get(index)));
+                .limit(bound.limit())
+                .forEachOrdered(index -> sorted.addRow(unsorted.get(index)));
         return sorted;
     }
 }

@@ -5,7 +5,6 @@ import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.term.Bindings;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** A planned SELECT. */
 public final class SelectPlan implements Plan {
@@ -39,19 +38,13 @@ public final class SelectPlan implements Plan {
         PagingState state = encodedState == null
                 ? null
                 : PagingState.decode(encodedState, query.layout().table().id());
-        Supplier<ResultBuilder> builderFactory =
-                () -> new ResultBuilder(query, bindings, execution.getPageSize(), state);
+        BoundQuery bound = BoundQuery.bind(query, bindings, execution.getPageSize(), state);
         if (query.where().namesPartitions()) {
-            new SnapshotReader(
-                            execution,
-                            PartitionSpans.bindSpans(query, bindings, state),
-                            query.isReversed(),
-                            builderFactory)
-                    .start();
+            new SnapshotReader(execution, bound, PartitionSpans.bindSpans(query, bindings, state)).start();
         } else {
             ScanSource source =
                     new ScanSource(query, query.where().bindTokenRange(bindings), execution.getRanges(), state);
-            new ScanReader(execution, source, builderFactory.get()).start();
+            new ScanReader(execution, source, ResultBuilder.take(bound)).start();
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.cql.select;
 
 import io.rondo.cql.plan.ColumnSpec;
+import io.rondo.cql.plan.ResultRows;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
@@ -41,8 +42,15 @@ record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> agg
         return select.isJson() ? selection.toJson(layout) : selection;
     }
 
-    /** Computes the result row for the current row of {@code bindings}. */
-    byte[] @Nullable [] evaluate(Bindings bindings) {
+    /** Appends the result row for the current row of {@code bindings}. */
+    void appendRow(Bindings bindings, ResultRows rows) {
+        for (int index = 0; index < terms.size(); index++) {
+            rows.addValue(terms.get(index).evaluateToView(bindings));
+        }
+        rows.finishRow();
+    }
+
+    private byte[] @Nullable [] evaluate(Bindings bindings) {
         byte[] @Nullable [] values = new byte[terms.size()][];
         long byteCount = 0;
         for (int index = 0; index < values.length; index++) {

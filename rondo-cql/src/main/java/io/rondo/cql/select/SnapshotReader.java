@@ -13,7 +13,6 @@ import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +31,7 @@ final class SnapshotReader implements Callback<ReadResult> {
             Math.clamp(Runtime.getRuntime().maxMemory() / 16, Limits.MAX_REQUEST_BYTES, 128 << 20);
 
     private final Execution execution;
-    private final Supplier<ResultBuilder> builderFactory;
-    private final boolean isReversed;
+    private final BoundQuery query;
 
     /** Without limits, in result order. */
     private final List<Span> spans;
@@ -41,20 +39,17 @@ final class SnapshotReader implements Callback<ReadResult> {
     /** A prefix of {@link #spans}, with the limits of the current fetch. */
     private List<Span> fetchedSpans = List.of();
 
-    private ResultBuilder builder;
     private int fetchCount;
 
-    SnapshotReader(Execution execution, List<Span> spans, boolean isReversed, Supplier<ResultBuilder> builderFactory) {
+    SnapshotReader(Execution execution, BoundQuery query, List<Span> spans) {
         this.execution = execution;
+        this.query = query;
         this.spans = spans;
-        this.isReversed = isReversed;
-        this.builderFactory = builderFactory;
-        builder = builderFactory.get();
     }
 
     void start() {
         if (spans.isEmpty()) {
-            execution.complete(builder.build(true));
+            onSuccess(new ReadResult(List.of(), 0, 0));
         } else {
             fetch(List.of());
         }
@@ -62,19 +57,24 @@ final class SnapshotReader implements Callback<ReadResult> {
 
     @Override
     public void onSuccess(ReadResult result) {
+        if (ConsistentReads.hasUnsettledRow(result)) {
+            ConsistentReads.readByCommand(execution.getDatabase(), fetchedSpans, this);
+            return;
+        }
+        ResultBuilder builder = ResultBuilder.take(query);
         Result page;
         try {
-            page = tryBuildPage(result);
+            page = tryBuildPage(result, builder);
         } catch (CqlException e) {
             execution.fail(e);
             return;
         }
         if (page != null) {
             execution.complete(page);
+            builder.release();
         } else if (fetchCount == MAX_FETCH_COUNT) {
             onFailure(Failure.TIMEOUT);
         } else {
-            builder = builderFactory.get();
             fetch(result.pages());
         }
     }
@@ -86,20 +86,29 @@ final class SnapshotReader implements Callback<ReadResult> {
 
     private void fetch(List<Page> previousPages) {
         fetchCount++;
-        fetchedSpans = limitSpans(previousPages);
-        InputSizeCheck.run(
-                execution,
-                fetchedSpans,
-                () -> ConsistentReads.readSnapshot(execution.getDatabase(), fetchedSpans, this));
+        fetchedSpans = query.query().where().getClustering().namesRows() ? spans : limitSpans(previousPages);
+        if (InputSizeCheck.isNeeded(fetchedSpans)) {
+            InputSizeCheck.run(execution, fetchedSpans, this::readSpans);
+        } else {
+            readSpans();
+        }
+    }
+
+    private void readSpans() {
+        if (ConsistentReads.isSingleToken(fetchedSpans)) {
+            execution.getDatabase().read(fetchedSpans, this);
+        } else {
+            ConsistentReads.readByCommand(execution.getDatabase(), fetchedSpans, this);
+        }
     }
 
     /** Returns null if the page needs rows that a fetch with higher limits can supply. */
-    private @Nullable Result tryBuildPage(ReadResult result) {
+    private @Nullable Result tryBuildPage(ReadResult result, ResultBuilder builder) {
         long byteCount = 0;
         for (int index = 0; index < result.pages().size(); index++) {
             Page page = result.pages().get(index);
-            for (Row row : page.rows()) {
-                if (!builder.add(row, result)) {
+            for (int rowIndex = 0; rowIndex < page.rows().size(); rowIndex++) {
+                if (!builder.add(page.rows().get(rowIndex), result)) {
                     return builder.build(false);
                 }
             }
@@ -110,16 +119,16 @@ final class SnapshotReader implements Callback<ReadResult> {
                 // A read that ran as a command has the lower limit of those.
                 return page.rows().size() < span.rowLimit() && pageBytes < span.byteLimit()
                         ? builder.buildShortPage(Limits.MAX_REQUEST_BYTES)
-                        : tryEndPage(byteCount);
+                        : tryEndPage(builder, byteCount);
             }
         }
         if (result.pages().size() < fetchedSpans.size()) {
             return builder.buildShortPage(Limits.MAX_REQUEST_BYTES);
         }
-        return fetchedSpans.size() < spans.size() ? tryEndPage(byteCount) : builder.build(true);
+        return fetchedSpans.size() < spans.size() ? tryEndPage(builder, byteCount) : builder.build(true);
     }
 
-    private @Nullable Result tryEndPage(long consumedBytes) {
+    private @Nullable Result tryEndPage(ResultBuilder builder, long consumedBytes) {
         return builder.isFull() || consumedBytes >= getMaxBytes() ? builder.buildShortPage(getMaxBytes()) : null;
     }
 
@@ -135,7 +144,7 @@ final class SnapshotReader implements Callback<ReadResult> {
         }
         long shareBytes = FIRST_FETCH_BYTES / incompleteCount;
         int maxBytes = getMaxBytes();
-        int rowDemand = builder.getRowDemand();
+        int rowDemand = query.getRowDemand(0);
         List<Span> limited = new ArrayList<>(spans.size());
         long totalBytes = 0;
         for (int index = 0; index < spans.size() && totalBytes < 2L * maxBytes; index++) {
@@ -153,7 +162,7 @@ final class SnapshotReader implements Callback<ReadResult> {
             totalBytes += byteLimit;
             limited.add(PartitionSpans.limit(
                     spans.get(index),
-                    isReversed,
+                    query.query().isReversed(),
                     Math.clamp(rowLimit, 1, Span.UNLIMITED),
                     Math.clamp(byteLimit, MIN_SPAN_BYTES, maxBytes)));
         }

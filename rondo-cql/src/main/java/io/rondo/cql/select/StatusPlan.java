@@ -11,6 +11,7 @@ import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.row.Partition;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.DataStatement;
@@ -25,7 +26,6 @@ import io.rondo.cql.type.Values;
 import io.rondo.cql.where.TokenRange;
 import io.rondo.cql.where.WhereClause;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -112,7 +112,7 @@ public final class StatusPlan implements Plan {
                             idColumns.get(index)
                                     ? id.token() + ":" + id.requestId()
                                     : result.status().name()));
-            return new Result.Rows(columns, Collections.singletonList(values), null);
+            return Result.Rows.ofRow(columns, values);
         });
         GuardedSubmission.submit(execution, id.requestId(), guard -> new StatusCommand(id.token(), guard), callback);
     }
@@ -160,8 +160,8 @@ public final class StatusPlan implements Plan {
                 List.of(),
                 Selection.compile(compiler, select).columns(),
                 idColumns,
-                bindings -> parseTransactionId(
-                        Values.toText(where.bindPartitions(bindings).getFirst().getKeyValue(0, 1))));
+                bindings -> parseTransactionId(Values.toText(Partition.getKeyValue(
+                        where.bindPartitions(bindings).getFirst().prefix(), 0, 1))));
     }
 
     private static TransactionId parseTransactionId(String id) {

@@ -142,15 +142,15 @@ final class FunctionCalls {
         boolean isTtl = name.equals("ttl");
         return new Term(isTtl ? NativeType.INT : NativeType.BIGINT, bindings -> {
             Cell cell = bindings.getRow().getCells(column).stream()
-                    .max(Comparator.comparingLong(Cell::writeMicros))
+                    .max(Comparator.comparingLong(Cell::getWriteMicros))
                     .orElse(null);
-            if (cell == null || (isTtl && cell.ttlSeconds() == 0)) {
+            if (cell == null || (isTtl && cell.getTtlSeconds() == 0)) {
                 return null;
             }
             long remainingSeconds = Math.ceilDiv(cell.getExpiryMicros() - bindings.getRowTimeMicros(), 1_000_000);
             return isTtl
-                    ? Values.ofInt(Math.clamp(remainingSeconds, 1, cell.ttlSeconds()))
-                    : Values.ofLong(cell.writeMicros());
+                    ? Values.ofInt(Math.clamp(remainingSeconds, 1, cell.getTtlSeconds()))
+                    : Values.ofLong(cell.getWriteMicros());
         });
     }
 

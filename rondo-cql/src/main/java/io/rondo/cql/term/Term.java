@@ -2,6 +2,7 @@ package io.rondo.cql.term;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.type.DataType;
@@ -23,6 +24,13 @@ public record Term(DataType type, int markerIndex, Evaluator evaluator) {
         byte @Nullable [] evaluate(Bindings bindings);
     }
 
+    private record ColumnEvaluator(Column column) implements Evaluator {
+        @Override
+        public byte @Nullable [] evaluate(Bindings bindings) {
+            return bindings.getRow().getValue(column);
+        }
+    }
+
     public Term(DataType type, Evaluator evaluator) {
         this(type, NO_MARKER, evaluator);
     }
@@ -32,7 +40,7 @@ public record Term(DataType type, int markerIndex, Evaluator evaluator) {
     }
 
     public static Term ofColumn(Column column) {
-        return new Term(column.type(), bindings -> bindings.getRow().getValue(column));
+        return new Term(column.type(), new ColumnEvaluator(column));
     }
 
     public static Term ofComputedValue(DataType type, int index) {
@@ -62,6 +70,13 @@ public record Term(DataType type, int markerIndex, Evaluator evaluator) {
             throw invalid("Invalid unset value of type " + type + " in an expression");
         }
         return value;
+    }
+
+    /** As {@link #evaluate}, but a plain column is a view of its stored row. */
+    public @Nullable ByteView evaluateToView(Bindings bindings) {
+        return evaluator instanceof ColumnEvaluator(Column column)
+                ? bindings.getRow().findValue(column)
+                : ByteView.ofNullable(evaluate(bindings));
     }
 
     public byte[] evaluateNonNull(Bindings bindings, String subject) {

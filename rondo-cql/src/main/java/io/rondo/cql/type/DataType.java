@@ -1,7 +1,7 @@
 package io.rondo.cql.type;
 
 import com.datastax.oss.protocol.internal.response.result.RawType;
-import java.util.Arrays;
+import io.rondo.cql.bytes.ByteView;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -39,8 +39,10 @@ public sealed interface DataType permits NativeType, CollectionType, StructType 
 
     /** Compares two valid values in clustering order. */
     default int compare(byte[] first, byte[] second) {
-        return Arrays.equals(first, second)
-                ? 0
-                : Arrays.compareUnsigned(OrderedEncoding.encode(this, first), OrderedEncoding.encode(this, second));
+        return compare(ByteView.of(first), ByteView.of(second));
+    }
+
+    default int compare(ByteView first, ByteView second) {
+        return OrderedEncoding.compare(this, first, second);
     }
 }

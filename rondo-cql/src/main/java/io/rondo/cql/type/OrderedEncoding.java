@@ -3,10 +3,12 @@ package io.rondo.cql.type;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.bytes.ByteReader;
+import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.bytes.ByteWriter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,17 @@ public final class OrderedEncoding {
         ByteWriter writer = new ByteWriter(value.length + 2);
         writeAscending(type, value, writer);
         return writer.toArray();
+    }
+
+    /** Compares the encodings of two values. Integers and strings need not be encoded for that. */
+    static int compare(DataType type, ByteView first, ByteView second) {
+        int byteOrder = first.compareUnsigned(second);
+        if (byteOrder == 0 || type == NativeType.TEXT || type == NativeType.ASCII || type == NativeType.BLOB) {
+            return byteOrder;
+        }
+        return type instanceof NativeType scalar && scalar.isInteger() && scalar.getFixedLength() > 0
+                ? Long.compare(first.toLong(), second.toLong())
+                : Arrays.compareUnsigned(encode(type, first.toArray()), encode(type, second.toArray()));
     }
 
     public static void write(DataType type, byte[] value, boolean isDescending, ByteWriter writer) {

@@ -19,7 +19,8 @@ import java.util.List;
  */
 public record ClusteringRestrictions(
         List<Restriction> enumerations, List<Restriction> bounds, int prefixLength, int columnCount) {
-    private static final List<byte[]> EMPTY_PREFIX = List.of(Slice.ALL_ROWS.start());
+    /** The empty clustering prefix, which is the only row if the table has no clustering columns. */
+    private static final List<Slice> EMPTY_PREFIX = List.of(new Slice(Slice.ALL_ROWS.start(), null));
 
     /** Takes from {@code restrictions} those that select slices. */
     static ClusteringRestrictions extract(List<Column> clusteringKey, List<Restriction> restrictions) {
@@ -56,27 +57,15 @@ public record ClusteringRestrictions(
 
     /** The selected slices: disjoint, not empty, and in key order. */
     public List<Slice> bindSlices(Bindings bindings) {
-        List<byte[]> prefixes = EMPTY_PREFIX;
-        for (Restriction restriction : enumerations) {
-            List<byte[]> operands = restriction.evaluate(bindings);
-            Limits.check(
-                    "number of rows that IN selects",
-                    (long) prefixes.size() * operands.size(),
-                    Limits.MAX_REQUEST_ROWS);
-            List<byte[]> extended = new ArrayList<>(prefixes.size() * operands.size());
-            for (byte[] prefix : prefixes) {
-                for (byte[] operand : operands) {
-                    extended.add(append(prefix, restriction, operand));
-                }
-            }
-            prefixes = extended;
+        List<Slice> slices = EMPTY_PREFIX;
+        for (int index = 0; index < enumerations.size(); index++) {
+            slices = extendPrefixes(slices, enumerations.get(index), bindings);
         }
-        List<Slice> slices = new ArrayList<>(prefixes.size());
-        for (byte[] prefix : prefixes) {
-            if (namesRows()) {
-                slices.add(new Slice(prefix, null));
-            } else {
-                slices.addAll(bindBounds(prefix, bindings));
+        if (!namesRows()) {
+            List<Slice> prefixes = slices;
+            slices = new ArrayList<>(prefixes.size());
+            for (int index = 0; index < prefixes.size(); index++) {
+                slices.addAll(bindBounds(prefixes.get(index).start(), bindings));
             }
         }
         if (slices.size() > 1) {
@@ -87,7 +76,8 @@ public record ClusteringRestrictions(
 
     /** The value of {@link Cell#EXACT_CLUSTERING} for {@code row}, which is one of {@link #bindSlices}. */
     public byte[] bindExactValues(Bindings bindings, Slice row, List<Column> clusteringKey) {
-        List<byte[]> values = Slice.readClustering(clusteringKey, row.start(), 0);
+        List<byte[]> values = new ArrayList<>();
+        Slice.readClustering(clusteringKey, row.start(), 0, values);
         for (Restriction restriction : enumerations) {
             for (byte[] operand : restriction.evaluate(bindings)) {
                 List<byte[]> parts = restriction.split(operand);
@@ -104,6 +94,20 @@ public record ClusteringRestrictions(
                 .toArray();
     }
 
+    private static List<Slice> extendPrefixes(List<Slice> prefixes, Restriction restriction, Bindings bindings) {
+        List<byte[]> operands = restriction.evaluate(bindings);
+        Limits.check(
+                "number of rows that IN selects", (long) prefixes.size() * operands.size(), Limits.MAX_REQUEST_ROWS);
+        List<Slice> extended = new ArrayList<>(prefixes.size() * operands.size());
+        for (int prefixIndex = 0; prefixIndex < prefixes.size(); prefixIndex++) {
+            for (int index = 0; index < operands.size(); index++) {
+                extended.add(
+                        new Slice(append(prefixes.get(prefixIndex).start(), restriction, operands.get(index)), null));
+            }
+        }
+        return extended;
+    }
+
     private static byte[] append(byte[] prefix, Restriction restriction, byte[] operand) {
         byte[] extended = prefix;
         List<byte[]> values = restriction.split(operand);
@@ -116,7 +120,7 @@ public record ClusteringRestrictions(
     private List<Slice> bindBounds(byte[] prefix, Bindings bindings) {
         List<Slice> slices = List.of(Slice.ofPrefix(prefix));
         for (Restriction bound : bounds) {
-            List<Slice> intersections = new ArrayList<>();
+            List<Slice> intersections = new ArrayList<>(1);
             for (Slice allowed : expandBound(
                     prefix, bound, bound.split(bound.evaluate(bindings).getFirst()))) {
                 for (Slice slice : slices) {

@@ -4,6 +4,7 @@ import static io.rondo.cql.CqlException.invalid;
 import static io.rondo.cql.CqlException.unsupported;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.command.Comparison;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.schema.Column;
@@ -121,10 +122,11 @@ public record Restriction(
 
     /** This restriction as a test of rows. */
     Predicate<RowView> bindFilter(Bindings bindings) {
-        List<byte[]> candidates = evaluate(bindings);
+        List<ByteView> candidates =
+                evaluate(bindings).stream().map(ByteView::of).toList();
         byte[] key = mapKey == null ? null : mapKey.evaluateNonNull(bindings, "a map key");
         return row -> {
-            byte[] actual = getActualValue(row, key);
+            ByteView actual = ByteView.ofNullable(getActualValue(row, key));
             return actual != null
                     && candidates.stream().anyMatch(expected -> Comparison.test(type, actual, operator, expected));
         };

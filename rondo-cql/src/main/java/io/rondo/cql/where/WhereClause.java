@@ -129,8 +129,14 @@ public final class WhereClause {
 
     /** The partitions that the clause names, in the order of their key values. */
     public List<Partition> bindPartitions(Bindings bindings) {
-        List<Partition> partitions = new ArrayList<>(1);
-        addPartitions(bindings, new ArrayList<>(partitionKey.size()), partitions);
+        List<byte[]> keys = partitionKey.size() == 1
+                ? partitionKey.getFirst().evaluate(bindings)
+                : addCompositeKeys(bindings, new ArrayList<>(partitionKey.size()), new ArrayList<>(1));
+        checkPartitionCount(keys);
+        List<Partition> partitions = new ArrayList<>(keys.size());
+        for (int index = 0; index < keys.size(); index++) {
+            partitions.add(Partition.create(tableId, keys.get(index)));
+        }
         if (hasTokenBounds()) {
             TokenRange range = bindTokenRange(bindings);
             partitions.removeIf(partition -> !range.contains(partition.token()));
@@ -157,21 +163,27 @@ public final class WhereClause {
         return row -> tests.stream().allMatch(test -> test.test(row));
     }
 
-    private void addPartitions(Bindings bindings, List<byte[]> keyValues, List<Partition> partitions) {
+    /** Adds to {@code keys} the serialized keys that start with {@code keyValues}, and returns that list. */
+    private List<byte[]> addCompositeKeys(Bindings bindings, List<byte[]> keyValues, List<byte[]> keys) {
         if (keyValues.size() == partitionKey.size()) {
-            partitions.add(Partition.create(tableId, keyValues));
-            Limits.check("number of partitions in the request", partitions.size(), Limits.MAX_REQUEST_PARTITIONS);
-            return;
+            keys.add(Partition.serializeKey(keyValues));
+            checkPartitionCount(keys);
+            return keys;
         }
         for (byte[] value : partitionKey.get(keyValues.size()).evaluate(bindings)) {
             keyValues.add(value);
-            addPartitions(bindings, keyValues, partitions);
+            addCompositeKeys(bindings, keyValues, keys);
             keyValues.removeLast();
-            if (partitions.isEmpty()) {
+            if (keys.isEmpty()) {
                 // A later column has an empty IN list, so no other value yields a partition either.
-                return;
+                break;
             }
         }
+        return keys;
+    }
+
+    private static void checkPartitionCount(List<byte[]> keys) {
+        Limits.check("number of partitions in the request", keys.size(), Limits.MAX_REQUEST_PARTITIONS);
     }
 
     private static boolean isMultiValued(Restriction restriction) {

@@ -2,6 +2,7 @@ package io.rondo.cql.write;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.command.Check;
 import io.rondo.cql.command.Comparison;
 import io.rondo.cql.command.Operand;
@@ -45,7 +46,8 @@ record ColumnCondition(ColumnPath subject, Operator operator, RightOperands oper
             if (needsValue || value != null) {
                 Term.checkPresent(value, subject.name());
             }
-            if (Comparison.isOrdering(operator) && Comparison.isEmptyMultiCellCollection(subject.type(), value)) {
+            if (Comparison.isOrdering(operator)
+                    && Comparison.isEmptyMultiCellCollection(subject.type(), ByteView.ofNullable(value))) {
                 throw invalid("Invalid comparison with an empty collection for operator " + operator);
             }
             bound.add(Operand.of(value));

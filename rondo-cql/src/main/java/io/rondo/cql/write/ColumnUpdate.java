@@ -3,6 +3,7 @@ package io.rondo.cql.write;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.Operation;
 import io.rondo.cql.row.Limits;
@@ -75,7 +76,7 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
     /** Appends the operation, unless its value is unset. A skipped debit would leave the rest of its request free of charge. */
     void bind(Bindings bindings, List<Operation> operations) {
         Operand bound = operand.apply(bindings);
-        byte[] constant = bound.constant();
+        byte[] constant = ByteView.toNullableArray(bound.constant());
         if (Term.isUnset(constant)) {
             if (isArithmetic()) {
                 throw invalid("Invalid unset value in arithmetic on column " + target.name() + "; nothing was applied");

@@ -1,14 +1,14 @@
 package io.rondo.cql.write;
 
+import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.command.CommandResult;
+import io.rondo.cql.command.RowTarget;
 import io.rondo.cql.command.Status;
 import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.plan.ResultRows;
 import io.rondo.cql.row.Cell;
-import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.RowView;
-import io.rondo.cql.row.Slice;
-import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Table;
@@ -17,7 +17,6 @@ import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -53,8 +52,8 @@ final class ConditionalResults {
         writesStaticRow = statements.stream()
                 .anyMatch(statement -> !statement.staticUpdates().isEmpty());
         List<ColumnSpec> appliedSpecs = List.of(layout.describe("[applied]", NativeType.BOOLEAN));
-        applied = new Result.Rows(appliedSpecs, Collections.singletonList(new byte[][] {TRUE}), null);
-        notApplied = new Result.Rows(appliedSpecs, Collections.singletonList(new byte[][] {FALSE}), null);
+        applied = Result.Rows.ofRow(appliedSpecs, TRUE);
+        notApplied = Result.Rows.ofRow(appliedSpecs, FALSE);
         columns = spansTables ? List.of() : getFailureColumns(statements, isBatch);
         failureSpecs.addAll(appliedSpecs);
         columns.forEach(column -> failureSpecs.add(layout.describe(column)));
@@ -80,50 +79,44 @@ final class ConditionalResults {
         return columnIds;
     }
 
-    Result format(CommandResult result, List<ProgramBuilder.ReturnedRow> targets) {
+    Result format(CommandResult result, List<RowTarget> targets) {
         if (result.status() == Status.APPLIED) {
             return applied;
         }
         if (spansTables) {
-            return new Result.Rows(
-                    failureSpecs,
-                    Collections.singletonList(new byte[][] {FALSE, Values.ofInt(result.failedStatement())}),
-                    null);
+            return Result.Rows.ofRow(failureSpecs, FALSE, Values.ofInt(result.failedStatement()));
         }
-        List<byte[] @Nullable []> rows = new ArrayList<>(1);
-        for (RowView view : assembleRows(result.rows(), targets)) {
-            byte[] @Nullable [] values = new byte[failureSpecs.size()][];
-            values[0] = FALSE;
-            for (int index = 0; index < columns.size(); index++) {
-                values[index + 1] = view.getValue(columns.get(index));
+        ResultRows rows = new ResultRows();
+        RowView view = new RowView();
+        NavigableMap<byte[], byte[]> existingRows = getExistingRows(result, targets);
+        existingRows.forEach((key, value) -> {
+            if (!view.isInPartitionOf(key)) {
+                view.reset(layout);
             }
-            rows.add(values);
-        }
-        return rows.isEmpty() ? notApplied : new Result.Rows(failureSpecs, rows, null);
-    }
-
-    /** The distinct existing rows in key order. A static row stands alone only if its partition has no other. */
-    private List<RowView> assembleRows(List<byte @Nullable []> values, List<ProgramBuilder.ReturnedRow> targets) {
-        NavigableMap<byte[], Integer> indexByKey = new TreeMap<>(Keys.ORDER);
-        for (int index = 0; index < values.size(); index++) {
-            if (values.get(index) != null) {
-                indexByKey.put(targets.get(index).key(), index);
-            }
-        }
-        List<RowView> views = new ArrayList<>(indexByKey.size());
-        indexByKey.forEach((key, index) -> {
-            Partition partition = targets.get(index).partition();
-            Integer staticIndex =
-                    layout.hasStaticColumns() ? indexByKey.get(partition.getKey(Slice.STATIC_ROW.start())) : null;
-            StoredRow staticRow = StoredRow.decodeAll(staticIndex == null ? null : values.get(staticIndex));
-            byte[] nextKey = indexByKey.higherKey(key);
-            if (!partition.isStaticRow(key)) {
-                views.add(new RowView(layout, partition, staticRow, key, StoredRow.decodeAll(values.get(index))));
-            } else if ((writesStaticRow || staticRow.isLive()) && (nextKey == null || !partition.contains(nextKey))) {
-                views.add(new RowView(layout, partition, staticRow, null, StoredRow.createEmpty()));
+            view.load(key, value, Long.MIN_VALUE);
+            if (view.hasClusteredRow() || showsStaticRowAlone(view, existingRows.higherKey(key))) {
+                rows.addValue(ByteView.of(FALSE));
+                columns.forEach(column -> rows.addValue(view.findValue(column)));
+                rows.finishRow();
             }
         });
-        return views;
+        return rows.getRowCount() == 0 ? notApplied : new Result.Rows(failureSpecs, rows, null);
+    }
+
+    private boolean showsStaticRowAlone(RowView view, byte @Nullable [] nextKey) {
+        return (writesStaticRow || view.isStaticRowLive()) && (nextKey == null || !view.isInPartitionOf(nextKey));
+    }
+
+    private static NavigableMap<byte[], byte[]> getExistingRows(CommandResult result, List<RowTarget> targets) {
+        NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+        int index = 0;
+        for (RowTarget target : targets) {
+            byte[] value = target.isReturned() ? result.rows().get(index++) : null;
+            if (value != null) {
+                rows.put(target.key(), value);
+            }
+        }
+        return rows;
     }
 
     private static List<Column> getFailureColumns(List<WriteStatement> statements, boolean isBatch) {

@@ -1,5 +1,6 @@
 package io.rondo.cql.write;
 
+import io.rondo.cql.bytes.ThreadCache;
 import io.rondo.cql.command.Check;
 import io.rondo.cql.command.Mutation;
 import io.rondo.cql.command.Operation;
@@ -18,24 +19,27 @@ import java.util.List;
 
 /** Collects the parts of a {@link WriteProgram} while the statements of a request are bound to their values. */
 final class ProgramBuilder {
-    /** A row that the result of the command includes. */
-    record ReturnedRow(Partition partition, byte[] key) {}
+    private static final ThreadCache<ProgramBuilder> CACHE = new ThreadCache<>(ProgramBuilder::new);
 
-    private final LongArrayList tokens = new LongArrayList(1);
-    private final List<RowTarget> rows = new ArrayList<>(2);
-    private final List<ReturnedRow> returnedRows = new ArrayList<>(0);
-    private final List<Check> checks = new ArrayList<>(0);
-    private final List<Mutation> mutations = new ArrayList<>(1);
-    private List<Span> selection = List.of();
+    private final LongArrayList tokens = new LongArrayList();
+    private final List<RowTarget> rows = new ArrayList<>();
+    private final List<Check> checks = new ArrayList<>();
+    private final List<Mutation> mutations = new ArrayList<>();
+    private ReadCommand selection = ReadCommand.EMPTY;
+
+    private ProgramBuilder() {}
+
+    /** An empty builder, valid until {@link #build}. */
+    static ProgramBuilder take() {
+        return CACHE.take();
+    }
 
     /** Adds a row to read, and returns its index. */
     int addRow(TableLayout layout, Partition partition, Slice row, boolean isReturned) {
         addToken(partition.token());
         byte[] key = partition.getKey(row.start());
         rows.add(new RowTarget(key, layout.droppedColumnIds(), isReturned));
-        if (isReturned) {
-            returnedRows.add(new ReturnedRow(partition, key));
-        }
+
         return rows.size() - 1;
     }
 
@@ -76,7 +80,7 @@ final class ProgramBuilder {
 
     void setSelection(List<Span> spans) {
         spans.forEach(span -> addToken(span.getFirstToken()));
-        selection = spans;
+        selection = new ReadCommand(spans);
     }
 
     /** Makes {@code token} one of the request's. The first one routes the request. */
@@ -91,13 +95,19 @@ final class ProgramBuilder {
         return tokens.toLongArray();
     }
 
-    List<ReturnedRow> getReturnedRows() {
-        return returnedRows;
+    WriteProgram build(int[] returnedColumnIds, boolean alwaysReturnsRows) {
+        WriteProgram program = new WriteProgram(
+                drain(rows), drain(checks), drain(mutations), returnedColumnIds, alwaysReturnsRows, selection);
+        tokens.clear();
+        selection = ReadCommand.EMPTY;
+        CACHE.release(this);
+        return program;
     }
 
-    WriteProgram build(int[] returnedColumnIds, boolean alwaysReturnsRows) {
-        return new WriteProgram(
-                rows, checks, mutations, returnedColumnIds, alwaysReturnsRows, new ReadCommand(selection));
+    private static <T> List<T> drain(List<T> elements) {
+        List<T> copy = elements.size() == 1 ? List.of(elements.getFirst()) : List.copyOf(elements);
+        elements.clear();
+        return copy;
     }
 
     private void addMutation(Mutation mutation) {

@@ -29,9 +29,6 @@ final class Submitter {
     /** A term of a request that is planned as several statements, each with markers from 0. */
     record OffsetTerm(Term term, int markerOffset) {}
 
-    /** The encoded size of a typical command, apart from its values. */
-    private static final int OVERHEAD_BYTES = 128;
-
     private final List<OffsetTerm> requestIds;
     private final boolean hasArithmetic;
     private final boolean hasVolatilePartitionKey;
@@ -65,8 +62,7 @@ final class Submitter {
         ResultCallback callback = new ResultCallback(execution, CqlException::ofWriteFailure, formatter);
         if (requestId == null) {
             Command command = createCommand(execution, tokens, null, program);
-            InputSizeCheck.run(
-                    execution, command.getReads(), () -> execution.getDatabase().submit(command, callback));
+            InputSizeCheck.submit(execution, command, callback);
         } else {
             GuardedSubmission.submit(
                     execution, requestId, guard -> createCommand(execution, tokens, guard, program), callback);
@@ -75,12 +71,9 @@ final class Submitter {
 
     private Command createCommand(
             Execution execution, long[] tokens, @Nullable RequestGuard guard, WriteProgram program) {
-        int expectedLength = OVERHEAD_BYTES;
-        for (byte[] value : execution.getValues()) {
-            expectedLength += value == null ? 0 : value.length;
-        }
+
         long fingerprint = guard == null ? 0 : getFingerprint(execution.getValues());
-        return WriteCommand.create(tokens, guard, fingerprint, program, execution.getSchemaVersion(), expectedLength);
+        return WriteCommand.create(tokens, guard, fingerprint, program, execution.getSchemaVersion());
     }
 
     private @Nullable RequestId bindRequestId(Execution execution) {

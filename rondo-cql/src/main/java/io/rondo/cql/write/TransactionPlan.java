@@ -9,14 +9,15 @@ import io.rondo.cql.command.ColumnReference;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.Comparison;
 import io.rondo.cql.command.Operand;
+import io.rondo.cql.command.RowTarget;
 import io.rondo.cql.command.Status;
+import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.RowView;
-import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.select.EmbeddedSelect;
@@ -33,7 +34,6 @@ import io.rondo.cql.type.Elements;
 import io.rondo.cql.where.RightOperands;
 import io.rondo.protocol.api.ReadResult;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -116,58 +116,59 @@ public final class TransactionPlan implements Plan {
     @Override
     public void execute(Execution execution) {
         Bindings bindings = new Bindings(execution, 0);
-        ProgramBuilder program = new ProgramBuilder();
+        ProgramBuilder program = ProgramBuilder.take();
         lets.bind(bindings, program, !references.isEmpty());
-        Function<CommandResult, Result> formatter = bindFormatter(execution, program);
+        Formatter formatter = bindFormatter(execution, program);
         conditions.forEach(condition -> condition.accept(bindings, program));
         statements.forEach(statement -> statement.bind(bindings, program, 0, false));
         long[] tokens = program.getTokens();
+        WriteProgram built = program.build(returnedColumnIds, !resultColumns.isEmpty());
         if (tokens.length == 0) {
-            execution.complete(formatter.apply(new CommandResult(Status.APPLIED, 0, List.of(), null)));
+            execution.complete(formatter.format(new CommandResult(Status.APPLIED, 0, List.of(), null), built.rows()));
         } else {
-            submitter.submit(execution, tokens, program.build(returnedColumnIds, !resultColumns.isEmpty()), formatter);
+            submitter.submit(execution, tokens, built, result -> formatter.format(result, built.rows()));
         }
     }
 
-    private Function<CommandResult, Result> bindFormatter(Execution execution, ProgramBuilder program) {
+    private interface Formatter {
+        Result format(CommandResult result, List<RowTarget> targets);
+    }
+
+    private Formatter bindFormatter(Execution execution, ProgramBuilder program) {
         Bindings bindings = new Bindings(execution, 0);
         if (select != null) {
             program.setSelection(select.bindSpans(bindings));
             Function<ReadResult, Result> formatter = select.bindFormatter(bindings);
-            return result ->
+            return (result, _) ->
                     formatter.apply(Objects.requireNonNullElse(result.selection(), new ReadResult(List.of(), 0, 0)));
         }
         if (references.isEmpty()) {
-            return result -> Result.EMPTY;
+            return (_, _) -> Result.EMPTY;
         }
         List<byte @Nullable []> elementKeys = new ArrayList<>(references.size());
         references.forEach(reference -> elementKeys.add(reference.path().bindKey(bindings)));
-        return result -> {
+        return (result, targets) -> {
             byte[] @Nullable [] values = new byte[references.size()][];
             for (int index = 0; index < values.length; index++) {
                 Lets.Reference reference = references.get(index);
                 Column column = reference.path().column();
-                byte[] value = createView(reference.let(), result, program).getValue(column);
+                byte[] value = createView(reference.let(), result, targets).getValue(column);
                 byte[] key = elementKeys.get(index);
                 values[index] = key == null ? value : Elements.find(column.type(), value, key);
             }
-            return new Result.Rows(resultColumns, Collections.singletonList(values), null);
+            return Result.Rows.ofRow(resultColumns, values);
         };
     }
 
-    private static RowView createView(Lets.Let let, CommandResult result, ProgramBuilder program) {
-        byte[] row = result.rows().get(let.rowIndex());
-        byte[] staticRow = let.readsStaticRow() ? result.rows().get(let.rowIndex() + 1) : null;
-        if (row == null && staticRow == null) {
-            return RowView.createAbsent(let.layout());
+    private static RowView createView(Lets.Let let, CommandResult result, List<RowTarget> targets) {
+        RowView view = new RowView().reset(let.layout());
+        for (int index = let.rowIndex() + (let.readsStaticRow() ? 1 : 0); index >= let.rowIndex(); index--) {
+            byte[] value = result.rows().get(index);
+            if (value != null) {
+                view.load(targets.get(index).key(), value, Long.MIN_VALUE);
+            }
         }
-        ProgramBuilder.ReturnedRow target = program.getReturnedRows().get(let.rowIndex());
-        return new RowView(
-                let.layout(),
-                target.partition(),
-                StoredRow.decodeAll(staticRow),
-                row == null ? null : target.key(),
-                StoredRow.decodeAll(row));
+        return view;
     }
 
     private void checkClauses(DataStatement.Transaction transaction) {

@@ -2,6 +2,7 @@ package io.rondo.cql.write;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
@@ -92,27 +93,24 @@ public final class WritePlan implements Plan {
     @Override
     public void execute(Execution execution) {
         ConditionalResults results = conditionalResults;
-        ProgramBuilder program = new ProgramBuilder();
+        ProgramBuilder builder = ProgramBuilder.take();
         for (int index = 0; index < entries.size(); index++) {
             Entry entry = entries.get(index);
             entry.statement()
                     .bind(
                             new Bindings(execution, entry.markerOffset()),
-                            program,
+                            builder,
                             index,
                             results != null && results.returnsRows());
         }
-        long[] tokens = program.getTokens();
+        long[] tokens = builder.getTokens();
+        WriteProgram program = builder.build(results == null ? NO_COLUMNS : results.getColumnIds(), false);
         if (tokens.length == 0) {
             execution.complete(Result.EMPTY);
         } else if (results == null) {
-            submitter.submit(execution, tokens, program.build(NO_COLUMNS, false), result -> Result.EMPTY);
+            submitter.submit(execution, tokens, program, result -> Result.EMPTY);
         } else {
-            submitter.submit(
-                    execution,
-                    tokens,
-                    program.build(results.getColumnIds(), false),
-                    result -> results.format(result, program.getReturnedRows()));
+            submitter.submit(execution, tokens, program, result -> results.format(result, program.rows()));
         }
     }
 

@@ -78,7 +78,9 @@ record WriteStatement(
         List<Operation> rowOperations = bindOperations(bindings, rowUpdates, kind == Kind.INSERT);
         List<Slice> slices = bindSlices(bindings);
         boolean testsRow = conditionKind == Condition.Kind.COLUMNS ? hasCondition(false) : isConditional();
-        for (Partition partition : where.bindPartitions(bindings)) {
+        List<Partition> partitions = where.bindPartitions(bindings);
+        for (int partitionIndex = 0; partitionIndex < partitions.size(); partitionIndex++) {
+            Partition partition = partitions.get(partitionIndex);
             program.addToken(partition.token());
             int staticIndex = !staticUpdates.isEmpty() || hasCondition(true)
                     ? program.addRow(layout, partition, Slice.STATIC_ROW, returnsRows && isConditional())

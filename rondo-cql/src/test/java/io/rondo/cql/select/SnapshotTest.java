@@ -48,9 +48,9 @@ class SnapshotTest {
         Plan plan = session.prepare("SELECT c FROM t WHERE k IN (1, 2) AND n = 19 ALLOW FILTERING");
 
         Result.Rows first = (Result.Rows) session.execute(plan, 10, null, null);
-        assertThat(first.rows()).isEmpty();
+        assertThat(first.rows().getRowCount()).isZero();
         Result.Rows second = (Result.Rows) session.execute(plan, 10, first.pagingState(), null);
-        assertThat(second.rows()).hasSize(1);
+        assertThat(second.rows().getRowCount()).isOne();
         assertThat(second.pagingState()).isNull();
     }
 

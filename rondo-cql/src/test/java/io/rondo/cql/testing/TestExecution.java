@@ -19,11 +19,12 @@ public record TestExecution(
         Database getDatabase,
         Ranges getRanges,
         Clock getClock,
+        boolean isUpgradeComplete,
         List<Object> answers)
         implements Execution {
     @Override
     public void complete(Result result) {
-        answers.add(result);
+        answers.add(result instanceof Result.Rows page ? page.copy() : result);
     }
 
     @Override

@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 public final class TestSession {
     private final CheckedDatabase database = new CheckedDatabase();
     private Schema schema = Schema.EMPTY;
+    private boolean isUpgradeComplete = true;
     private InheritedHorizon inheritedHorizon = InheritedHorizon.NONE;
 
     public TestSession(String... definitions) {
@@ -40,6 +41,10 @@ public final class TestSession {
 
     public CheckedDatabase getDatabase() {
         return database;
+    }
+
+    public void setUpgradeComplete(boolean isComplete) {
+        isUpgradeComplete = isComplete;
     }
 
     public Schema getSchema() {
@@ -90,7 +95,7 @@ public final class TestSession {
             Result.Rows page = (Result.Rows) execute(plan, pageSize, state, null);
             state = page.pagingState();
             if (state != null) {
-                assertThat(page.rows()).hasSizeBetween(1, pageSize);
+                assertThat(page.rows().getRowCount()).isBetween(1, pageSize);
             }
             rows.addAll(formatRows(page));
         } while (state != null);
@@ -113,6 +118,7 @@ public final class TestSession {
                 database,
                 CheckedDatabase.RANGES,
                 database,
+                isUpgradeComplete,
                 new ArrayList<>());
         plan.execute(execution);
         assertThat(execution.answers()).hasSize(1);
@@ -140,7 +146,7 @@ public final class TestSession {
         if (!(result instanceof Result.Rows rows)) {
             return List.of();
         }
-        return rows.rows().stream()
+        return rows.rows().decode(rows.columns().size()).stream()
                 .map(row -> IntStream.range(0, row.length)
                         .mapToObj(index -> Json.format(rows.columns().get(index).type(), row[index])
                                 .replace('"', '\''))

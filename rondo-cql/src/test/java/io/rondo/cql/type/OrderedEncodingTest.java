@@ -114,6 +114,7 @@ final class OrderedEncodingTest {
 
     /** Checks both directions, with a following component that must not affect the order. */
     private static void check(DataType type, byte[] first, byte[] second, int expectedOrder) {
+        assertThat(Integer.signum(type.compare(first, second))).isEqualTo(Integer.signum(expectedOrder));
         for (boolean isDescending : new boolean[] {false, true}) {
             byte[] firstKey = encode(type, first, isDescending, 0xFF);
             int order = Integer.signum(Arrays.compareUnsigned(firstKey, encode(type, second, isDescending, 0)));

@@ -18,8 +18,13 @@ public final class Keys {
     /** A key of {@code token} followed by {@code suffixLength} zero bytes. The suffix must not start with 0xFF. */
     public static byte[] allocate(long token, int suffixLength) {
         byte[] key = new byte[TOKEN_LENGTH + suffixLength];
-        LONG.set(key, 0, token ^ Long.MIN_VALUE);
+        LONG.set(key, 0, toOrderedBits(token));
         return key;
+    }
+
+    /** The first {@link #TOKEN_LENGTH} bytes of the keys of {@code token}, in big-endian order. */
+    public static long toOrderedBits(long token) {
+        return token ^ Long.MIN_VALUE;
     }
 
     public static long getToken(byte[] key) {

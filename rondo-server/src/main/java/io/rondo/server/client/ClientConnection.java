@@ -1,6 +1,5 @@
 package io.rondo.server.client;
 
-import com.datastax.oss.protocol.internal.Frame;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.response.Event;
@@ -13,7 +12,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.request.RequestFrame;
 import io.rondo.cql.request.RequestProcessor;
+import io.rondo.cql.request.RowsMessage;
 import io.rondo.cql.request.Session;
 import io.rondo.protocol.api.Failure;
 import io.rondo.server.loop.EventLoop;
@@ -111,13 +112,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     @Override
     public void onFrame(int streamId, ByteBuf bytes) {
         try {
-            Frame frame = Frames.decode(bytes, handshake.usesCompression(), getMaxBodyLength());
+            RequestFrame frame = Frames.decode(bytes, handshake.usesCompression(), getMaxBodyLength());
             if (isDraining) {
                 throw CqlException.ofWriteFailure(Failure.UNAVAILABLE);
             }
-            Message response = handshake.answer(frame.message);
+            Message response = handshake.answer(frame.message());
             if (response == null) {
-                pendingRequests.add(streamId, frame.size);
+                pendingRequests.add(streamId, frame.byteCount());
                 processor.process(session, frame);
             } else {
                 write(streamId, response, List.of());
@@ -144,7 +145,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     @Override
     public void respond(int streamId, Message response, List<String> warnings) {
         if (EventLoop.findCurrent() != loop) {
-            loop.execute(() -> respond(streamId, response, warnings));
+            Message retained = response instanceof RowsMessage rows ? rows.copy() : response;
+            loop.execute(() -> respond(streamId, retained, warnings));
             return;
         }
         pendingRequests.remove(streamId);

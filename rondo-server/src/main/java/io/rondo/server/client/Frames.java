@@ -1,18 +1,14 @@
 package io.rondo.server.client;
 
 import static com.datastax.oss.protocol.internal.ProtocolConstants.Version.V4;
+import static java.util.Objects.requireNonNull;
 
-import com.datastax.oss.protocol.internal.Compressor;
-import com.datastax.oss.protocol.internal.Frame;
-import com.datastax.oss.protocol.internal.FrameCodec;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.FrameFlag;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.request.AuthResponse;
-import com.datastax.oss.protocol.internal.request.Batch;
-import com.datastax.oss.protocol.internal.request.Execute;
 import com.datastax.oss.protocol.internal.request.Options;
 import com.datastax.oss.protocol.internal.request.Prepare;
-import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Register;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.AuthSuccess;
@@ -21,17 +17,21 @@ import com.datastax.oss.protocol.internal.response.Event;
 import com.datastax.oss.protocol.internal.response.Ready;
 import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.Supported;
-import com.datastax.oss.protocol.internal.response.result.Prepared;
-import com.datastax.oss.protocol.internal.response.result.SchemaChange;
-import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.request.BatchMessage;
+import io.rondo.cql.request.ByteBufPrimitives;
+import io.rondo.cql.request.RequestFrame;
 import io.rondo.cql.request.RowsMessage;
+import io.rondo.cql.request.StatementMessage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import net.jpountz.lz4.LZ4Factory;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes request frames and encodes response frames, with optional LZ4 compression of their bodies. */
 final class Frames {
@@ -47,19 +47,35 @@ final class Frames {
     /** The pure Java implementation checks bounds, which untrusted input needs. */
     private static final LZ4Factory LZ4 = LZ4Factory.safeInstance();
 
-    private static final FrameCodec<ByteBuf> CODEC =
-            new FrameCodec<>(new ByteBufPrimitives(), Compressor.none(), Frames::registerCodecs);
+    private static final int RESPONSE_BIT = 0x80;
+
+    /** The library's codecs, for the messages that are not statements or rows. */
+    private static final Map<Integer, Message.Codec> DECODERS = indexByOpcode(
+            new Options.Codec(V4),
+            new Startup.Codec(V4),
+            new AuthResponse.Codec(V4),
+            new Register.Codec(V4),
+            new Prepare.Codec(V4));
+
+    private static final Map<Integer, Message.Codec> ENCODERS = indexByOpcode(
+            new Supported.Codec(V4),
+            new Ready.Codec(V4),
+            new Authenticate.Codec(V4),
+            new AuthSuccess.Codec(V4),
+            new Event.Codec(V4),
+            new com.datastax.oss.protocol.internal.response.Error.Codec(V4),
+            new Result.Codec(V4));
 
     private Frames() {}
 
     /** Decodes one whole frame, or throws a {@link CqlException}. */
-    static Frame decode(ByteBuf frame, boolean allowsCompression, int maxBodyLength) {
+    static RequestFrame decode(ByteBuf frame, boolean allowsCompression, int maxBodyLength) {
         try {
             boolean isCompressed = (frame.getByte(frame.readerIndex() + FLAGS_OFFSET) & FrameFlag.COMPRESSED) != 0;
             if (isCompressed && !allowsCompression) {
                 throw new IllegalArgumentException("it is compressed, but STARTUP chose no compression");
             }
-            return CODEC.decode(isCompressed ? decompress(frame, maxBodyLength) : frame);
+            return readPlainFrame(isCompressed ? decompress(frame, maxBodyLength) : frame);
         } catch (CqlException e) {
             throw e;
         } catch (IndexOutOfBoundsException e) {
@@ -74,7 +90,19 @@ final class Frames {
             int streamId, Message response, List<String> warnings, boolean allowsCompression, ByteBuf output) {
         int start = output.writerIndex();
         // Writing the length afterwards saves a pass over the message.
-        CODEC.encodeInto(Frame.forResponse(V4, streamId, null, Frame.NO_PAYLOAD, warnings, response), 0, output);
+        output.writeByte(V4 | RESPONSE_BIT)
+                .writeByte(warnings.isEmpty() ? 0 : FrameFlag.WARNING)
+                .writeShort(streamId)
+                .writeByte(response.opcode)
+                .writeInt(0);
+        if (!warnings.isEmpty()) {
+            ByteBufPrimitives.INSTANCE.writeStringList(warnings, output);
+        }
+        if (response instanceof RowsMessage rows) {
+            rows.writeTo(output);
+        } else {
+            requireNonNull(ENCODERS.get(response.opcode)).encode(output, response, ByteBufPrimitives.INSTANCE);
+        }
         int bodyStart = start + HEADER_LENGTH;
         int bodyLength = output.writerIndex() - bodyStart;
         if (allowsCompression && bodyLength >= MIN_COMPRESSED_LENGTH) {
@@ -108,27 +136,40 @@ final class Frames {
         return Unpooled.wrappedBuffer(plain).setInt(BODY_LENGTH_OFFSET, (int) bodyLength);
     }
 
-    private static void registerCodecs(FrameCodec.CodecGroup.Registry registry) {
-        registry.addDecoder(new Options.Codec(V4))
-                .addDecoder(new Startup.Codec(V4))
-                .addDecoder(new AuthResponse.Codec(V4))
-                .addDecoder(new Register.Codec(V4))
-                .addDecoder(new Query.Codec(V4))
-                .addDecoder(new Prepare.Codec(V4))
-                .addDecoder(new Execute.Codec(V4))
-                .addDecoder(new Batch.Codec(V4))
-                .addEncoder(new Supported.Codec(V4))
-                .addEncoder(new Ready.Codec(V4))
-                .addEncoder(new Authenticate.Codec(V4))
-                .addEncoder(new AuthSuccess.Codec(V4))
-                .addEncoder(new Event.Codec(V4))
-                .addEncoder(new com.datastax.oss.protocol.internal.response.Error.Codec(V4))
-                .addEncoder(new Result.Codec(
-                        V4,
-                        new com.datastax.oss.protocol.internal.response.result.Void.SubCodec(V4),
-                        new RowsMessage.Codec(V4),
-                        new SetKeyspace.SubCodec(V4),
-                        new Prepared.SubCodec(V4),
-                        new SchemaChange.SubCodec(V4)));
+    private static RequestFrame readPlainFrame(ByteBuf frame) {
+        int byteCount = frame.readableBytes();
+        int flags = frame.skipBytes(FLAGS_OFFSET).readByte();
+        int streamId = frame.readShort();
+        int opcode = frame.readByte();
+        frame.skipBytes(Integer.BYTES);
+        byte[] requestId = (flags & FrameFlag.CUSTOM_PAYLOAD) == 0 ? null : readRequestId(frame);
+        Message message = switch (opcode) {
+            case Opcode.EXECUTE -> StatementMessage.readExecute(frame);
+            case Opcode.QUERY -> StatementMessage.readQuery(frame);
+            case Opcode.BATCH -> new BatchMessage(frame);
+            default -> {
+                Message.Codec decoder = DECODERS.get(opcode);
+                if (decoder == null) {
+                    throw new IllegalArgumentException("Unsupported request opcode: " + opcode);
+                }
+                yield decoder.decode(frame, ByteBufPrimitives.INSTANCE);
+            }
+        };
+        return new RequestFrame(streamId, byteCount, requestId, message);
+    }
+
+    /** Reads a custom payload, of which only the request ID has a meaning. */
+    private static byte @Nullable [] readRequestId(ByteBuf frame) {
+        byte[] requestId = null;
+        for (int count = frame.readUnsignedShort(); count > 0; count--) {
+            String key = ByteBufPrimitives.INSTANCE.readString(frame);
+            byte[] value = ByteBufPrimitives.readValue(frame);
+            requestId = key.equals(RequestFrame.REQUEST_ID_KEY) ? value : requestId;
+        }
+        return requestId;
+    }
+
+    private static Map<Integer, Message.Codec> indexByOpcode(Message.Codec... codecs) {
+        return Arrays.stream(codecs).collect(Collectors.toMap(codec -> codec.opcode, codec -> codec));
     }
 }

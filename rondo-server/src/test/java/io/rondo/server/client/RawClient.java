@@ -9,6 +9,7 @@ import com.datastax.oss.protocol.internal.request.Startup;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.rondo.cql.request.ByteBufPrimitives;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -18,7 +19,7 @@ import java.nio.ByteBuffer;
 /** A blocking connection that sends exactly the frames or bytes that a test gives it. */
 final class RawClient implements AutoCloseable {
     private static final FrameCodec<ByteBuf> CODEC =
-            FrameCodec.defaultClient(new ByteBufPrimitives(), Compressor.none());
+            FrameCodec.defaultClient(ByteBufPrimitives.INSTANCE, Compressor.none());
 
     private final Socket socket;
     private final DataInputStream input;

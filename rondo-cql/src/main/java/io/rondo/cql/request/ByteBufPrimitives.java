@@ -1,12 +1,12 @@
-package io.rondo.server.client;
+package io.rondo.cql.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.datastax.oss.protocol.internal.PrimitiveCodec;
-import com.datastax.oss.protocol.internal.ProtocolConstants;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.rondo.cql.plan.Execution;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
@@ -14,9 +14,23 @@ import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** The native protocol's primitive values in Netty buffers. No length is trusted before it is checked. */
-final class ByteBufPrimitives implements PrimitiveCodec<ByteBuf> {
+public final class ByteBufPrimitives implements PrimitiveCodec<ByteBuf> {
+    public static final ByteBufPrimitives INSTANCE = new ByteBufPrimitives();
+
     private static final int NULL_LENGTH = -1;
     private static final int UNSET_LENGTH = -2;
+
+    private ByteBufPrimitives() {}
+
+    /** Reads a value, null or {@link Execution#UNSET}. */
+    public static byte @Nullable [] readValue(ByteBuf input) {
+        int length = input.readInt();
+        return switch (length) {
+            case NULL_LENGTH -> null;
+            case UNSET_LENGTH -> Execution.UNSET;
+            default -> readArray(input, length);
+        };
+    }
 
     @Override
     public ByteBuf allocate(int size) {
@@ -84,12 +98,8 @@ final class ByteBufPrimitives implements PrimitiveCodec<ByteBuf> {
 
     @Override
     public @Nullable ByteBuffer readBytes(ByteBuf input) {
-        int length = input.readInt();
-        return switch (length) {
-            case NULL_LENGTH -> null;
-            case UNSET_LENGTH -> ProtocolConstants.UNSET_VALUE;
-            default -> ByteBuffer.wrap(readArray(input, length));
-        };
+        byte[] value = readValue(input);
+        return value == null ? null : ByteBuffer.wrap(value);
     }
 
     @Override

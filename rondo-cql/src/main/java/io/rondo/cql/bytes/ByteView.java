@@ -1,0 +1,64 @@
+package io.rondo.cql.bytes;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Part of an array that nobody modifies. The owner of a view may point it at other bytes, so keep only {@link #toArray}. */
+public final class ByteView {
+    private static final byte[] NO_BYTES = new byte[0];
+
+    private byte[] array = NO_BYTES;
+    private int offset;
+    private int length;
+
+    public static ByteView of(byte[] array) {
+        return new ByteView().set(array, 0, array.length);
+    }
+
+    public static @Nullable ByteView ofNullable(byte @Nullable [] array) {
+        return array == null ? null : of(array);
+    }
+
+    public static byte @Nullable [] toNullableArray(@Nullable ByteView view) {
+        return view == null ? null : view.toArray();
+    }
+
+    public ByteView set(ByteView other) {
+        return set(other.array, other.offset, other.length);
+    }
+
+    ByteView set(byte[] newArray, int newOffset, int newLength) {
+        array = newArray;
+        offset = newOffset;
+        length = newLength;
+        return this;
+    }
+
+    /** Releases the array. */
+    public void clear() {
+        set(NO_BYTES, 0, 0);
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    /** Reads a signed integer of 1 to 8 bytes. */
+    public long toLong() {
+        return ByteReader.getFixed(array, offset, length);
+    }
+
+    public int compareUnsigned(ByteView other) {
+        return Arrays.compareUnsigned(
+                array, offset, offset + length, other.array, other.offset, other.offset + other.length);
+    }
+
+    /** The array itself if the view covers all of it, and otherwise a copy. */
+    public byte[] toArray() {
+        return length == array.length ? array : Arrays.copyOfRange(array, offset, offset + length);
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeRaw(array, offset, length);
+    }
+}

@@ -1,0 +1,35 @@
+package io.rondo.cql.request;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.auth.Grant;
+import io.rondo.cql.plan.Plan;
+import io.rondo.cql.planner.Planner;
+import io.rondo.cql.syntax.DataStatement;
+import io.rondo.protocol.api.Command;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The statements of a BATCH message, combined into one plan. Immutable. */
+record PlannedBatch(Plan plan, long schemaVersion, List<Grant> requiredGrants, ResultMetadata.Cache metadataCache) {
+    static PlannedBatch combine(DataStatement.Batch.Kind kind, List<PlannedStatement> statements) {
+        List<Plan> plans = new ArrayList<>(statements.size());
+        Set<Grant> grants = new LinkedHashSet<>();
+        for (PlannedStatement statement : statements) {
+            if (!(statement.getStatement() instanceof DataStatement.Modification)) {
+                throw CqlException.invalid(
+                        "Statement " + plans.size() + " of the batch is not an INSERT, UPDATE or DELETE");
+            }
+            plans.add(requireNonNull(statement.getPlan()));
+            grants.addAll(statement.getRequiredGrants());
+        }
+        long schemaVersion = statements.isEmpty()
+                ? Command.ANY_SCHEMA_VERSION
+                : statements.getFirst().getSchemaVersion();
+        return new PlannedBatch(
+                Planner.combine(kind, plans), schemaVersion, List.copyOf(grants), new ResultMetadata.Cache());
+    }
+}

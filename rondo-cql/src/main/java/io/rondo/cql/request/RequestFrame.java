@@ -1,0 +1,14 @@
+package io.rondo.cql.request;
+
+import com.datastax.oss.protocol.internal.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A decoded request.
+ *
+ * @param byteCount the length of the frame after decompression
+ * @param requestId the unvalidated custom payload {@link #REQUEST_ID_KEY}
+ */
+public record RequestFrame(int streamId, int byteCount, byte @Nullable [] requestId, Message message) {
+    public static final String REQUEST_ID_KEY = "request-id";
+}
