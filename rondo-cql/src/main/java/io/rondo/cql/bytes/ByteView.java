@@ -12,7 +12,7 @@ public final class ByteView {
     private int length;
 
     public static ByteView of(byte[] array) {
-        return new ByteView().set(array, 0, array.length);
+        return new ByteView().set(array);
     }
 
     public static @Nullable ByteView ofNullable(byte @Nullable [] array) {
@@ -21,6 +21,10 @@ public final class ByteView {
 
     public static byte @Nullable [] toNullableArray(@Nullable ByteView view) {
         return view == null ? null : view.toArray();
+    }
+
+    public ByteView set(byte[] newArray) {
+        return set(newArray, 0, newArray.length);
     }
 
     public ByteView set(ByteView other) {

@@ -53,6 +53,7 @@ public final class RequestProcessor {
     private final Environment environment;
     private final SchemaCommands schemaCommands;
     private final PreparedStatements preparedStatements = new PreparedStatements();
+    private final TextStatements textStatements = new TextStatements();
     private final Consumer<Request> dispatcher = this::dispatch;
     private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_REQUESTS);
 
@@ -149,7 +150,11 @@ public final class RequestProcessor {
                 runBySize(
                         request,
                         query.text.length(),
-                        () -> planText(request, query.text, statement -> execute(request, statement)));
+                        () -> textStatements.plan(
+                                request,
+                                query,
+                                environment.schema().getVersion(),
+                                statement -> execute(request, statement)));
             case Prepare prepare -> runOnExecutor(request, () -> prepare(request, prepare.cqlQuery));
             case BatchMessage batch -> runBySize(request, batch.getTextLength(), () -> executeBatch(request, batch));
             default -> throw CqlException.protocol("Unexpected message with opcode " + request.getMessage().opcode);
@@ -225,12 +230,6 @@ public final class RequestProcessor {
                     request.getSession().recordPreparation(statement);
                     request.respond(statement.getPlanned().toPrepared(statement.getId()));
                 });
-    }
-
-    private static void planText(Request request, String text, Consumer<PlannedStatement> action) {
-        ParsedStatement parsed = StatementParser.parse(text);
-        String keyspace = request.getKeyspace();
-        request.resolve(schema -> new PlannedStatement(parsed, keyspace, schema), action);
     }
 
     private void execute(Request request, PlannedStatement statement) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class RowView {
     private final StoredRow staticRow = new StoredRow();
     private final StoredRow row = new StoredRow();
+    private final ByteReader keyReader = new ByteReader(new byte[0]);
+    private final ByteView keyValue = new ByteView();
 
     /** Empty until a clustering value of the current row is needed. */
     private final List<byte[]> clusteringValues = new ArrayList<>();
@@ -100,11 +102,13 @@ public final class RowView {
         return column.isPrimaryKey() ? getKeyValue(column) : ByteView.toNullableArray(findValue(column));
     }
 
-    /** As {@link #getValue}, without copying a cell. The result is valid until the view changes. */
+    /** As {@link #getValue}, without copying a cell. The result is valid until the next call. */
     public @Nullable ByteView findValue(Column column) {
-        return column.isPrimaryKey()
-                ? ByteView.ofNullable(getKeyValue(column))
-                : getRow(column).findValue(column.id(), column.type());
+        if (!column.isPrimaryKey()) {
+            return getRow(column).findValue(column.id(), column.type());
+        }
+        byte[] value = getKeyValue(column);
+        return value == null ? null : keyValue.set(value);
     }
 
     public List<Cell> getCells(Column column) {
@@ -136,7 +140,7 @@ public final class RowView {
     private void readClusteringValues(byte[] rowKey) {
         Cell exact = getLayout().needsExactClustering() ? row.findCell(Cell.EXACT_CLUSTERING) : null;
         if (exact == null) {
-            Slice.readClustering(getLayout().clusteringKey(), rowKey, prefixLength, clusteringValues);
+            Slice.readClustering(getLayout().clusteringKey(), keyReader.reset(rowKey, prefixLength), clusteringValues);
         } else {
             clusteringValues.addAll(new ByteReader(exact.getValue().toArray()).readList(ByteReader::readBytes));
         }

@@ -49,9 +49,9 @@ public record Slice(byte[] start, byte @Nullable [] end) {
         return key[suffixOffset] == STATIC_ROW.start[0];
     }
 
-    /** Adds to {@code values} the clustering values in the row key {@code key}, whose suffix starts at {@code suffixOffset}. */
-    public static void readClustering(List<Column> clusteringKey, byte[] key, int suffixOffset, List<byte[]> values) {
-        ByteReader reader = new ByteReader(key, suffixOffset + 1);
+    /** Adds to {@code values} the clustering values of the key suffix at which {@code reader} stands. */
+    public static void readClustering(List<Column> clusteringKey, ByteReader reader, List<byte[]> values) {
+        reader.skip(ALL_ROWS.start.length);
         for (int index = 0; index < clusteringKey.size(); index++) {
             Column column = clusteringKey.get(index);
             values.add(OrderedEncoding.read(column.type(), column.isDescending(), reader));

@@ -1,5 +1,7 @@
 package io.rondo.cql.row;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Table;
@@ -11,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * What requests need from a table's schema, computed once for each plan.
+ * What requests need from a table's schema.
  *
  * @param droppedColumnIds sorted. Their cells are ignored, and vanish when their row is next written.
  * @param needsExactClustering whether rows store {@link Cell#EXACT_CLUSTERING}
@@ -21,16 +23,29 @@ public record TableLayout(
         List<Column> partitionKey,
         List<Column> clusteringKey,
         boolean hasStaticColumns,
+        boolean hasCounters,
         int[] droppedColumnIds,
         boolean needsExactClustering) {
 
-    public static TableLayout create(Table table) {
+    /** An unprepared statement is planned for each request. Keys compare by identity. */
+    private static final Cache<Table, TableLayout> LAYOUTS = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .weakKeys()
+            .maximumSize(1024)
+            .build();
+
+    public static TableLayout of(Table table) {
+        return LAYOUTS.get(table, TableLayout::create);
+    }
+
+    private static TableLayout create(Table table) {
         Set<Integer> columnIds = table.columns().stream().map(Column::id).collect(Collectors.toSet());
         return new TableLayout(
                 table,
                 table.getPartitionKey(),
                 table.getClusteringKey(),
                 !table.getColumns(Column.Kind.STATIC).isEmpty(),
+                table.columns().stream().anyMatch(column -> column.type() == NativeType.COUNTER),
                 IntStream.range(0, table.nextColumnId())
                         .filter(id -> !columnIds.contains(id))
                         .toArray(),

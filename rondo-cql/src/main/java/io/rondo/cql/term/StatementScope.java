@@ -21,7 +21,7 @@ public final class StatementScope {
     }
 
     public TermCompiler createCompiler(QualifiedName table) {
-        return new TermCompiler(this, TableLayout.create(schema.getTable(table)), null);
+        return new TermCompiler(this, TableLayout.of(schema.getTable(table)), null);
     }
 
     /** The bind markers, once every part of the statement has been compiled. */

@@ -2,6 +2,7 @@ package io.rondo.cql.where;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.cql.bytes.ByteReader;
 import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.command.Comparison;
 import io.rondo.cql.row.Limits;
@@ -77,7 +78,7 @@ public record ClusteringRestrictions(
     /** The value of {@link Cell#EXACT_CLUSTERING} for {@code row}, which is one of {@link #bindSlices}. */
     public byte[] bindExactValues(Bindings bindings, Slice row, List<Column> clusteringKey) {
         List<byte[]> values = new ArrayList<>();
-        Slice.readClustering(clusteringKey, row.start(), 0, values);
+        Slice.readClustering(clusteringKey, new ByteReader(row.start()), values);
         for (Restriction restriction : enumerations) {
             for (byte[] operand : restriction.evaluate(bindings)) {
                 List<byte[]> parts = restriction.split(operand);

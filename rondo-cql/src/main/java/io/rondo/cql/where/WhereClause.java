@@ -36,6 +36,7 @@ public final class WhereClause {
 
     private final ClusteringRestrictions clustering;
     private final List<Restriction> filters;
+    private final boolean hasVolatilePartitionKey;
 
     private WhereClause(TableLayout layout, List<Restriction> restrictions, List<TokenBound> tokenBounds) {
         checkConflicts(restrictions);
@@ -50,6 +51,7 @@ public final class WhereClause {
         if (partitionKey.size() < layout.partitionKey().size()) {
             partitionKey.clear();
         }
+        hasVolatilePartitionKey = partitionKey.stream().anyMatch(Restriction::isVolatile);
         filters = new ArrayList<>(restrictions);
         filters.removeAll(partitionKey);
         clustering = ClusteringRestrictions.extract(
@@ -87,7 +89,7 @@ public final class WhereClause {
     }
 
     public boolean hasVolatilePartitionKey() {
-        return partitionKey.stream().anyMatch(Restriction::isVolatile);
+        return hasVolatilePartitionKey;
     }
 
     public boolean restricts(Column.Kind kind) {

@@ -15,14 +15,12 @@ import io.rondo.cql.schema.Column;
 import io.rondo.cql.syntax.DataStatement.Condition;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
-import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
 import io.rondo.cql.where.ClusteringRestrictions;
 import io.rondo.cql.where.WhereClause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +38,7 @@ record WriteStatement(
         Condition.Kind conditionKind,
         List<ColumnCondition> conditions,
         boolean isStaticOnly,
+        boolean hasArithmetic,
         @Nullable Term ttl,
         @Nullable Term requestId,
         @Nullable Function<Bindings, List<byte @Nullable []>> jsonParser) {
@@ -60,11 +59,7 @@ record WriteStatement(
     }
 
     boolean isOnCounterTable() {
-        return layout.table().columns().stream().anyMatch(column -> column.type() == NativeType.COUNTER);
-    }
-
-    boolean hasArithmetic() {
-        return Stream.concat(staticUpdates.stream(), rowUpdates.stream()).anyMatch(ColumnUpdate::isArithmetic);
+        return layout.hasCounters();
     }
 
     /** Adds this statement to {@code program}. With {@code returnsRows}, a failed condition reports what it read. */
@@ -105,8 +100,8 @@ record WriteStatement(
     }
 
     private boolean hasCondition(boolean isStatic) {
-        for (ColumnCondition condition : conditions) {
-            if (condition.subject().isStatic() == isStatic) {
+        for (int index = 0; index < conditions.size(); index++) {
+            if (conditions.get(index).subject().isStatic() == isStatic) {
                 return true;
             }
         }

@@ -85,6 +85,7 @@ final class WriteStatementCompiler {
                 statement.condition().kind(),
                 conditions,
                 isStaticOnly,
+                updates.stream().anyMatch(ColumnUpdate::isArithmetic),
                 ttl == null ? null : compiler.compile(ttl, "[ttl]", NativeType.INT),
                 compileRequestId(compiler, statement.using()),
                 jsonParser);

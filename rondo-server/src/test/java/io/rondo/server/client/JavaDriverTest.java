@@ -80,6 +80,22 @@ class JavaDriverTest {
     }
 
     @Test
+    void repeatedTextFollowsTheKeyspaceAndTheSchema() {
+        String select = "SELECT * FROM repeated WHERE k = ?";
+        session.execute("CREATE TABLE repeated (k int PRIMARY KEY)");
+        Node node = session.execute(select, 1).getExecutionInfo().getCoordinator();
+        SimpleStatement statement = SimpleStatement.newInstance(select, 1).setNode(node);
+        assertThat(session.execute(statement).getColumnDefinitions()).hasSize(1);
+
+        session.execute("ALTER TABLE repeated ADD v int");
+        assertThat(session.execute(statement).getColumnDefinitions()).hasSize(2);
+        try (CqlSession other = cluster.createSessionBuilder().build()) {
+            Node sameNode = other.getMetadata().findNode(node.getEndPoint()).orElseThrow();
+            assertThatThrownBy(() -> other.execute(statement.setNode(sameNode))).hasMessageContaining("No keyspace");
+        }
+    }
+
+    @Test
     void discoversNodesAndSchema() {
         assertThat(session.getContext().getProtocolVersion()).isEqualTo(DefaultProtocolVersion.V4);
         assertThat(session.getMetadata().getNodes()).hasSize(6);
