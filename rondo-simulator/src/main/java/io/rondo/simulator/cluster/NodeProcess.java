@@ -16,11 +16,13 @@ public final class NodeProcess {
     private final Machine machine;
     private final long monotonicOriginMicros;
     private final List<Runnable> pausedTasks = new ArrayList<>();
+    private final List<Runnable> heldTopologyTasks = new ArrayList<>();
     private final List<EngineLoop> loops = new ArrayList<>();
     private @Nullable NodeContext context;
     private @Nullable NodeStorage storage;
     private boolean isAlive = true;
     private boolean isPaused;
+    private boolean isHoldingTopologies;
 
     NodeProcess(Cluster cluster, Machine machine) {
         this.cluster = cluster;
@@ -114,7 +116,35 @@ public final class NodeProcess {
         cluster.reportStep(machine, Step.ENGINE_START);
     }
 
+    /** Delays every topology, and the status queries behind it, until {@link #releaseTopologies}. */
+    public void holdTopologies() {
+        isHoldingTopologies = true;
+    }
+
+    public void releaseTopologies() {
+        isHoldingTopologies = false;
+        heldTopologyTasks.forEach(Runnable::run);
+        heldTopologyTasks.clear();
+    }
+
+    /** Runs {@code task} once the engines have been given every topology so far. */
+    public void runAfterTopologies(Runnable task) {
+        if (heldTopologyTasks.isEmpty()) {
+            task.run();
+        } else {
+            heldTopologyTasks.add(task);
+        }
+    }
+
     public void setTopology(Topology topology) {
+        if (isHoldingTopologies) {
+            heldTopologyTasks.add(() -> installTopology(topology));
+        } else {
+            installTopology(topology);
+        }
+    }
+
+    private void installTopology(Topology topology) {
         environment.trace().log(machine, "installs", topology);
         cluster.getClaims().addTopology(topology);
         loops.forEach(loop -> loop.execute(engine -> engine.setTopology(topology)));

@@ -58,7 +58,7 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
                 this::send,
                 this,
                 this,
-                this::collectStatuses,
+                callback -> process.runAfterTopologies(() -> collectStatuses(callback)),
                 this);
         this.seeds = config.seeds();
         this.membership = new Membership(host, config);

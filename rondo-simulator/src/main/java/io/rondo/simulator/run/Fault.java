@@ -16,6 +16,8 @@ public enum Fault {
     ONE_WAY_PARTITION,
     /** One direction of one link fails, so that connectivity is not transitive. */
     LINK_FAILURE,
+    /** A node is cut off, and after its return the newer topologies reach its engines last. */
+    STALE_RETURN,
     FALSE_SUSPICION,
     PAUSE,
     /** Each message costs CPU time, so that queues build up. */

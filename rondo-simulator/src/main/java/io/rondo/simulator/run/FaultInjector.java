@@ -1,5 +1,6 @@
 package io.rondo.simulator.run;
 
+import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.row.Keys;
 import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.cluster.Machine;
@@ -62,6 +63,9 @@ public final class FaultInjector {
     public void start() {
         environment.trace().log("faults", "are", faults.stream().distinct().toList());
         isRunning = true;
+        if (random.nextChance(0.15)) {
+            delayOutcomeReplication();
+        }
         cluster.setStepListener(this::onStep);
         scheduleFault();
         if (random.nextBoolean()) {
@@ -90,6 +94,13 @@ public final class FaultInjector {
                 keepSelectiveOutage(meanDurationMicros);
             });
         }
+    }
+
+    /** Keeps the outcomes of transactions with several tokens unreplicated for long, so that copies and moves overlap with them. */
+    private void delayOutcomeReplication() {
+        repairs.add(installRule(
+                packet -> packet.payload() instanceof OutcomeStored,
+                (_, delivery) -> cluster.getNetwork().delay(random.nextLong(200 * roundMicros), delivery)));
     }
 
     private void scheduleFault() {
@@ -138,6 +149,19 @@ public final class FaultInjector {
                 Machine peer = random.choose(cluster.getMachines());
                 addOutage(packet ->
                         packet.sender().equals(machine) && packet.receiver().equals(peer));
+            }
+            case STALE_RETURN -> {
+                if (process != null) {
+                    process.holdTopologies();
+                    Runnable reconnection = startOutage(packet ->
+                            packet.sender().equals(machine) != packet.receiver().equals(machine));
+                    Runnable release = process::releaseTopologies;
+                    repairs.add(release);
+                    scheduleRepair(() -> {
+                        reconnection.run();
+                        environment.queue().schedule(random.nextLong(200 * roundMicros), () -> runRepair(release));
+                    });
+                }
             }
             case FALSE_SUSPICION -> {
                 if (process != null && process.isServing()) {
