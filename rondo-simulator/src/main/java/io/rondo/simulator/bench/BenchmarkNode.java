@@ -1,0 +1,182 @@
+package io.rondo.simulator.bench;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rondo.protocol.Engine;
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.host.Host;
+import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.Network;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.host.RowFile;
+import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.MessageCodec;
+import io.rondo.protocol.ring.Topology;
+import io.rondo.protocol.row.KeyIntervals;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The host of one engine in the {@link EngineBenchmark}. It encodes every message and record, and keeps only the rows' versions. */
+final class BenchmarkNode implements Network, Journal, RowStore {
+    private final int nodeId;
+    private final List<BenchmarkNode> nodes;
+    private final Engine engine;
+    private final long[] versions = new long[PlayerCommand.PLAYER_COUNT];
+    private final ByteBuf records = Unpooled.directBuffer();
+    /** The sender and encoding of each message that is in flight to this node. */
+    private final ByteBuf inbox = Unpooled.directBuffer();
+
+    private long endPosition = 1;
+    private long requestedPosition = 1;
+    private long syncedPosition = 1;
+    private long messageCount;
+    private long messageBytes;
+
+    BenchmarkNode(int nodeId, List<BenchmarkNode> nodes, Clock clock, Topology topology) {
+        this.nodeId = nodeId;
+        this.nodes = nodes;
+        Host host = new Host(
+                nodeId,
+                1,
+                0,
+                1,
+                clock,
+                new SplittableRandom(nodeId),
+                this,
+                this,
+                this,
+                PlayerCommand::new,
+                (_, _) -> {},
+                () -> 0,
+                new Observer() {});
+        this.engine = new Engine(host, Settings.createDefault(1), topology);
+    }
+
+    Engine getEngine() {
+        return engine;
+    }
+
+    long[] getVersions() {
+        return versions;
+    }
+
+    long getMessageCount() {
+        return messageCount;
+    }
+
+    long getMessageBytes() {
+        return messageBytes;
+    }
+
+    /** Completes the last sync, delivers the messages that have arrived, and polls the engine. */
+    void runIteration() {
+        syncedPosition = requestedPosition;
+        for (int endIndex = inbox.writerIndex(); inbox.readerIndex() < endIndex; ) {
+            engine.receive(inbox.readByte(), 0, MessageCodec.decode(inbox));
+        }
+        inbox.discardReadBytes();
+        var _ = engine.poll();
+    }
+
+    @Override
+    public void send(int receiverNodeId, int loopIndex, Message message) {
+        ByteBuf buffer = nodes.get(receiverNodeId - 1).inbox;
+        int startIndex = buffer.writerIndex();
+        MessageCodec.encode(message, buffer.writeByte(nodeId));
+        if (receiverNodeId != nodeId) {
+            messageCount++;
+            messageBytes += buffer.writerIndex() - startIndex;
+        }
+    }
+
+    @Override
+    public int getMessageVersion(int peerNodeId) {
+        return MessageCodec.VERSION;
+    }
+
+    @Override
+    public void replay(RecordReader reader) {}
+
+    @Override
+    public long append(RecordWriter writer) {
+        int startIndex = records.writerIndex();
+        writer.writeTo(records.writeLong(0)); // The record header.
+        long position = endPosition;
+        endPosition += records.writerIndex() - startIndex;
+        return position;
+    }
+
+    @Override
+    public long getEndPosition() {
+        return endPosition;
+    }
+
+    @Override
+    public long getNodeBytes() {
+        return endPosition;
+    }
+
+    @Override
+    public void requestSync() {
+        requestedPosition = endPosition;
+        records.clear();
+    }
+
+    @Override
+    public long getSyncedPosition() {
+        return syncedPosition;
+    }
+
+    @Override
+    public void release(long position) {}
+
+    @Override
+    public void write(long journalPosition, List<Write> writes) {
+        if (writes.getLast() instanceof Write.Put put) {
+            versions[PlayerCommand.getPlayer(put.key())] = PlayerCommand.getVersion(put.value());
+        }
+    }
+
+    @Override
+    public void read(long[] positions, int byteLimit, Consumer<List<byte[]>> callback) {
+        throw new UnsupportedOperationException("a run without faults must not read the journal");
+    }
+
+    @Override
+    public void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+        byte[] key = spans.getFirst().start();
+        byte[] value = PlayerCommand.encodeVersion(versions[PlayerCommand.getPlayer(key)]);
+        callback.accept(List.of(new Page(List.of(new Row(key, value)), false)));
+    }
+
+    @Override
+    public KeyIntervals getDamage() {
+        return KeyIntervals.EMPTY;
+    }
+
+    @Override
+    public void flush(long writePosition, long journalPosition, Runnable onFlushed) {
+        throw new UnsupportedOperationException("a run without faults must not copy a range");
+    }
+
+    @Override
+    public RowFile createFile() {
+        throw new UnsupportedOperationException("a run without faults must not copy a range");
+    }
+
+    @Override
+    public void requireVersion(long version) {}
+
+    @Override
+    public boolean isBacklogged() {
+        return false;
+    }
+}

@@ -1,0 +1,158 @@
+package io.rondo.simulator.bench;
+
+import static io.rondo.protocol.Invariants.checkState;
+
+import com.sun.management.ThreadMXBean;
+import io.rondo.protocol.Engine;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.ring.Topology;
+import io.rondo.protocol.row.Span;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Runs three engines on one thread, without sockets, disks or CQL, in simulated time. Each has the ranges and the load of one of four
+ * event loops in a cluster that serves 400,000 operations a second: 60% reads and 40% writes, on players with Zipf's distribution.
+ */
+public final class EngineBenchmark implements Clock {
+    /** The cost of one operation, summed over the three engines. It includes creating the command and the rows. */
+    public record Cost(
+            double cpuNanos, double allocatedBytes, double messageCount, double messageBytes, double journalBytes) {}
+
+    private static final int RANGE_COUNT = 1024;
+    private static final long ITERATION_MICROS = 500;
+    private static final int OPERATIONS_PER_ITERATION = 50;
+    private static final double WRITE_SHARE = 0.4;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    private final List<BenchmarkNode> nodes = new ArrayList<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Callback<byte[]> writeCallback = new CountingCallback<>();
+    private final Callback<ReadResult> readCallback = new CountingCallback<>();
+    private long nowMicros;
+    private long unansweredCount;
+    private long writeCount;
+
+    public EngineBenchmark() {
+        Ranges ranges = new Ranges(RANGE_COUNT);
+        Topology topology = new Topology(
+                1, ranges, Collections.nCopies(ranges.getCount(), Placement.createStable(1, NodeSet.of(1, 2, 3))));
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            nodes.add(new BenchmarkNode(nodeId, nodes, this, topology));
+        }
+        nodes.forEach(node -> node.getEngine().start());
+        runIdleIterations();
+    }
+
+    /** Prints the median of nine rounds of 300,000 operations, after three rounds of warm-up. */
+    public static void main(String[] arguments) {
+        EngineBenchmark benchmark = new EngineBenchmark();
+        List<Cost> costs =
+                IntStream.range(0, 12).mapToObj(_ -> benchmark.measure(300_000)).toList().subList(3, 12).stream()
+                        .sorted(Comparator.comparingDouble(Cost::cpuNanos))
+                        .toList();
+        Cost median = costs.get(costs.size() / 2);
+        System.out.printf(
+                "%.0f ns (%.0f to %.0f), %.0f bytes allocated, %.2f messages, %.0f bytes sent, %.0f bytes journaled%n",
+                median.cpuNanos(),
+                costs.getFirst().cpuNanos(),
+                costs.getLast().cpuNanos(),
+                median.allocatedBytes(),
+                median.messageCount(),
+                median.messageBytes(),
+                median.journalBytes());
+    }
+
+    /** Runs {@code operationCount} further operations. Throws unless all succeed, and each write is applied once by every engine. */
+    public Cost measure(int operationCount) {
+        long[] before = readCounters();
+        for (int index = 1; index <= operationCount; index++) {
+            startOperation();
+            if (index % OPERATIONS_PER_ITERATION == 0) {
+                runIteration();
+            }
+        }
+        runIdleIterations();
+        long[] after = readCounters();
+        checkState(unansweredCount == 0, "%s of %s operations have no response", unansweredCount, operationCount);
+        for (BenchmarkNode node : nodes) {
+            long appliedCount = LongStream.of(node.getVersions()).sum();
+            checkState(appliedCount == writeCount, "an engine has applied %s of %s writes", appliedCount, writeCount);
+        }
+        double[] means = IntStream.range(0, after.length)
+                .mapToDouble(index -> (double) (after[index] - before[index]) / operationCount)
+                .toArray();
+        return new Cost(means[0], means[1], means[2], means[3], means[4]);
+    }
+
+    @Override
+    public long getClusterMicros() {
+        return (1L << 50) + nowMicros;
+    }
+
+    @Override
+    public long getMonotonicMicros() {
+        return nowMicros;
+    }
+
+    /** The totals, in the order of the components of {@link Cost}. */
+    private long[] readCounters() {
+        return new long[] {
+            THREADS.getCurrentThreadCpuTime(),
+            THREADS.getCurrentThreadAllocatedBytes(),
+            nodes.stream().mapToLong(BenchmarkNode::getMessageCount).sum(),
+            nodes.stream().mapToLong(BenchmarkNode::getMessageBytes).sum(),
+            nodes.stream().mapToLong(BenchmarkNode::getEndPosition).sum()
+        };
+    }
+
+    private void startOperation() {
+        int player = (int) Math.exp(random.nextDouble() * Math.log(PlayerCommand.PLAYER_COUNT));
+        byte[] key = PlayerCommand.createKey(player - 1);
+        Engine engine = nodes.get(random.nextInt(nodes.size())).getEngine();
+        unansweredCount++;
+        if (random.nextDouble() < WRITE_SHARE) {
+            writeCount++;
+            engine.submit(PlayerCommand.create(key), writeCallback);
+        } else {
+            engine.read(List.of(Span.ofKey(key)), readCallback);
+        }
+    }
+
+    private void runIdleIterations() {
+        for (int count = 0; count < 100; count++) {
+            runIteration();
+        }
+    }
+
+    private void runIteration() {
+        for (BenchmarkNode node : nodes) {
+            nowMicros += ITERATION_MICROS / nodes.size();
+            node.runIteration();
+        }
+    }
+
+    private final class CountingCallback<T> implements Callback<T> {
+        @Override
+        public void onSuccess(T result) {
+            unansweredCount--;
+        }
+
+        @Override
+        public void onFailure(Failure failure) {
+            throw new IllegalStateException("an operation failed with " + failure);
+        }
+    }
+}
