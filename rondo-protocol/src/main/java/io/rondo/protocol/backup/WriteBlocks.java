@@ -1,5 +1,7 @@
 package io.rondo.protocol.backup;
 
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.bytes.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -13,12 +15,10 @@ public final class WriteBlocks {
     private WriteBlocks() {}
 
     public static byte[] encode(List<Write> writes) {
-        ByteBuf buffer = Unpooled.buffer();
-        Wire.writeList(buffer, writes, RowCodec::writeWrite);
-        return ByteBufUtil.getBytes(buffer);
+        return new ByteWriter().writeList(writes, RowCodec::writeWrite).toArray();
     }
 
     public static List<Write> decode(byte[] block) {
-        return Wire.readList(Unpooled.wrappedBuffer(block), RowCodec::readWrite);
+        return new ByteReader(block).readList( RowCodec::readWrite);
     }
 }

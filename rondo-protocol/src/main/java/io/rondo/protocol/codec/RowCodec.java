@@ -1,6 +1,7 @@
 package io.rondo.protocol.codec;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
@@ -14,54 +15,54 @@ public final class RowCodec {
 
     private RowCodec() {}
 
-    public static void writeWrite(ByteBuf buffer, Write write) {
-        Wire.writeBytes(buffer, write.key());
+    public static void writeWrite(ByteWriter buffer, Write write) {
+        buffer.writeBytes(write.key());
         switch (write) {
-            case Write.Put put -> Wire.writeBytes(buffer.writeByte(PUT), put.value());
+            case Write.Put put -> buffer.writeByte(PUT).writeBytes(put.value());
             case Write.Delete _ -> buffer.writeByte(DELETE);
-            case Write.DeleteInterval interval -> Wire.writeBytes(buffer.writeByte(DELETE_INTERVAL), interval.end());
+            case Write.DeleteInterval interval -> buffer.writeByte(DELETE_INTERVAL).writeBytes(interval.end());
         }
     }
 
-    public static Write readWrite(ByteBuf buffer) {
-        byte[] key = Wire.readBytes(buffer);
+    public static Write readWrite(ByteReader buffer) {
+        byte[] key = buffer.readBytes();
         int type = buffer.readByte();
         return switch (type) {
-            case PUT -> new Write.Put(key, Wire.readBytes(buffer));
+            case PUT -> new Write.Put(key, buffer.readBytes());
             case DELETE -> new Write.Delete(key);
-            case DELETE_INTERVAL -> new Write.DeleteInterval(key, Wire.readBytes(buffer));
+            case DELETE_INTERVAL -> new Write.DeleteInterval(key, buffer.readBytes());
             default -> throw new IllegalArgumentException("unknown write type " + type);
         };
     }
 
-    public static void writeRow(ByteBuf buffer, Row row) {
-        Wire.writeBytes(buffer, row.key());
-        Wire.writeBytes(buffer, row.value());
+    public static void writeRow(ByteWriter buffer, Row row) {
+        buffer.writeBytes(row.key());
+        buffer.writeBytes(row.value());
     }
 
-    public static Row readRow(ByteBuf buffer) {
-        return new Row(Wire.readBytes(buffer), Wire.readBytes(buffer));
+    public static Row readRow(ByteReader buffer) {
+        return new Row(buffer.readBytes(), buffer.readBytes());
     }
 
-    public static void writePage(ByteBuf buffer, Page page) {
-        Wire.writeList(buffer, page.rows(), RowCodec::writeRow);
+    public static void writePage(ByteWriter buffer, Page page) {
+        buffer.writeList(page.rows(), RowCodec::writeRow);
         buffer.writeBoolean(page.isTruncated());
     }
 
-    public static Page readPage(ByteBuf buffer) {
-        return new Page(Wire.readList(buffer, RowCodec::readRow), buffer.readBoolean());
+    public static Page readPage(ByteReader buffer) {
+        return new Page(buffer.readList(RowCodec::readRow), buffer.readBoolean());
     }
 
-    public static void writeSpan(ByteBuf buffer, Span span) {
-        Wire.writeBytes(buffer, span.start());
-        Wire.writeNullable(buffer, span.end(), Wire::writeBytes);
+    public static void writeSpan(ByteWriter buffer, Span span) {
+        buffer.writeBytes(span.start());
+        buffer.writeNullable(span.end(), ByteWriter::writeBytes);
         buffer.writeBoolean(span.isReversed()).writeInt(span.rowLimit()).writeInt(span.byteLimit());
     }
 
-    public static Span readSpan(ByteBuf buffer) {
+    public static Span readSpan(ByteReader buffer) {
         return new Span(
-                Wire.readBytes(buffer),
-                Wire.readNullable(buffer, Wire::readBytes),
+                buffer.readBytes(),
+                buffer.readNullable(ByteReader::readBytes),
                 buffer.readBoolean(),
                 buffer.readInt(),
                 buffer.readInt());

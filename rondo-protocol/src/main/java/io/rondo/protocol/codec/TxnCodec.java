@@ -1,6 +1,7 @@
 package io.rondo.protocol.codec;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
@@ -20,127 +21,127 @@ import java.util.TreeMap;
 public final class TxnCodec {
     private TxnCodec() {}
 
-    public static void writeId(ByteBuf buffer, TxnId id) {
+    public static void writeId(ByteWriter buffer, TxnId id) {
         buffer.writeLong(id.micros()).writeLong(id.origin()).writeLong(id.sequence());
     }
 
-    public static TxnId readId(ByteBuf buffer) {
+    public static TxnId readId(ByteReader buffer) {
         return new TxnId(buffer.readLong(), buffer.readLong(), buffer.readLong());
     }
 
-    public static void writeTimestamp(ByteBuf buffer, Timestamp timestamp) {
+    public static void writeTimestamp(ByteWriter buffer, Timestamp timestamp) {
         buffer.writeLong(timestamp.micros()).writeLong(timestamp.origin()).writeLong(timestamp.sequence());
     }
 
-    public static Timestamp readTimestamp(ByteBuf buffer) {
+    public static Timestamp readTimestamp(ByteReader buffer) {
         return new Timestamp(buffer.readLong(), buffer.readLong(), buffer.readLong());
     }
 
-    public static void writeBallot(ByteBuf buffer, Ballot ballot) {
-        Wire.writeVarint(buffer, ballot.round());
+    public static void writeBallot(ByteWriter buffer, Ballot ballot) {
+        buffer.writeVarint(ballot.round());
         if (!ballot.isZero()) {
             buffer.writeLong(ballot.origin()).writeLong(ballot.sequence());
         }
     }
 
-    public static Ballot readBallot(ByteBuf buffer) {
-        long round = Wire.readVarint(buffer);
+    public static Ballot readBallot(ByteReader buffer) {
+        long round = buffer.readVarlong();
         return round == 0 ? Ballot.ZERO : new Ballot(round, buffer.readLong(), buffer.readLong());
     }
 
-    public static void writeAcceptance(ByteBuf buffer, Acceptance acceptance) {
+    public static void writeAcceptance(ByteWriter buffer, Acceptance acceptance) {
         writeBallot(buffer, acceptance.ballot());
         buffer.writeLong(acceptance.micros());
     }
 
-    public static Acceptance readAcceptance(ByteBuf buffer) {
+    public static Acceptance readAcceptance(ByteReader buffer) {
         return new Acceptance(readBallot(buffer), buffer.readLong());
     }
 
-    public static void writeDefinition(ByteBuf buffer, Definition definition) {
+    public static void writeDefinition(ByteWriter buffer, Definition definition) {
         writeId(buffer, definition.id());
-        Wire.writeLongs(buffer, definition.tokens());
+        buffer.writeLongs(definition.tokens());
         for (boolean isMember : definition.isMember()) {
             buffer.writeBoolean(isMember);
         }
-        Wire.writeList(buffer, definition.commands(), Wire::writeBytes);
+        buffer.writeList(definition.commands(), ByteWriter::writeBytes);
     }
 
-    public static Definition readDefinition(ByteBuf buffer) {
+    public static Definition readDefinition(ByteReader buffer) {
         TxnId id = readId(buffer);
-        long[] tokens = Wire.readLongs(buffer);
+        long[] tokens = buffer.readLongs();
         boolean[] isMember = new boolean[tokens.length];
         for (int index = 0; index < tokens.length; index++) {
             isMember[index] = buffer.readBoolean();
         }
-        return new Definition(id, tokens, isMember, Wire.readList(buffer, Wire::readBytes));
+        return new Definition(id, tokens, isMember, buffer.readList(ByteReader::readBytes));
     }
 
-    public static void writeDependencies(ByteBuf buffer, Dependencies dependencies) {
+    public static void writeDependencies(ByteWriter buffer, Dependencies dependencies) {
         writeTimestamp(buffer, dependencies.frontier());
-        Wire.writeList(buffer, dependencies.pending(), TxnCodec::writeId);
+        buffer.writeList(dependencies.pending(), TxnCodec::writeId);
     }
 
-    public static Dependencies readDependencies(ByteBuf buffer) {
-        return new Dependencies(readTimestamp(buffer), Wire.readList(buffer, TxnCodec::readId));
+    public static Dependencies readDependencies(ByteReader buffer) {
+        return new Dependencies(readTimestamp(buffer), buffer.readList(TxnCodec::readId));
     }
 
-    public static void writeTokenDependencies(ByteBuf buffer, TokenDependencies value) {
+    public static void writeTokenDependencies(ByteWriter buffer, TokenDependencies value) {
         writeDependencies(buffer.writeLong(value.token()), value.dependencies());
     }
 
-    public static TokenDependencies readTokenDependencies(ByteBuf buffer) {
+    public static TokenDependencies readTokenDependencies(ByteReader buffer) {
         return new TokenDependencies(buffer.readLong(), readDependencies(buffer));
     }
 
-    public static void writeEffect(ByteBuf buffer, Effect effect) {
+    public static void writeEffect(ByteWriter buffer, Effect effect) {
         writeTimestamp(buffer.writeLong(effect.token()), effect.predecessor());
-        Wire.writeList(buffer, effect.writes(), RowCodec::writeWrite);
+        buffer.writeList(effect.writes(), RowCodec::writeWrite);
     }
 
-    public static Effect readEffect(ByteBuf buffer) {
-        return new Effect(buffer.readLong(), readTimestamp(buffer), Wire.readList(buffer, RowCodec::readWrite));
+    public static Effect readEffect(ByteReader buffer) {
+        return new Effect(buffer.readLong(), readTimestamp(buffer), buffer.readList(RowCodec::readWrite));
     }
 
-    public static void writeRef(ByteBuf buffer, TxnRef ref) {
+    public static void writeRef(ByteWriter buffer, TxnRef ref) {
         writeId(buffer, ref.id());
         buffer.writeLong(ref.token());
     }
 
-    public static TxnRef readRef(ByteBuf buffer) {
+    public static TxnRef readRef(ByteReader buffer) {
         return new TxnRef(readId(buffer), buffer.readLong());
     }
 
-    public static void writeNotice(ByteBuf buffer, Notice notice) {
-        Wire.writeVarint(buffer, notice.nodeId());
-        Wire.writeVarint(buffer, notice.incarnation());
-        Wire.writeList(buffer, notice.survivors(), TxnCodec::writeId);
+    public static void writeNotice(ByteWriter buffer, Notice notice) {
+        buffer.writeVarint(notice.nodeId());
+        buffer.writeVarint(notice.incarnation());
+        buffer.writeList(notice.survivors(), TxnCodec::writeId);
     }
 
-    public static Notice readNotice(ByteBuf buffer) {
+    public static Notice readNotice(ByteReader buffer) {
         return new Notice(
-                Wire.readIntVarint(buffer), Wire.readIntVarint(buffer), Wire.readList(buffer, TxnCodec::readId));
+                buffer.readVarint(), buffer.readVarint(), buffer.readList(TxnCodec::readId));
     }
 
-    public static void writeFrontiers(ByteBuf buffer, Frontiers frontiers) {
+    public static void writeFrontiers(ByteWriter buffer, Frontiers frontiers) {
         writeBound(buffer, frontiers.watermark());
-        Wire.writeList(buffer, frontiers.tokens(), TxnCodec::writeTokenDependencies);
+        buffer.writeList(frontiers.tokens(), TxnCodec::writeTokenDependencies);
     }
 
-    public static Frontiers readFrontiers(ByteBuf buffer) {
-        return new Frontiers(readBound(buffer), Wire.readList(buffer, TxnCodec::readTokenDependencies));
+    public static Frontiers readFrontiers(ByteReader buffer) {
+        return new Frontiers(readBound(buffer), buffer.readList(TxnCodec::readTokenDependencies));
     }
 
-    public static void writeBound(ByteBuf buffer, Bound bound) {
+    public static void writeBound(ByteWriter buffer, Bound bound) {
         writeExceptions(buffer.writeLong(bound.micros()), bound);
     }
 
-    public static Bound readBound(ByteBuf buffer) {
+    public static Bound readBound(ByteReader buffer) {
         return readExceptions(buffer, buffer.readLong());
     }
 
-    public static void writeExceptions(ByteBuf buffer, Bound bound) {
-        Wire.writeVarint(buffer, bound.exceptions().size());
+    public static void writeExceptions(ByteWriter buffer, Bound bound) {
+        buffer.writeVarint(bound.exceptions().size());
         if (bound.hasExceptions()) {
             bound.exceptions()
                     .forEach((token, micros) -> buffer.writeLong(token).writeLong(micros));
@@ -148,8 +149,8 @@ public final class TxnCodec {
     }
 
     /** Reads the exceptions of the bound at {@code micros}. */
-    public static Bound readExceptions(ByteBuf buffer, long micros) {
-        int count = Wire.readIntVarint(buffer);
+    public static Bound readExceptions(ByteReader buffer, long micros) {
+        int count = buffer.readVarint();
         Map<Long, Long> microsByToken = count == 0 ? Map.of() : new TreeMap<>();
         for (int index = 0; index < count; index++) {
             microsByToken.put(buffer.readLong(), buffer.readLong());

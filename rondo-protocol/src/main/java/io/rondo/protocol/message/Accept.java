@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Acceptance;
@@ -14,18 +15,18 @@ public record Accept(
         implements Message.ForTransaction, Message.Request {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
-        Wire.writeLongs(buffer, tokens);
+        buffer.writeLongs(tokens);
         TxnCodec.writeAcceptance(buffer, value);
-        Wire.writeNullable(buffer, definition, TxnCodec::writeDefinition);
+        buffer.writeNullable(definition, TxnCodec::writeDefinition);
     }
 
-    static Accept readFrom(ByteBuf buffer) {
+    static Accept readFrom(ByteReader buffer) {
         return new Accept(
                 TxnCodec.readId(buffer),
-                Wire.readLongs(buffer),
+                buffer.readLongs(),
                 TxnCodec.readAcceptance(buffer),
-                Wire.readNullable(buffer, TxnCodec::readDefinition));
+                buffer.readNullable(TxnCodec::readDefinition));
     }
 }

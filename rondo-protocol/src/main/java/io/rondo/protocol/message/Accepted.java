@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Ballot;
@@ -13,16 +14,16 @@ public record Accepted(TxnId id, Ballot ballot, List<TokenDependencies> dependen
         implements Message.Reply, Message.Durable {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
         TxnCodec.writeBallot(buffer, ballot);
-        Wire.writeList(buffer, dependencies, TxnCodec::writeTokenDependencies);
+        buffer.writeList(dependencies, TxnCodec::writeTokenDependencies);
     }
 
-    static Accepted readFrom(ByteBuf buffer) {
+    static Accepted readFrom(ByteReader buffer) {
         return new Accepted(
                 TxnCodec.readId(buffer),
                 TxnCodec.readBallot(buffer),
-                Wire.readList(buffer, TxnCodec::readTokenDependencies));
+                buffer.readList(TxnCodec::readTokenDependencies));
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
@@ -31,14 +32,14 @@ public record AppliedOutcomes(List<StoreOutcome> unreplicated, List<TokenOutcome
         return unreplicated.stream().mapToInt(StoreOutcome::epoch).max().orElse(0);
     }
 
-    void writeTo(ByteBuf buffer) {
-        Wire.writeList(buffer, unreplicated, (output, whole) -> whole.writeTo(output));
-        Wire.writeList(buffer, parts, OutcomeCodec::writePart);
+    void writeTo(ByteWriter buffer) {
+        buffer.writeList(unreplicated, (output, whole) -> whole.writeTo(output));
+        buffer.writeList(parts, OutcomeCodec::writePart);
     }
 
-    static AppliedOutcomes readFrom(ByteBuf buffer) {
+    static AppliedOutcomes readFrom(ByteReader buffer) {
         return new AppliedOutcomes(
-                Wire.readList(buffer, input -> (StoreOutcome) OutcomeCodec.readOutcome(input)),
-                Wire.readList(buffer, OutcomeCodec::readPart));
+                buffer.readList(input -> (StoreOutcome) OutcomeCodec.readOutcome(input)),
+                buffer.readList(OutcomeCodec::readPart));
     }
 }

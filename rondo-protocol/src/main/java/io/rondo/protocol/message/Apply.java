@@ -1,6 +1,6 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import java.util.List;
@@ -37,7 +37,7 @@ public record Apply(TokenOutcome part) implements Outcome {
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         OutcomeCodec.writePart(buffer, part);
     }
 }

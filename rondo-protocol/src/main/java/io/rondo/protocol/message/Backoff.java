@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 
 /**
  * Precedes the {@link Pong} of an overloaded replica. The receiver starts no request there on a range that it does not
@@ -8,11 +9,11 @@ import io.netty.buffer.ByteBuf;
  */
 public record Backoff(long delayMicros) implements Message.Reply {
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeLong(delayMicros);
     }
 
-    static Backoff readFrom(ByteBuf buffer) {
+    static Backoff readFrom(ByteReader buffer) {
         return new Backoff(buffer.readLong());
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Bound;
@@ -12,22 +13,22 @@ public record BarrierReply(int range, int epoch, long micros, long fenceMicros, 
         implements Message.Reply, Message.Durable {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeInt(range);
         buffer.writeInt(epoch);
         buffer.writeLong(micros);
         buffer.writeLong(fenceMicros);
         TxnCodec.writeBound(buffer, watermark);
-        Wire.writeList(buffer, witnessed, TxnCodec::writeRef);
+        buffer.writeList(witnessed, TxnCodec::writeRef);
     }
 
-    static BarrierReply readFrom(ByteBuf buffer) {
+    static BarrierReply readFrom(ByteReader buffer) {
         return new BarrierReply(
                 buffer.readInt(),
                 buffer.readInt(),
                 buffer.readLong(),
                 buffer.readLong(),
                 TxnCodec.readBound(buffer),
-                Wire.readList(buffer, TxnCodec::readRef));
+                buffer.readList(TxnCodec::readRef));
     }
 }

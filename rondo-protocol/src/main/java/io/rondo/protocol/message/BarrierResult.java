@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Bound;
@@ -18,22 +19,22 @@ public record BarrierResult(
         implements Message.ForRange {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeInt(range);
         buffer.writeInt(epoch);
         TxnCodec.writeBound(buffer, bound);
         buffer.writeInt(drainedEpoch);
         TxnCodec.writeBound(buffer, watermark);
-        Wire.writeList(buffer, witnessed, TxnCodec::writeRef);
+        buffer.writeList(witnessed, TxnCodec::writeRef);
     }
 
-    static BarrierResult readFrom(ByteBuf buffer) {
+    static BarrierResult readFrom(ByteReader buffer) {
         return new BarrierResult(
                 buffer.readInt(),
                 buffer.readInt(),
                 TxnCodec.readBound(buffer),
                 buffer.readInt(),
                 TxnCodec.readBound(buffer),
-                Wire.readList(buffer, TxnCodec::readRef));
+                buffer.readList(TxnCodec::readRef));
     }
 }

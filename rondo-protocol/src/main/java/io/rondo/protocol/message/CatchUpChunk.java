@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
@@ -34,20 +35,20 @@ public record CatchUpChunk(
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeLong(sessionId);
         buffer.writeLong(copyId);
         buffer.writeInt(chunkIndex);
         buffer.writeBoolean(isSnapshot);
         TxnCodec.writeBound(buffer, watermark);
         applied.writeTo(buffer);
-        Wire.writeList(buffer, rows, RowCodec::writeWrite);
+        buffer.writeList(rows, RowCodec::writeWrite);
         buffer.writeBoolean(isLast);
         TxnCodec.writeBound(buffer, complete);
         buffer.writeInt(drainedEpoch);
     }
 
-    static CatchUpChunk readFrom(ByteBuf buffer) {
+    static CatchUpChunk readFrom(ByteReader buffer) {
         return new CatchUpChunk(
                 buffer.readLong(),
                 buffer.readLong(),
@@ -55,7 +56,7 @@ public record CatchUpChunk(
                 buffer.readBoolean(),
                 TxnCodec.readBound(buffer),
                 AppliedOutcomes.readFrom(buffer),
-                Wire.readList(buffer, input -> (Write.Put) RowCodec.readWrite(input)),
+                buffer.readList(input -> (Write.Put) RowCodec.readWrite(input)),
                 buffer.readBoolean(),
                 TxnCodec.readBound(buffer),
                 buffer.readInt());

@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.TokenDependencies;
@@ -25,17 +26,17 @@ public record CatchUpRequest(
     public static final long NO_ROWS = -1;
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeInt(range);
         buffer.writeInt(epoch);
         buffer.writeLong(sessionId);
         buffer.writeInt(chunkIndex);
         buffer.writeLong(fromMicros);
         buffer.writeLong(requiredMicros);
-        Wire.writeList(buffer, exceptions, TxnCodec::writeTokenDependencies);
+        buffer.writeList(exceptions, TxnCodec::writeTokenDependencies);
     }
 
-    static CatchUpRequest readFrom(ByteBuf buffer) {
+    static CatchUpRequest readFrom(ByteReader buffer) {
         return new CatchUpRequest(
                 buffer.readInt(),
                 buffer.readInt(),
@@ -43,6 +44,6 @@ public record CatchUpRequest(
                 buffer.readInt(),
                 buffer.readLong(),
                 buffer.readLong(),
-                Wire.readList(buffer, TxnCodec::readTokenDependencies));
+                buffer.readList(TxnCodec::readTokenDependencies));
     }
 }

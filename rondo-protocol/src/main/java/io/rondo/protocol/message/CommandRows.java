@@ -1,15 +1,16 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 
 /** The answer to {@link ReadCommandRows}. */
 public record CommandRows(int commandIndex, Rows rows) implements Message.Reply {
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         rows.writeTo(buffer.writeInt(commandIndex));
     }
 
-    static CommandRows readFrom(ByteBuf buffer) {
+    static CommandRows readFrom(ByteReader buffer) {
         return new CommandRows(buffer.readInt(), Rows.readFrom(buffer));
     }
 }

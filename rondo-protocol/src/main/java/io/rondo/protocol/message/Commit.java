@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Definition;
@@ -27,14 +28,14 @@ public record Commit(Definition definition, long micros, List<Dependencies> depe
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         TxnCodec.writeDefinition(buffer, definition);
         buffer.writeLong(micros);
-        Wire.writeList(buffer, dependencies, TxnCodec::writeDependencies);
+        buffer.writeList(dependencies, TxnCodec::writeDependencies);
     }
 
-    static Commit readFrom(ByteBuf buffer) {
+    static Commit readFrom(ByteReader buffer) {
         return new Commit(
-                TxnCodec.readDefinition(buffer), buffer.readLong(), Wire.readList(buffer, TxnCodec::readDependencies));
+                TxnCodec.readDefinition(buffer), buffer.readLong(), buffer.readList(TxnCodec::readDependencies));
     }
 }

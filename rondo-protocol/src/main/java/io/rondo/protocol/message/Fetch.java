@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Timestamp;
@@ -21,17 +22,17 @@ public record Fetch(long token, List<TxnId> ids, Timestamp after, Timestamp thro
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeLong(token);
-        Wire.writeList(buffer, ids, TxnCodec::writeId);
+        buffer.writeList(ids, TxnCodec::writeId);
         TxnCodec.writeTimestamp(buffer, after);
         TxnCodec.writeTimestamp(buffer, through);
     }
 
-    static Fetch readFrom(ByteBuf buffer) {
+    static Fetch readFrom(ByteReader buffer) {
         return new Fetch(
                 buffer.readLong(),
-                Wire.readList(buffer, TxnCodec::readId),
+                buffer.readList(TxnCodec::readId),
                 TxnCodec.readTimestamp(buffer),
                 TxnCodec.readTimestamp(buffer));
     }

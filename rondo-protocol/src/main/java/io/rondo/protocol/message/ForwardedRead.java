@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.row.Span;
@@ -14,13 +15,13 @@ public record ForwardedRead(long readId, List<Span> spans, int epoch) implements
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeLong(readId);
-        Wire.writeList(buffer, spans, RowCodec::writeSpan);
+        buffer.writeList(spans, RowCodec::writeSpan);
         buffer.writeInt(epoch);
     }
 
-    static ForwardedRead readFrom(ByteBuf buffer) {
-        return new ForwardedRead(buffer.readLong(), Wire.readList(buffer, RowCodec::readSpan), buffer.readInt());
+    static ForwardedRead readFrom(ByteReader buffer) {
+        return new ForwardedRead(buffer.readLong(), buffer.readList(RowCodec::readSpan), buffer.readInt());
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.row.Page;
@@ -11,15 +12,15 @@ public record ForwardedResult(long readId, List<Page> pages, long committedMicro
         implements Message.Reply {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeLong(readId);
-        Wire.writeList(buffer, pages, RowCodec::writePage);
+        buffer.writeList(pages, RowCodec::writePage);
         buffer.writeLong(committedMicros);
         buffer.writeLong(observedMicros);
     }
 
-    static ForwardedResult readFrom(ByteBuf buffer) {
+    static ForwardedResult readFrom(ByteReader buffer) {
         return new ForwardedResult(
-                buffer.readLong(), Wire.readList(buffer, RowCodec::readPage), buffer.readLong(), buffer.readLong());
+                buffer.readLong(), buffer.readList(RowCodec::readPage), buffer.readLong(), buffer.readLong());
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.TxnId;
@@ -9,12 +10,12 @@ import io.rondo.protocol.txn.TxnId;
 public record Invalidate(TxnId id, long[] tokens) implements Message.ForTransaction {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
-        Wire.writeLongs(buffer, tokens);
+        buffer.writeLongs(tokens);
     }
 
-    static Invalidate readFrom(ByteBuf buffer) {
-        return new Invalidate(TxnCodec.readId(buffer), Wire.readLongs(buffer));
+    static Invalidate readFrom(ByteReader buffer) {
+        return new Invalidate(TxnCodec.readId(buffer), buffer.readLongs());
     }
 }

@@ -1,11 +1,11 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.txn.TxnId;
 
 /** An immutable message between two engines. The nested interfaces say how it is routed and sent. */
 public interface Message {
-    void writeTo(ByteBuf buffer);
+    void writeTo(ByteWriter buffer);
 
     /** The topology epoch that the receiver must know before it handles this message. */
     default int epoch() {

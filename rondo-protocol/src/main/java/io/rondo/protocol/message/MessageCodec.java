@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -12,7 +13,7 @@ public final class MessageCodec {
     /** The lowest version that this release can also speak. */
     public static final int LOWEST_VERSION = 4;
 
-    private record Type(Class<? extends Message> messageClass, Function<ByteBuf, Message> reader) {}
+    private record Type(Class<? extends Message> messageClass, Function<ByteReader, Message> reader) {}
 
     /** The index is the type byte, so new types go at the end. Version 4 ends with {@link Backoff}. */
     private static final List<Type> TYPES = List.of(
@@ -74,12 +75,12 @@ public final class MessageCodec {
         return version >= 5 || TYPE_INDEXES.get(message.getClass()) <= TYPE_INDEXES.get(Backoff.class);
     }
 
-    public static void encode(Message message, ByteBuf buffer) {
+    public static void encode(Message message, ByteWriter buffer) {
         message.writeTo(buffer.writeByte(TYPE_INDEXES.get(message.getClass())));
     }
 
     /** Reads one message. The result does not refer to {@code buffer}. */
-    public static Message decode(ByteBuf buffer) {
-        return TYPES.get(buffer.readUnsignedByte()).reader().apply(buffer);
+    public static Message decode(ByteReader buffer) {
+        return TYPES.get(buffer.readByte()).reader().apply(buffer);
     }
 }

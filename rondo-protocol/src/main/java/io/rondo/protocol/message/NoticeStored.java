@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Bound;
@@ -12,18 +13,18 @@ public record NoticeStored(int range, int incarnation, Bound watermark, List<Txn
         implements Message.Reply, Message.Durable {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeInt(range);
         buffer.writeInt(incarnation);
         TxnCodec.writeBound(buffer, watermark);
-        Wire.writeList(buffer, witnessed, TxnCodec::writeRef);
+        buffer.writeList(witnessed, TxnCodec::writeRef);
     }
 
-    static NoticeStored readFrom(ByteBuf buffer) {
+    static NoticeStored readFrom(ByteReader buffer) {
         return new NoticeStored(
                 buffer.readInt(),
                 buffer.readInt(),
                 TxnCodec.readBound(buffer),
-                Wire.readList(buffer, TxnCodec::readRef));
+                buffer.readList(TxnCodec::readRef));
     }
 }

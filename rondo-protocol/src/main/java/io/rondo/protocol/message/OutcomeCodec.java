@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Effect;
@@ -12,12 +13,12 @@ import java.util.List;
 public final class OutcomeCodec {
     private OutcomeCodec() {}
 
-    public static Outcome readOutcome(ByteBuf buffer) {
+    public static Outcome readOutcome(ByteReader buffer) {
         TxnId id = TxnCodec.readId(buffer);
         long micros = buffer.readLong();
-        long[] tokens = Wire.readLongs(buffer);
-        List<Effect> effects = Wire.readList(buffer, TxnCodec::readEffect);
-        List<byte[]> results = Wire.readList(buffer, Wire::readBytes);
+        long[] tokens = buffer.readLongs();
+        List<Effect> effects = buffer.readList(TxnCodec::readEffect);
+        List<byte[]> results = buffer.readList(ByteReader::readBytes);
         if (!buffer.readBoolean()) {
             return new StoreOutcome(id, micros, tokens, effects, results);
         }
@@ -26,7 +27,7 @@ public final class OutcomeCodec {
                 : new Apply(new TokenOutcome(id, micros, effects.getFirst(), results));
     }
 
-    public static void writePart(ByteBuf buffer, TokenOutcome part) {
+    public static void writePart(ByteWriter buffer, TokenOutcome part) {
         writeFields(
                 buffer,
                 part.id(),
@@ -37,7 +38,7 @@ public final class OutcomeCodec {
                 true);
     }
 
-    public static TokenOutcome readPart(ByteBuf buffer) {
+    public static TokenOutcome readPart(ByteReader buffer) {
         if (readOutcome(buffer) instanceof Apply apply) {
             return apply.part();
         }
@@ -45,7 +46,7 @@ public final class OutcomeCodec {
     }
 
     static void writeFields(
-            ByteBuf buffer,
+            ByteWriter buffer,
             TxnId id,
             long micros,
             long[] tokens,
@@ -54,9 +55,9 @@ public final class OutcomeCodec {
             boolean isPartial) {
         TxnCodec.writeId(buffer, id);
         buffer.writeLong(micros);
-        Wire.writeLongs(buffer, tokens);
-        Wire.writeList(buffer, effects, TxnCodec::writeEffect);
-        Wire.writeList(buffer, results, Wire::writeBytes);
+        buffer.writeLongs(tokens);
+        buffer.writeList(effects, TxnCodec::writeEffect);
+        buffer.writeList(results, ByteWriter::writeBytes);
         buffer.writeBoolean(isPartial);
     }
 }

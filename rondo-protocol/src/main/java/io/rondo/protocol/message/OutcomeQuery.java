@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.TxnId;
@@ -13,13 +14,13 @@ import io.rondo.protocol.txn.TxnId;
 public record OutcomeQuery(TxnId id, long[] tokens, int epoch) implements Message.ForTransaction {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
-        Wire.writeLongs(buffer, tokens);
+        buffer.writeLongs(tokens);
         buffer.writeInt(epoch);
     }
 
-    static OutcomeQuery readFrom(ByteBuf buffer) {
-        return new OutcomeQuery(TxnCodec.readId(buffer), Wire.readLongs(buffer), buffer.readInt());
+    static OutcomeQuery readFrom(ByteReader buffer) {
+        return new OutcomeQuery(TxnCodec.readId(buffer), buffer.readLongs(), buffer.readInt());
     }
 }

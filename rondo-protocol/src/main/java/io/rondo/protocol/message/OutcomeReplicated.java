@@ -1,6 +1,6 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import java.util.List;
@@ -19,7 +19,7 @@ public record OutcomeReplicated(TxnId id, long micros, long[] tokens) implements
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         OutcomeCodec.writeFields(buffer, id, micros, tokens, List.of(), List.of(), true);
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Definition;
@@ -25,13 +26,13 @@ public record PreAccept(Definition definition, long[] readerNodeIds, long schema
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         TxnCodec.writeDefinition(buffer, definition);
-        Wire.writeLongs(buffer, readerNodeIds);
+        buffer.writeLongs(readerNodeIds);
         buffer.writeLong(schemaVersion);
     }
 
-    static PreAccept readFrom(ByteBuf buffer) {
-        return new PreAccept(TxnCodec.readDefinition(buffer), Wire.readLongs(buffer), buffer.readLong());
+    static PreAccept readFrom(ByteReader buffer) {
+        return new PreAccept(TxnCodec.readDefinition(buffer), buffer.readLongs(), buffer.readLong());
     }
 }

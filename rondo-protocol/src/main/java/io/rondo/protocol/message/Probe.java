@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 
 /** Asks what a read of some tokens of one range must wait for. */
 public record Probe(long readId, long firstToken, long lastToken, int epoch)
@@ -11,14 +12,14 @@ public record Probe(long readId, long firstToken, long lastToken, int epoch)
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeLong(readId);
         buffer.writeLong(firstToken);
         buffer.writeLong(lastToken);
         buffer.writeInt(epoch);
     }
 
-    static Probe readFrom(ByteBuf buffer) {
+    static Probe readFrom(ByteReader buffer) {
         return new Probe(buffer.readLong(), buffer.readLong(), buffer.readLong(), buffer.readInt());
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Bound;
@@ -12,17 +13,17 @@ public record ProbeReply(long readId, List<TokenDependencies> dependencies, Boun
         implements Message.Reply {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeLong(readId);
-        Wire.writeList(buffer, dependencies, TxnCodec::writeTokenDependencies);
+        buffer.writeList(dependencies, TxnCodec::writeTokenDependencies);
         TxnCodec.writeBound(buffer, watermark);
         buffer.writeLong(completeMicros);
     }
 
-    static ProbeReply readFrom(ByteBuf buffer) {
+    static ProbeReply readFrom(ByteReader buffer) {
         return new ProbeReply(
                 buffer.readLong(),
-                Wire.readList(buffer, TxnCodec::readTokenDependencies),
+                buffer.readList(TxnCodec::readTokenDependencies),
                 TxnCodec.readBound(buffer),
                 buffer.readLong());
     }

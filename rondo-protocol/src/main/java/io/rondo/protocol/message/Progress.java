@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.txn.Bound;
 
@@ -14,7 +15,7 @@ public record Progress(
         implements Message.ForRange, Message.Durable {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeInt(range);
         buffer.writeInt(epoch);
         TxnCodec.writeBound(buffer, complete);
@@ -23,7 +24,7 @@ public record Progress(
         buffer.writeBoolean(isReplyExpected);
     }
 
-    static Progress readFrom(ByteBuf buffer) {
+    static Progress readFrom(ByteReader buffer) {
         return new Progress(
                 buffer.readInt(),
                 buffer.readInt(),

@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Acceptance;
@@ -21,32 +22,32 @@ public record Promise(
     /** The replica's state on one token. */
     public record TokenPromise(long token, boolean hasVotedYes, boolean isDisowned) {
 
-        void writeTo(ByteBuf buffer) {
+        void writeTo(ByteWriter buffer) {
             buffer.writeLong(token);
             buffer.writeBoolean(hasVotedYes);
             buffer.writeBoolean(isDisowned);
         }
 
-        static TokenPromise readFrom(ByteBuf buffer) {
+        static TokenPromise readFrom(ByteReader buffer) {
             return new TokenPromise(buffer.readLong(), buffer.readBoolean(), buffer.readBoolean());
         }
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
         TxnCodec.writeBallot(buffer, ballot);
-        Wire.writeNullable(buffer, accepted, TxnCodec::writeAcceptance);
-        Wire.writeNullable(buffer, definition, TxnCodec::writeDefinition);
-        Wire.writeList(buffer, tokens, (output, element) -> element.writeTo(output));
+        buffer.writeNullable(accepted, TxnCodec::writeAcceptance);
+        buffer.writeNullable(definition, TxnCodec::writeDefinition);
+        buffer.writeList(tokens, (output, element) -> element.writeTo(output));
     }
 
-    static Promise readFrom(ByteBuf buffer) {
+    static Promise readFrom(ByteReader buffer) {
         return new Promise(
                 TxnCodec.readId(buffer),
                 TxnCodec.readBallot(buffer),
-                Wire.readNullable(buffer, TxnCodec::readAcceptance),
-                Wire.readNullable(buffer, TxnCodec::readDefinition),
-                Wire.readList(buffer, TokenPromise::readFrom));
+                buffer.readNullable(TxnCodec::readAcceptance),
+                buffer.readNullable(TxnCodec::readDefinition),
+                buffer.readList(TokenPromise::readFrom));
     }
 }

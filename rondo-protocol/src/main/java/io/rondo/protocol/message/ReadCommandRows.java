@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.txn.TxnId;
 
 /** Asks for the rows of one command of a transaction whose input is too large to hold at once. */
@@ -16,11 +17,11 @@ public record ReadCommandRows(int commandIndex, ReadRows request) implements Mes
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         request.writeTo(buffer.writeInt(commandIndex));
     }
 
-    static ReadCommandRows readFrom(ByteBuf buffer) {
+    static ReadCommandRows readFrom(ByteReader buffer) {
         return new ReadCommandRows(buffer.readInt(), ReadRows.readFrom(buffer));
     }
 }

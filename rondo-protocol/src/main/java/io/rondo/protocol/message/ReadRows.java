@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
@@ -18,20 +19,20 @@ public record ReadRows(TxnId id, long micros, long token, Dependencies dependenc
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
         buffer.writeLong(micros);
         buffer.writeLong(token);
         TxnCodec.writeDependencies(buffer, dependencies);
-        Wire.writeList(buffer, spans, RowCodec::writeSpan);
+        buffer.writeList(spans, RowCodec::writeSpan);
     }
 
-    static ReadRows readFrom(ByteBuf buffer) {
+    static ReadRows readFrom(ByteReader buffer) {
         return new ReadRows(
                 TxnCodec.readId(buffer),
                 buffer.readLong(),
                 buffer.readLong(),
                 TxnCodec.readDependencies(buffer),
-                Wire.readList(buffer, RowCodec::readSpan));
+                buffer.readList(RowCodec::readSpan));
     }
 }

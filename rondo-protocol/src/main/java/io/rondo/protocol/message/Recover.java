@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Ballot;
@@ -14,18 +15,18 @@ public record Recover(
         implements Message.ForTransaction, Message.Request {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
-        Wire.writeLongs(buffer, tokens);
+        buffer.writeLongs(tokens);
         TxnCodec.writeBallot(buffer, ballot);
-        Wire.writeNullable(buffer, definition, TxnCodec::writeDefinition);
+        buffer.writeNullable(definition, TxnCodec::writeDefinition);
     }
 
-    static Recover readFrom(ByteBuf buffer) {
+    static Recover readFrom(ByteReader buffer) {
         return new Recover(
                 TxnCodec.readId(buffer),
-                Wire.readLongs(buffer),
+                buffer.readLongs(),
                 TxnCodec.readBallot(buffer),
-                Wire.readNullable(buffer, TxnCodec::readDefinition));
+                buffer.readNullable(TxnCodec::readDefinition));
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.TxnId;
@@ -25,7 +26,7 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason, long v
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
         TxnCodec.writeBallot(buffer, ballot);
         buffer.writeLong(token);
@@ -33,7 +34,7 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason, long v
         buffer.writeLong(value);
     }
 
-    static Refusal readFrom(ByteBuf buffer) {
+    static Refusal readFrom(ByteReader buffer) {
         return new Refusal(
                 TxnCodec.readId(buffer),
                 TxnCodec.readBallot(buffer),

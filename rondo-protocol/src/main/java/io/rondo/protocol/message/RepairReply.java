@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
@@ -17,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 public record RepairReply(long requestId, @Nullable Page page, Frontiers applied) implements Message.Reply {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
-        Wire.writeNullable(buffer.writeLong(requestId), page, RowCodec::writePage);
+    public void writeTo(ByteWriter buffer) {
+        buffer.writeLong(requestId).writeNullable(page, RowCodec::writePage);
         TxnCodec.writeFrontiers(buffer, applied);
     }
 
-    static RepairReply readFrom(ByteBuf buffer) {
+    static RepairReply readFrom(ByteReader buffer) {
         return new RepairReply(
-                buffer.readLong(), Wire.readNullable(buffer, RowCodec::readPage), TxnCodec.readFrontiers(buffer));
+                buffer.readLong(), buffer.readNullable(RowCodec::readPage), TxnCodec.readFrontiers(buffer));
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.row.Span;
@@ -11,12 +12,12 @@ public record RepairRequest(int range, int epoch, long requestId, Span span, Fro
         implements Message.ForRange {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         RowCodec.writeSpan(buffer.writeInt(range).writeInt(epoch).writeLong(requestId), span);
         TxnCodec.writeFrontiers(buffer, applied);
     }
 
-    static RepairRequest readFrom(ByteBuf buffer) {
+    static RepairRequest readFrom(ByteReader buffer) {
         return new RepairRequest(
                 buffer.readInt(),
                 buffer.readInt(),

@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.txn.Notice;
 
@@ -8,13 +9,13 @@ import io.rondo.protocol.txn.Notice;
 public record RestartNotice(int range, int epoch, Notice notice) implements Message.ForRange, Message.Request {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         buffer.writeInt(range);
         buffer.writeInt(epoch);
         TxnCodec.writeNotice(buffer, notice);
     }
 
-    static RestartNotice readFrom(ByteBuf buffer) {
+    static RestartNotice readFrom(ByteReader buffer) {
         return new RestartNotice(buffer.readInt(), buffer.readInt(), TxnCodec.readNotice(buffer));
     }
 }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
@@ -17,20 +18,20 @@ import java.util.List;
 public record Rows(TxnId id, long token, Timestamp label, List<Row> rows, boolean isExact) implements Message.Reply {
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
         buffer.writeLong(token);
         TxnCodec.writeTimestamp(buffer, label);
-        Wire.writeList(buffer, rows, RowCodec::writeRow);
+        buffer.writeList(rows, RowCodec::writeRow);
         buffer.writeBoolean(isExact);
     }
 
-    static Rows readFrom(ByteBuf buffer) {
+    static Rows readFrom(ByteReader buffer) {
         return new Rows(
                 TxnCodec.readId(buffer),
                 buffer.readLong(),
                 TxnCodec.readTimestamp(buffer),
-                Wire.readList(buffer, RowCodec::readRow),
+                buffer.readList(RowCodec::readRow),
                 buffer.readBoolean());
     }
 }

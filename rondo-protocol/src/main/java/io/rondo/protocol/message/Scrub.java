@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Bound;
@@ -21,31 +22,31 @@ public record Scrub(int range, byte[] startKey, byte[] endKey, Bound watermark, 
      * @param label the token's frontier, or null if it changed during the read
      */
     public record TokenDigest(long token, @Nullable Timestamp label, long checksum) {
-        void writeTo(ByteBuf buffer) {
-            Wire.writeNullable(buffer.writeLong(token), label, TxnCodec::writeTimestamp);
+        void writeTo(ByteWriter buffer) {
+            buffer.writeLong(token).writeNullable(label, TxnCodec::writeTimestamp);
             buffer.writeLong(checksum);
         }
 
-        static TokenDigest readFrom(ByteBuf buffer) {
+        static TokenDigest readFrom(ByteReader buffer) {
             return new TokenDigest(
-                    buffer.readLong(), Wire.readNullable(buffer, TxnCodec::readTimestamp), buffer.readLong());
+                    buffer.readLong(), buffer.readNullable(TxnCodec::readTimestamp), buffer.readLong());
         }
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
-        Wire.writeBytes(buffer.writeInt(range), startKey);
-        Wire.writeBytes(buffer, endKey);
+    public void writeTo(ByteWriter buffer) {
+        buffer.writeInt(range).writeBytes(startKey);
+        buffer.writeBytes(endKey);
         TxnCodec.writeBound(buffer, watermark);
-        Wire.writeList(buffer, tokens, (output, element) -> element.writeTo(output));
+        buffer.writeList(tokens, (output, element) -> element.writeTo(output));
     }
 
-    static Scrub readFrom(ByteBuf buffer) {
+    static Scrub readFrom(ByteReader buffer) {
         return new Scrub(
                 buffer.readInt(),
-                Wire.readBytes(buffer),
-                Wire.readBytes(buffer),
+                buffer.readBytes(),
+                buffer.readBytes(),
                 TxnCodec.readBound(buffer),
-                Wire.readList(buffer, TokenDigest::readFrom));
+                buffer.readList(TokenDigest::readFrom));
     }
 }

@@ -1,6 +1,6 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
@@ -22,7 +22,7 @@ public record StoreOutcome(TxnId id, long micros, long[] tokens, List<Effect> ef
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         OutcomeCodec.writeFields(buffer, id, micros, tokens, effects, results, false);
     }
 }

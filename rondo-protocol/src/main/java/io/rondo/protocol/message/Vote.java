@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
-import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Dependencies;
@@ -12,24 +13,24 @@ public record Vote(TxnId id, List<TokenVote> votes) implements Message.Reply, Me
     /** A yes if {@code micros} is the proposed timestamp, otherwise a no with a higher one. */
     public record TokenVote(long token, long micros, Dependencies dependencies) {
 
-        void writeTo(ByteBuf buffer) {
+        void writeTo(ByteWriter buffer) {
             buffer.writeLong(token);
             buffer.writeLong(micros);
             TxnCodec.writeDependencies(buffer, dependencies);
         }
 
-        static TokenVote readFrom(ByteBuf buffer) {
+        static TokenVote readFrom(ByteReader buffer) {
             return new TokenVote(buffer.readLong(), buffer.readLong(), TxnCodec.readDependencies(buffer));
         }
     }
 
     @Override
-    public void writeTo(ByteBuf buffer) {
+    public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
-        Wire.writeList(buffer, votes, (output, element) -> element.writeTo(output));
+        buffer.writeList(votes, (output, element) -> element.writeTo(output));
     }
 
-    static Vote readFrom(ByteBuf buffer) {
-        return new Vote(TxnCodec.readId(buffer), Wire.readList(buffer, TokenVote::readFrom));
+    static Vote readFrom(ByteReader buffer) {
+        return new Vote(TxnCodec.readId(buffer), buffer.readList(TokenVote::readFrom));
     }
 }

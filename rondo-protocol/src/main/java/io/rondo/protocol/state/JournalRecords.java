@@ -1,8 +1,11 @@
 package io.rondo.protocol.state;
 
+import static io.rondo.protocol.Invariants.checkState;
+import io.rondo.protocol.bytes.ByteWriter;
+import java.util.function.Consumer;
+import io.rondo.protocol.bytes.ByteReader;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.TxnCodec;
@@ -49,6 +52,8 @@ final class JournalRecords {
     private final RowStore rowStore;
     private final Observer observer;
     private final Tables tables;
+private final ByteWriter recordBuffer = new ByteWriter();
+private final Journal.RecordWriter recordCopier = recordBuffer::copyTo;
 
     JournalRecords(Host host, Tables tables) {
         this.journal = host.journal();
@@ -59,18 +64,18 @@ final class JournalRecords {
 
     void appendTransaction(TxnState txn) {
         Commit commit = txn.commit;
-        long position = journal.append(buffer -> {
+        long position = append(buffer -> {
             TxnCodec.writeId(buffer.writeByte(TRANSACTION), txn.id);
-            Wire.writeVarint(buffer, txn.entries.length);
+            buffer.writeVarint(txn.entries.length);
             for (Entry entry : txn.entries) {
                 buffer.writeLong(entry.token.token).writeLong(entry.voteMicros);
             }
             buffer.writeLong(txn.witnessedMicros).writeLong(commit != null ? commit.micros() : txn.decidedMicros);
             TxnCodec.writeBallot(buffer, txn.promised);
-            Wire.writeNullable(buffer, txn.accepted, TxnCodec::writeAcceptance);
-            Wire.writeNullable(buffer, txn.isDefinitionJournaled ? null : txn.definition, TxnCodec::writeDefinition);
-            Wire.writeList(buffer, commit == null ? List.of() : commit.dependencies(), TxnCodec::writeDependencies);
-            Wire.writeList(buffer, txn.getStoredOutcomes(), (output, outcome) -> outcome.writeTo(output));
+            buffer.writeNullable(txn.accepted, TxnCodec::writeAcceptance);
+            buffer.writeNullable(txn.isDefinitionJournaled ? null : txn.definition, TxnCodec::writeDefinition);
+            buffer.writeList(commit == null ? List.of() : commit.dependencies(), TxnCodec::writeDependencies);
+            buffer.writeList(txn.getStoredOutcomes(), (output, outcome) -> outcome.writeTo(output));
         });
         txn.isDefinitionJournaled = txn.definition != null;
         tables.setFirstPosition(txn, Math.min(txn.firstPosition, position));
@@ -78,28 +83,31 @@ final class JournalRecords {
 
     /** Appends {@code part} and writes its rows. */
     long appendApplied(TokenOutcome part) {
-        long position = journal.append(buffer -> OutcomeCodec.writePart(buffer.writeByte(APPLIED), part));
+        long position = append(buffer -> OutcomeCodec.writePart(buffer.writeByte(APPLIED), part));
         writeRows(position, part.effect().writes());
         return position;
     }
 
     long appendRelocated(TokenOutcome part) {
-        return journal.append(buffer -> OutcomeCodec.writePart(buffer.writeByte(RELOCATED), part));
+        return append(buffer -> OutcomeCodec.writePart(buffer.writeByte(RELOCATED), part));
     }
 
     static TokenOutcome decodeApplied(byte[] record) {
-        return OutcomeCodec.readPart(Unpooled.wrappedBuffer(record).skipBytes(1));
+ByteReader buffer = new ByteReader(record);
+int type = buffer.readByte();
+checkState(type == APPLIED || type == RELOCATED, "expected an applied outcome, but found record type %s", type);
+        return OutcomeCodec.readPart(buffer);
     }
 
     long appendRange(RangeState range) {
-        return journal.append(buffer -> {
+        return append(buffer -> {
             buffer.writeByte(RANGE).writeInt(range.index);
             buffer.writeLong(range.fenceMicros).writeInt(range.fenceEpoch);
             buffer.writeLong(range.getComplete().micros()).writeInt(range.drainedEpoch);
             buffer.writeBoolean(range.hasRows).writeLong(range.appliedBoundMicros);
             buffer.writeLong(range.history.getFloorMicros())
                     .writeLong(range.getWatermark().micros());
-            Wire.writeList(buffer, range.notices, TxnCodec::writeNotice);
+            buffer.writeList(range.notices, TxnCodec::writeNotice);
             if (range.exceptedMicros > 0 || range.getWatermark().hasExceptions()) {
                 TxnCodec.writeExceptions(buffer.writeLong(range.exceptedMicros), range.getComplete());
                 TxnCodec.writeExceptions(buffer, range.getWatermark());
@@ -108,7 +116,7 @@ final class JournalRecords {
     }
 
     long appendRows(List<Write> rows) {
-        long position = journal.append(buffer -> Wire.writeList(buffer.writeByte(ROWS), rows, RowCodec::writeWrite));
+        long position = append(buffer -> buffer.writeByte(ROWS).writeList(rows, RowCodec::writeWrite));
         writeRows(position, rows);
         return position;
     }
@@ -119,38 +127,47 @@ final class JournalRecords {
     }
 
     void appendIngestion(long storeVersion) {
-        journal.append(buffer -> buffer.writeByte(INGESTION).writeLong(storeVersion));
+        append(buffer -> buffer.writeByte(INGESTION).writeLong(storeVersion));
     }
 
     void appendDrop(RangeState range) {
-        dropRange(journal.append(buffer -> buffer.writeByte(DROP).writeInt(range.index)), range);
+        dropRange(append(buffer -> buffer.writeByte(DROP).writeInt(range.index)), range);
     }
 
     void appendRecoveryBounds() {
-        journal.append(buffer ->
-                Wire.writeList(buffer.writeByte(RECOVERY_BOUNDS), tables.recoveryBounds.toList(), TxnCodec::writeId));
+        append(buffer ->
+                buffer.writeByte(RECOVERY_BOUNDS).writeList(tables.recoveryBounds.toList(), TxnCodec::writeId));
     }
 
     void replay() {
-        journal.replay((position, buffer) -> {
+        ByteWriter replayBuffer = new ByteWriter();
+journal.replay((position, record) -> {
+ByteReader buffer = replayBuffer.clear().copyFrom(record).toReader();
             int type = buffer.readByte();
             switch (type) {
                 case TRANSACTION -> replayTransaction(position, buffer);
                 case APPLIED, RELOCATED -> replayApplied(position, OutcomeCodec.readPart(buffer), type == APPLIED);
                 case RANGE -> replayRange(buffer);
-                case ROWS -> writeRows(position, Wire.readList(buffer, RowCodec::readWrite));
+                case ROWS -> writeRows(position, buffer.readList(RowCodec::readWrite));
                 case INGESTION -> rowStore.requireVersion(buffer.readLong());
                 case DROP -> dropRange(position, tables.getOrCreateRange(buffer.readInt()));
-                case RECOVERY_BOUNDS -> Wire.readList(buffer, TxnCodec::readId).forEach(tables.recoveryBounds::add);
+                case RECOVERY_BOUNDS -> buffer.readList(TxnCodec::readId).forEach(tables.recoveryBounds::add);
                 default ->
                     throw new IllegalStateException("unknown journal record type " + type + " at position " + position);
             }
         });
     }
 
-    private void replayTransaction(long position, ByteBuf buffer) {
+    private long append(Consumer<ByteWriter> encoder) {
+encoder.accept(recordBuffer);
+long position = journal.append(recordCopier);
+recordBuffer.clear();
+return position;
+}
+
+private void replayTransaction(long position, ByteReader buffer) {
         TxnId id = TxnCodec.readId(buffer);
-        for (int remaining = Wire.readIntVarint(buffer); remaining > 0; remaining--) {
+        for (int remaining = buffer.readVarint(); remaining > 0; remaining--) {
             long token = buffer.readLong();
             tables.getOrCreateEntry(getRangeOfToken(token), id, token).voteMicros = buffer.readLong();
         }
@@ -159,8 +176,8 @@ final class JournalRecords {
         tables.witnessTimestamp(txn, buffer.readLong());
         long decidedMicros = buffer.readLong();
         tables.promise(txn, TxnCodec.readBallot(buffer));
-        txn.accepted = Wire.readNullable(buffer, TxnCodec::readAcceptance);
-        Definition definition = Wire.readNullable(buffer, TxnCodec::readDefinition);
+        txn.accepted = buffer.readNullable(TxnCodec::readAcceptance);
+        Definition definition = buffer.readNullable(TxnCodec::readDefinition);
         if (definition != null) {
             txn.definition = definition;
             txn.isDefinitionJournaled = true;
@@ -168,14 +185,14 @@ final class JournalRecords {
         if (decidedMicros == Acceptance.INVALID) {
             tables.learnInvalidation(txn);
         }
-        List<Dependencies> dependencies = Wire.readList(buffer, TxnCodec::readDependencies);
+        List<Dependencies> dependencies = buffer.readList(TxnCodec::readDependencies);
         if (!dependencies.isEmpty() && txn.definition != null) {
             Commit commit = new Commit(txn.definition, decidedMicros, dependencies);
             // A crash may have come between the sync of a quorum fast-path commit and its announcement.
             observer.onCommitted(id, commit.getTimestamp(), commit.tokens(), dependencies);
             tables.learnCommit(txn, commit);
         }
-        List<Outcome> outcomes = Wire.readList(buffer, OutcomeCodec::readOutcome);
+        List<Outcome> outcomes = buffer.readList(OutcomeCodec::readOutcome);
         for (Outcome outcome : outcomes) {
             txn.forgetDecision();
             tables.learnOutcome(txn, outcome);
@@ -192,7 +209,7 @@ final class JournalRecords {
         }
     }
 
-    private void replayRange(ByteBuf buffer) {
+    private void replayRange(ByteReader buffer) {
         RangeState range = tables.getOrCreateRange(buffer.readInt());
         range.fenceMicros = buffer.readLong();
         range.fenceEpoch = buffer.readInt();
@@ -203,7 +220,7 @@ final class JournalRecords {
         range.history.raiseFloor(buffer.readLong());
         Bound watermark = Bound.of(buffer.readLong());
         range.notices.clear();
-        Wire.readList(buffer, TxnCodec::readNotice).forEach(notice -> tables.putNotice(range, notice));
+        buffer.readList(TxnCodec::readNotice).forEach(notice -> tables.putNotice(range, notice));
         if (buffer.isReadable()) {
             range.exceptedMicros = buffer.readLong();
             range.setComplete(

@@ -1,5 +1,7 @@
 package io.rondo.server.peer;
 
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.bytes.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.state.ClusterState;
@@ -52,7 +54,9 @@ public final class EngineTransport implements Network {
     private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
     private final Map<Connection, Handshake> connections = new HashMap<>();
     private final Set<Connection> outboundConnections = new HashSet<>();
-    private ClusterState state;
+    private final ByteWriter outputBuffer = new ByteWriter();
+private final ByteWriter inputBuffer = new ByteWriter();
+private ClusterState state;
 
     public EngineTransport(
             EventLoop loop,
@@ -85,7 +89,9 @@ public final class EngineTransport implements Network {
                 ? null
                 : peer.link.startMessage();
         if (frame != null) {
-            MessageCodec.encode(message, frame.writeByte(destinationLoopIndex));
+            MessageCodec.encode(message, outputBuffer.writeByte(destinationLoopIndex));
+outputBuffer.copyTo(frame);
+outputBuffer.clear();
         }
     }
 
@@ -162,11 +168,11 @@ public final class EngineTransport implements Network {
         if (!payload.isReadable()) {
             handleClosingFrame(connection, sender.nodeId());
         }
-        while (payload.isReadable()) {
-            int destinationLoopIndex = payload.readByte();
-            receiver.deliver(
-                    sender.nodeId(), sender.loopIndex(), progress, destinationLoopIndex, MessageCodec.decode(payload));
-        }
+        ByteReader messages = inputBuffer.clear().copyFrom(payload).toReader();
+while (messages.isReadable()) {
+int destinationLoopIndex = (byte) messages.readByte();
+receiver.deliver(sender.nodeId(), sender.loopIndex(), progress, destinationLoopIndex, MessageCodec.decode(messages));
+}
     }
 
     private void handleClosingFrame(Connection connection, int nodeId) {

@@ -1,5 +1,6 @@
 package io.rondo.server.peer;
 
+import io.rondo.protocol.bytes.ByteReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -29,7 +30,7 @@ class DecoderFuzzTest {
 
     static Stream<Named<Consumer<byte[]>>> listDecoders() {
         return Stream.of(
-                Named.of("message", bytes -> MessageCodec.decode(Unpooled.wrappedBuffer(bytes))),
+                Named.of("message", bytes -> MessageCodec.decode(new ByteReader(bytes))),
                 Named.of("control message", ControlCodec::decode),
                 Named.of("command", Commands::decode),
                 Named.of("command result", CommandResult::decode),

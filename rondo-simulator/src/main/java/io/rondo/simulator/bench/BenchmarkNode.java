@@ -1,5 +1,7 @@
 package io.rondo.simulator.bench;
 
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.bytes.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rondo.protocol.Engine;
@@ -32,7 +34,9 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     private final long[] versions = new long[PlayerCommand.PLAYER_COUNT];
     private final ByteBuf records = Unpooled.directBuffer();
     /** The sender and encoding of each message that is in flight to this node. */
-    private final ByteBuf inbox = Unpooled.directBuffer();
+    private ByteWriter inbox = new ByteWriter();
+
+private ByteWriter spareInbox = new ByteWriter();
 
     private long endPosition = 1;
     private long requestedPosition = 1;
@@ -79,21 +83,21 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     /** Completes the last sync, delivers the messages that have arrived, and polls the engine. */
     void runIteration() {
         syncedPosition = requestedPosition;
-        for (int endIndex = inbox.writerIndex(); inbox.readerIndex() < endIndex; ) {
-            engine.receive(inbox.readByte(), 0, MessageCodec.decode(inbox));
-        }
-        inbox.discardReadBytes();
+        ByteWriter arrived = inbox;
+inbox = spareInbox.clear();
+spareInbox = arrived;
+for (ByteReader messages = arrived.toReader(); messages.isReadable(); ) { engine.receive(messages.readByte(), 0, MessageCodec.decode(messages)); }
         var _ = engine.poll();
     }
 
     @Override
     public void send(int receiverNodeId, int loopIndex, Message message) {
-        ByteBuf buffer = nodes.get(receiverNodeId - 1).inbox;
-        int startIndex = buffer.writerIndex();
+        ByteWriter buffer = nodes.get(receiverNodeId - 1).inbox;
+        int startIndex = buffer.getLength();
         MessageCodec.encode(message, buffer.writeByte(nodeId));
         if (receiverNodeId != nodeId) {
             messageCount++;
-            messageBytes += buffer.writerIndex() - startIndex;
+            messageBytes += buffer.getLength() - startIndex;
         }
     }
 

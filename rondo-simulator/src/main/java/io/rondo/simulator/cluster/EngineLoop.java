@@ -1,5 +1,7 @@
 package io.rondo.simulator.cluster;
 
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.bytes.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -39,7 +41,7 @@ public final class EngineLoop implements Replica, Network {
     private final ObservingJournal journal;
     private final TaskLoop tasks;
     private final Engine engine;
-    private final ByteBuf encodingBuffer = Unpooled.buffer();
+    private final ByteWriter encodingBuffer = new ByteWriter();
 
     EngineLoop(NodeProcess process, NodeContext context, int loopIndex, NodeStorage storage, Topology topology) {
         this.process = process;
@@ -137,9 +139,9 @@ public final class EngineLoop implements Replica, Network {
     @Override
     public void send(int nodeId, int receiverLoopIndex, Message message) {
         MessageCodec.encode(message, encodingBuffer.clear());
-        cluster.recordMessage(message, ByteBufUtil.getBytes(encodingBuffer));
-        Message decoded = MessageCodec.decode(encodingBuffer);
-        if (encodingBuffer.isReadable()) {
+        cluster.recordMessage(message, encodingBuffer.toArray());
+ByteReader encoded = encodingBuffer.toReader();
+Message decoded = MessageCodec.decode(encoded); if (encoded.isReadable()) {
             throw Invariant.NO_INTERNAL_ERROR.createViolation("decoding leaves unread bytes of %s", message);
         }
         if (environment.trace().isEnabled()) {

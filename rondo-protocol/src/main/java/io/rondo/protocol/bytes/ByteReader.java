@@ -1,0 +1,100 @@
+package io.rondo.protocol.bytes;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Function;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.lang.invoke.VarHandle;
+/**
+ * The inverse of {@link ByteWriter}. A read past the end throws {@link IndexOutOfBoundsException}, and a length is checked against
+ * the remaining input before anything is allocated.
+ */
+public final class ByteReader {
+    static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private static final long[] NO_LONGS = {};
+
+    private final byte[] bytes;
+    private final int length;
+    private int offset;
+
+    public ByteReader(byte[] bytes) { this(bytes, bytes.length); }
+
+    ByteReader(byte[] bytes, int length) {
+        this.bytes = bytes;
+        this.length = length;
+    }
+
+    public boolean isReadable() { return offset < length; }
+
+    /** Reads an unsigned byte. */
+    public int readByte() { return bytes[consumeBytes(1)] & 0xFF; }
+
+    public boolean readBoolean() { return readByte() != 0; }
+
+    public int readInt() { return (int) INT.get(bytes, consumeBytes(Integer.BYTES)); }
+
+    public long readLong() { return (long) LONG.get(bytes, consumeBytes(Long.BYTES)); }
+
+    public long readVarlong() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            int next = readByte();
+            value |= (next & 0x7FL) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+        throw new IllegalArgumentException("varint is longer than 64 bits");
+    }
+
+    public int readVarint() { return bytes[offset] >= 0 ? readByte() : Math.toIntExact(readVarlong()); }
+
+    public byte[] readBytes() {
+        int start = consumeBytes(readVarint());
+        return Arrays.copyOfRange(bytes, start, offset);
+    }
+
+    public long[] readLongs() {
+        int count = readCount();
+        long[] values = count == 0 ? NO_LONGS : new long[count];
+        for (int index = 0; index < count; index++) {
+            values[index] = readLong();
+        }
+        return values;
+    }
+
+    public <T> List<T> readList(Function<ByteReader, T> elementReader) {
+        int size = readCount();
+        return size == 0 ? List.of() : size == 1 ? List.of(elementReader.apply(this)) : readElements(size, elementReader);
+    }
+
+    public <T> @Nullable T readNullable(Function<ByteReader, T> valueReader) { return readBoolean() ? valueReader.apply(this) : null; }
+
+    private <T> List<T> readElements(int size, Function<ByteReader, T> elementReader) {
+        List<T> list = new ArrayList<>(size);
+        for (int index = 0; index < size; index++) {
+            list.add(elementReader.apply(this));
+        }
+        return list;
+    }
+
+    /** Reads a number of elements, each of which takes at least one byte. */
+    private int readCount() {
+        int count = readVarint();
+        Objects.checkFromIndexSize(offset, count, length);
+        return count;
+    }
+
+    /** Returns the offset of the next {@code byteCount} bytes. */
+    private int consumeBytes(int byteCount) {
+        int start = Objects.checkFromIndexSize(offset, byteCount, length);
+        offset += byteCount;
+        return start;
+    }
+}

@@ -1,0 +1,2 @@
+/** The binary encoding that messages and journal records share. */
+package io.rondo.protocol.bytes;
