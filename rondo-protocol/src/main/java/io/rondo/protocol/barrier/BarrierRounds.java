@@ -107,14 +107,7 @@ public final class BarrierRounds {
             watermarks.reportTo(sender.nodeId(), range, false);
         } else if (handshake.isReady(range, context.getRing().getBarrierShards(range.getIndex()))) {
             state.raiseFence(range, barrier.micros(), barrier.epoch());
-            List<TxnRef> witnessed = new ArrayList<>();
-            for (Entry entry : range.getEntries()) {
-                TxnId id = entry.getTxn().getId();
-                if ((id.micros() < barrier.micros() || id.getEpoch() < barrier.epoch())
-                        && !entry.getTxn().isInvalid()) {
-                    witnessed.add(entry.toRef());
-                }
-            }
+            List<TxnRef> witnessed = range.findWitnessed(id -> id.micros() < barrier.micros() || id.getEpoch() < barrier.epoch());
             context.getOutbox()
                     .send(
                             sender,
@@ -157,7 +150,7 @@ public final class BarrierRounds {
         int rank = Math.floorMod(
                 shards.voters().indexOf(context.getNodeId()) + range.getIndex(),
                 shards.voters().size());
-        double intervals = isUndrained ? 0.1 : range.getEntries().size() < BUSY_ENTRY_COUNT ? 3 : 1;
+        double intervals = isUndrained ? 0.1 : range.getTxnCount() < BUSY_ENTRY_COUNT ? 3 : 1;
         double jitter = context.getHost().random().nextDouble(0.5);
         double staggeredMicros =
                 intervals * context.getSettings().barrierIntervalMicros() * (0.75 * (1 + rank) + jitter);

@@ -1,5 +1,6 @@
 package io.rondo.protocol.barrier;
 
+import io.rondo.protocol.state.AppliedTxn;
 import io.rondo.protocol.catchup.CatchUpSource;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Journal;
@@ -84,8 +85,8 @@ public final class Checkpointer {
     }
 
     private void relocateApplied(RangeState range) {
-        long[] positions = range.findApplied(entry -> entry.getAppliedPosition() < limitPosition).stream()
-                .mapToLong(Entry::getAppliedPosition)
+        long[] positions = range.findApplied(txn -> txn.getFirstPosition() < limitPosition).stream()
+                .mapToLong(AppliedTxn::position)
                 .toArray();
         state.readParts(positions, outcomes -> {
             long startPosition = journal.getEndPosition();

@@ -188,11 +188,10 @@ public final class Completion {
         return unresolved;
     }
 
-    private boolean isResolved(TxnRef ref) {
+    /** An applied transaction keeps its entry until it is replicated. */
+private boolean isResolved(TxnRef ref) {
         Entry entry = state.findEntry(ref.id(), ref.token());
-        return entry != null
-                && (entry.getTxn().isInvalid()
-                        || (entry.isApplied() && entry.getTxn().getUnreplicatedOutcome() == null));
+        return entry != null ? entry.getTxn().isInvalid() : state.hasApplied(ref.id(), ref.token());
     }
 
     private void complete(RangeState range, Target target) {

@@ -125,8 +125,7 @@ public final class CatchUpSource {
                 unsent.addAll(range.getHistory().getPositionsFrom(fromMicros));
             }
             range.findApplied(
-                            entry -> isSnapshot || entry.getTxn().getTimestamp().micros() >= fromMicros)
-                    .forEach(entry -> unsent.add(entry.getAppliedPosition()));
+                            txn -> isSnapshot || txn.micros() >= fromMicros).forEach(txn -> unsent.add(txn.position()));
             range.addApplyListener(applyListener);
         }
 

@@ -1,5 +1,6 @@
 package io.rondo.protocol.catchup;
 
+import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.row.Span;
@@ -13,16 +14,10 @@ import java.util.List;
 
 /** Lets one replica reach what another has applied. It waits for no pending transaction, which might need the damaged rows. */
 record FrontierSync(Watermarks watermarks, Waits waits) {
-    static Frontiers getFrontiers(RangeState range, Span span) {
+    static Frontiers getFrontiers(ReplicaState state, RangeState range, Span span) {
         return new Frontiers(
                 range.getWatermark(),
-                range.getEntries().stream()
-                        .map(Entry::getTokenState)
-                        .filter(token ->
-                                span.getFirstToken() <= token.getToken() && token.getToken() <= span.getLastToken())
-                        .distinct()
-                        .map(token -> new TokenDependencies(
-                                token.getToken(), new Dependencies(token.getFrontier(), List.of())))
+                range.findActiveTokens(span.getFirstToken(), span.getLastToken()).mapToObj(token -> new TokenDependencies(token, new Dependencies(state.getFrontier(range, token), List.of())))
                         .toList());
     }
 

@@ -84,7 +84,7 @@ public final class RowRepair {
                         new RepairReply(
                                 request.requestId(),
                                 pages == null ? null : pages.getFirst(),
-                                FrontierSync.getFrontiers(range, request.span())));
+                                FrontierSync.getFrontiers(state, range, request.span())));
         frontierSync.awaitFrontiers(range, request.applied(), isReached -> {
             if (isReached) {
                 state.readRows(range, List.of(request.span()), reply);
@@ -174,7 +174,7 @@ public final class RowRepair {
                     .send(
                             nodeId,
                             new RepairRequest(
-                                    range.getIndex(), epoch, requestId, span, FrontierSync.getFrontiers(range, span)));
+                                    range.getIndex(), epoch, requestId, span, FrontierSync.getFrontiers(state, range, span)));
             context.getPeers().check(nodeId);
             timeout = context.getScheduler().schedule(context.getSettings().requestTimeoutMicros(), this::askNextPeer);
         }

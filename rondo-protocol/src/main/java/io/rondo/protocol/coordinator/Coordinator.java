@@ -73,12 +73,11 @@ public final class Coordinator {
         for (int index = 0; index < tokens.length; index++) {
             int rangeIndex = context.getRing().getRange(tokens[index]);
             RangeState range = state.findRange(rangeIndex);
-            TokenState token = state.findToken(tokens[index]);
+            
             isMember[index] = range != null && handshake.isVoter(range);
             micros = Math.max(micros, knownFencesMicros.get(rangeIndex));
-            micros = Math.max(
-                    micros, range == null ? 0 : Math.max(range.getFenceMicros(), state.getCurrentMicros(range)));
-            micros = Math.max(micros, token == null ? 0 : token.getHighestMicros() + 1);
+micros = Math.max(micros, range == null ? 0 : Math.max(range.getFenceMicros(), state.getCurrentMicros(range)));
+micros = Math.max(micros, state.getHighestMicros(tokens[index]) + 1);
         }
         int epoch = context.getRing().getEpoch(tokens);
         TxnId id = TxnId.create(

@@ -243,7 +243,7 @@ final class Proposal {
         }
         // Eviction erases a promise, so it also ends the quorum path.
         boolean mayUseQuorumPath =
-                txn != null && txn.getEntryCount() > 0 && txn.getPromised().isZero();
+                txn != null && txn.getEntries().length > 0 && !txn.isDecided() && txn.getPromised().isZero();
         if (txn != null
                 && mayUseQuorumPath
                 && holdsOnEveryToken(index -> shards[index].hasFastQuorum(getYesMask(index), getMemberBit(index)))) {

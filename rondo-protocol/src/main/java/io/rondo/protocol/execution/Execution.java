@@ -216,11 +216,8 @@ final class Execution {
         }
         for (TxnId dependency : dependencies.pending()) {
             TxnState txn = executor.state.findTxn(dependency);
-            boolean isIrrelevant = txn != null
-                    && txn.isDecided()
-                    && (txn.isInvalid()
-                            || label.isAfter(txn.getTimestamp())
-                            || txn.getTimestamp().isAfter(timestamp));
+            Timestamp committed = executor.state.findTimestamp(dependency, decision.tokens()[tokenIndex]);
+boolean isIrrelevant = committed != null ? label.isAfter(committed) || committed.isAfter(timestamp) : txn != null && txn.isInvalid();
             if (!isIrrelevant && !label.belongsTo(dependency)) {
                 return false;
             }

@@ -1,5 +1,7 @@
 package io.rondo.protocol.read;
 
+import io.rondo.protocol.txn.Dependencies;
+import static java.util.Objects.requireNonNull;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
@@ -140,15 +142,10 @@ public final class Reader {
     private ProbeReply answerProbe(RangeState range, Probe probe) {
         List<TokenDependencies> dependencies;
         if (probe.firstToken() == probe.lastToken()) {
-            TokenState token = state.findToken(probe.firstToken());
-            dependencies = token == null ? List.of() : List.of(getDependencies(token));
-        } else {
-            dependencies = range.getEntries().stream()
-                    .map(Entry::getTokenState)
-                    .filter(token -> probe.firstToken() <= token.getToken() && token.getToken() <= probe.lastToken())
-                    .distinct()
-                    .map(Reader::getDependencies)
-                    .toList();
+            Dependencies ofToken = state.findReadDependencies(probe.firstToken());
+dependencies = ofToken == null ? List.of() : List.of(new TokenDependencies(probe.firstToken(), ofToken));
+} else {
+dependencies = range.findActiveTokens(probe.firstToken(), probe.lastToken()).mapToObj(token -> new TokenDependencies(token, requireNonNull(state.findReadDependencies(token)))).toList();
         }
         return new ProbeReply(
                 probe.readId(),
@@ -157,9 +154,7 @@ public final class Reader {
                 range.getComplete().micros());
     }
 
-    private static TokenDependencies getDependencies(TokenState token) {
-        return new TokenDependencies(token.getToken(), token.getDependencies(null, Long.MAX_VALUE));
-    }
+    
 
     private final class Read {
         final long id = context.createRequestId();

@@ -135,7 +135,8 @@ public final class Resolver implements Waits.Unblocker {
     public void resolveTransaction(TxnId id, long token) {
         TxnState txn = state.findTxn(id);
         Entry entry = txn == null ? null : txn.findEntry(token);
-        if (txn != null && entry != null && (entry.isApplied() || entry.getOutcome() != null)) {
+        if (entry == null && state.hasApplied(id, token)) { return; }
+if (txn != null && entry != null && (entry.isApplied() || entry.getOutcome() != null)) {
             // The learner is already waiting for the predecessor, if anything.
             if (entry.isApplied() && txn.getUnreplicatedOutcome() != null) {
                 Resolution resolution = track(id, token);
@@ -355,8 +356,7 @@ public final class Resolver implements Waits.Unblocker {
         }
         List<TxnRef> blockers = new ArrayList<>(0);
         Commit commit = txn.getCommit();
-        for (int index = 0; index < txn.getEntryCount(); index++) {
-            TokenState token = txn.getEntry(index).getTokenState();
+        for (Entry entry : txn.getEntries()) { TokenState token = entry.getTokenState();
             Entry lowest = token.getRange().isCurrent() ? token.findLowestCommitted() : null;
             if (lowest != null && txn.getTimestamp().isAfter(lowest.getTxn().getTimestamp())) {
                 blockers.add(lowest.toRef());

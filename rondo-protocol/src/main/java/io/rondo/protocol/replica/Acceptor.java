@@ -158,7 +158,7 @@ public final class Acceptor {
         TxnId id = definition.id();
         for (long token : definition.tokens()) {
             RangeState range = state.findRangeOfToken(token);
-            if (range != null && range.isSettled(id, token) && state.findEntry(id, token) == null) {
+            if (range != null && range.isSettled(id, token) && !state.hasWitnessed(range, id, token)) {
                 refuseFenced(sender, range, id, token);
             }
         }

@@ -1,5 +1,6 @@
 package io.rondo.protocol.replica;
 
+import io.rondo.protocol.state.AppliedTxn;
 import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
@@ -27,10 +28,13 @@ public final class DecisionSource {
     /** Sends all that this engine knows of the decision on {@code id}, and returns whether it knows one. */
     public boolean sendDecision(Address receiver, TxnId id, long[] tokens) {
         TxnState txn = state.findTxn(id);
-        if (txn != null && txn.isCommitted()) {
-            sendCommitted(receiver, txn, tokens);
-            return true;
-        }
+        Message whole = txn == null ? null : txn.hasOutcome() ? txn.getUnreplicatedOutcome() : txn.getCommit();
+if (whole != null) { context.getOutbox().send(receiver, whole); return true; }
+return sendParts(receiver, id, tokens) || sendInvalidation(receiver, id, tokens);
+}
+
+private boolean sendInvalidation(Address receiver, TxnId id, long[] tokens) {
+TxnState txn = state.findTxn(id);
         boolean isInvalid = txn != null && txn.isInvalid();
         for (long token : tokens) {
             RangeState range = state.findRangeOfToken(token);
@@ -51,44 +55,34 @@ public final class DecisionSource {
             sendDecision(sender, id, fetch.tokens());
         }
         // The search visits the whole range, so a token that has nothing newer must not start it.
-        TokenState token = state.findToken(fetch.token());
-        if (fetch.through().isAfter(fetch.after())
-                && token != null
-                && token.getFrontier().isAfter(fetch.after())) {
-            sendApplied(
-                    sender,
-                    range,
-                    range.findApplied(entry -> entry.getTokenState().getToken() == fetch.token()
-                            && entry.getTxn().getTimestamp().isAfter(fetch.after())
-                            && !entry.getTxn().getTimestamp().isAfter(fetch.through())));
+        if (fetch.through().isAfter(fetch.after()) && state.getFrontier(range, fetch.token()).isAfter(fetch.after())) {
+sendApplied(sender, range, range.findApplied(txn -> txn.token() == fetch.token() && txn.getTimestamp().isAfter(fetch.after()) && !txn.getTimestamp().isAfter(fetch.through())));
         }
     }
 
-    private void sendCommitted(Address receiver, TxnState txn, long[] tokens) {
-        Message whole = txn.hasOutcome() ? txn.getUnreplicatedOutcome() : txn.getCommit();
-        if (whole != null) {
-            context.getOutbox().send(receiver, whole);
-            return;
-        }
-        List<Outcome> unapplied = txn.getStoredOutcomes();
-        unapplied.forEach(part -> context.getOutbox().send(receiver, part));
-        boolean hasPart = !unapplied.isEmpty();
-        for (long token : tokens) {
-            Entry entry = txn.findEntry(token);
-            if (entry != null && entry.isApplied()) {
-                sendApplied(receiver, entry.getTokenState().getRange(), List.of(entry));
-                hasPart = true;
-            }
-        }
-        if (!hasPart) {
-            context.getOutbox().send(receiver, txn.createAnnouncement(tokens));
-        }
+    /** Returns whether this engine knows the outcome of {@code id} to be replicated. */
+private boolean sendParts(Address receiver, TxnId id, long[] tokens) {
+boolean hasApplied = false;
+for (long token : tokens) {
+    RangeState range = state.findRangeOfToken(token);
+    AppliedTxn applied = range == null ? null : range.findApplied(id, token);
+    if (range != null && applied != null) {
+        sendApplied(receiver, range, List.of(applied));
+        hasApplied = true;
     }
+}
+TxnState txn = state.findTxn(id);
+if (txn == null || !txn.hasOutcome()) { return hasApplied; }
+List<Outcome> unapplied = txn.getStoredOutcomes();
+unapplied.forEach(part -> context.getOutbox().send(receiver, part));
+if (!hasApplied && unapplied.isEmpty()) { context.getOutbox().send(receiver, txn.createAnnouncement(tokens)); }
+return true;
+}
 
-    private void sendApplied(Address receiver, RangeState range, List<Entry> entries) {
+    private void sendApplied(Address receiver, RangeState range, List<AppliedTxn> txns) {
         state.readApplied(
                 range,
-                entries.stream().mapToLong(Entry::getAppliedPosition).toArray(),
+                txns.stream().mapToLong(AppliedTxn::position).toArray(),
                 applied -> applied.toMessages()
                         .forEach(outcome -> context.getOutbox().send(receiver, outcome)));
     }

@@ -88,9 +88,7 @@ public final class Learner {
 
     /** Examines every pending entry of {@code range}. */
     public void advanceRange(RangeState range) {
-        List<Entry> entries = range.getEntries();
-        for (int index = 0; index < entries.size(); index++) {
-            Entry entry = entries.get(index);
+        for (Entry entry : range.getEntries()) {
             if (entry.isApplied() || entry.getTxn().isInvalid()) {
                 continue;
             }
@@ -106,8 +104,7 @@ public final class Learner {
     }
 
     private void advanceTokens(TxnState txn) {
-        for (int index = 0; index < txn.getEntryCount(); index++) {
-            advanceToken(txn.getEntry(index).getTokenState());
+        for (Entry entry : txn.getEntries()) { advanceToken(entry.getTokenState());
         }
     }
 

@@ -1,5 +1,7 @@
 package io.rondo.protocol.replica;
 
+import io.rondo.protocol.state.AppliedTxn;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.barrier.Watermarks;
@@ -106,11 +108,7 @@ public final class RestartHandshake {
         }
         // Committed ones too: a recovery may have counted the lost vote, and a later vote must not omit the
         // transaction.
-        List<TxnRef> witnessed = range.getEntries().stream()
-                .filter(entry -> notice.supersedes(entry.getTxn().getId())
-                        && !entry.getTxn().isInvalid())
-                .map(Entry::toRef)
-                .toList();
+        List<TxnRef> witnessed = range.findWitnessed(notice::supersedes);
         context.getOutbox()
                 .send(
                         sender,
@@ -140,16 +138,10 @@ public final class RestartHandshake {
     private Notice createNotice(RangeState range) {
         Address self = new Address(context.getNodeId(), context.getHost().loopIndex());
         Map<Integer, TxnId> survivors = new TreeMap<>();
-        for (Entry entry : range.getEntries()) {
-            TxnId id = entry.getTxn().getId();
-            if (entry.getVoteMicros() != Entry.NO_VOTE
-                    && Address.ofCoordinator(id).equals(self)) {
-                survivors.merge(
-                        id.getIncarnation(),
-                        id,
-                        (first, second) -> first.sequence() > second.sequence() ? first : second);
-            }
-        }
+        Stream.concat(range.findApplied(AppliedTxn::hasVote).stream().map(AppliedTxn::id),
+ range.getEntries().stream().filter(entry -> entry.getVoteMicros() != Entry.NO_VOTE).map(entry -> entry.getTxn().getId()))
+ .filter(id -> Address.ofCoordinator(id).equals(self))
+ .forEach(id -> survivors.merge(id.getIncarnation(), id, (first, second) -> first.sequence() > second.sequence() ? first : second));
         return new Notice(context.getNodeId(), context.getHost().incarnation(), List.copyOf(survivors.values()));
     }
 

@@ -131,11 +131,9 @@ public final class Scrubber {
         });
     }
 
-    private static Long2ObjectMap<Timestamp> getFrontiers(RangeState range) {
+    private Long2ObjectMap<Timestamp> getFrontiers(RangeState range) {
         Long2ObjectMap<Timestamp> frontiers = new Long2ObjectOpenHashMap<>();
-        range.getEntries()
-                .forEach(entry -> frontiers.put(
-                        entry.getTokenState().getToken(), entry.getTokenState().getFrontier()));
+        range.findActiveTokens(Long.MIN_VALUE, Long.MAX_VALUE).forEach(token -> frontiers.put(token, state.getFrontier(range, token)));
         return frontiers;
     }
 

@@ -4,7 +4,10 @@ import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnRef;
 import org.jspecify.annotations.Nullable;
 
-/** A transaction as witnessed on one token. It is pending until it is applied or invalid, and then awaits eviction. */
+/**
+ * A transaction as witnessed on one token. It is pending until it is applied or invalid. Once it is applied and replicated, only
+ * the range's {@link AppliedLog} has it. An invalid one awaits eviction.
+ */
 public final class Entry {
     public static final long NO_VOTE = Long.MIN_VALUE;
 
@@ -15,12 +18,16 @@ public final class Entry {
     @Nullable
     TokenOutcome outcome;
 
-    long appliedPosition = ReplicaState.NO_POSITION;
+    boolean isApplied;
 
     @Nullable
     Entry nextPending;
 
-    Entry(TxnState txn, TokenState token) {
+@Nullable Entry previousInRange;
+
+@Nullable Entry nextInRange;
+
+Entry(TxnState txn, TokenState token) {
         this.txn = txn;
         this.token = token;
     }
@@ -47,13 +54,7 @@ public final class Entry {
     }
 
     public boolean isApplied() {
-        return appliedPosition != ReplicaState.NO_POSITION;
-    }
-
-    /** Where the journal has the outcome of an applied entry. */
-    public long getAppliedPosition() {
-        return appliedPosition;
-    }
+        return isApplied; }
 
     public @Nullable Entry getNextPending() {
         return nextPending;

@@ -35,7 +35,7 @@ final class JournalRecords {
     private static final int TRANSACTION = 1;
     /** An outcome on one token, whose writes go to the row store. */
     private static final int APPLIED = 2;
-    /** A copy of an older {@code APPLIED} record, whose writes must not be repeated out of order. */
+    /** A copy of an older {@code APPLIED} record, whose writes must not be repeated out of order. From format 3 on, a flag tells whether the replica voted. */
     private static final int RELOCATED = 3;
     /** The bounds and notices of a range, followed by the exceptions if it has had any. */
     private static final int RANGE = 4;
@@ -88,8 +88,7 @@ private final Journal.RecordWriter recordCopier = recordBuffer::copyTo;
         return position;
     }
 
-    long appendRelocated(TokenOutcome part) {
-        return append(buffer -> OutcomeCodec.writePart(buffer.writeByte(RELOCATED), part));
+    long appendRelocated(TokenOutcome part, boolean hasVote) { return append(buffer -> { OutcomeCodec.writePart(buffer.writeByte(RELOCATED), part); buffer.writeBoolean(hasVote); });
     }
 
     static TokenOutcome decodeApplied(byte[] record) {
@@ -146,7 +145,7 @@ ByteReader buffer = replayBuffer.clear().copyFrom(record).toReader();
             int type = buffer.readByte();
             switch (type) {
                 case TRANSACTION -> replayTransaction(position, buffer);
-                case APPLIED, RELOCATED -> replayApplied(position, OutcomeCodec.readPart(buffer), type == APPLIED);
+                case APPLIED, RELOCATED -> replayApplied(position, buffer, type == APPLIED);
                 case RANGE -> replayRange(buffer);
                 case ROWS -> writeRows(position, buffer.readList(RowCodec::readWrite));
                 case INGESTION -> rowStore.requireVersion(buffer.readLong());
@@ -169,9 +168,11 @@ private void replayTransaction(long position, ByteReader buffer) {
         TxnId id = TxnCodec.readId(buffer);
         for (int remaining = buffer.readVarint(); remaining > 0; remaining--) {
             long token = buffer.readLong();
-            tables.getOrCreateEntry(getRangeOfToken(token), id, token).voteMicros = buffer.readLong();
+            Entry entry = tables.getOrCreateEntry(getRangeOfToken(token), id, token);
+entry.voteMicros = buffer.readLong();
+if (entry.voteMicros != Entry.NO_VOTE) { tables.setVotePosition(entry.token.range, id, token, position); }
         }
-        TxnState txn = requireNonNull(tables.txns.find(id));
+        TxnState txn = requireNonNull(tables.txns.get(id));
         tables.setFirstPosition(txn, Math.min(txn.firstPosition, position));
         tables.witnessTimestamp(txn, buffer.readLong());
         long decidedMicros = buffer.readLong();
@@ -198,12 +199,15 @@ private void replayTransaction(long position, ByteReader buffer) {
             tables.learnOutcome(txn, outcome);
         }
         if (outcomes.isEmpty() && dependencies.isEmpty() && !txn.isInvalid() && decidedMicros != TxnState.UNDECIDED) {
-            txn.markReplicated(decidedMicros);
-        }
+            txn.markReplicated(decidedMicros); }
+tables.removeFinishedEntries(txn);
     }
 
-    private void replayApplied(long position, TokenOutcome part, boolean shouldWriteRows) {
-        tables.markApplied(getRangeOfToken(part.token()), part, position);
+    private void replayApplied(long position, ByteReader buffer, boolean shouldWriteRows) {
+TokenOutcome part = OutcomeCodec.readPart(buffer);
+RangeState range = getRangeOfToken(part.token());
+tables.markApplied(range, part, position);
+if (buffer.isReadable() && buffer.readBoolean()) { tables.setVotePosition(range, part.id(), part.token(), position); }
         if (shouldWriteRows) {
             writeRows(position, part.effect().writes());
         }

@@ -1,5 +1,8 @@
 package io.rondo.protocol.state;
 
+import java.util.stream.LongStream;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TxnRef;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.TxnId;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangeState {
     final int index;
-    final ArrayList<Entry> entries = new ArrayList<>(0);
+    final AppliedLog applied = new AppliedLog();
     final History history = new History();
     final List<Notice> notices = new ArrayList<>(0);
 
@@ -47,7 +50,9 @@ public final class RangeState {
     /** Created by this process, and not copied into since. */
     boolean isNew;
 
-    private Bound complete = Bound.ZERO;
+    private @Nullable Entry lastEntry;
+private int entryCount;
+private Bound complete = Bound.ZERO;
     private Bound watermark = Bound.ZERO;
 
     // Derived from the two bounds. Every request needs these values, and each bound would cost it a cache miss.
@@ -64,18 +69,58 @@ public final class RangeState {
         return index;
     }
 
-    /** The unevicted entries. The caller must not modify the list. */
-    public List<Entry> getEntries() {
-        return entries;
-    }
+    /** A copy of the entries, oldest first. */
+public List<Entry> getEntries() {
+    List<Entry> entries = new ArrayList<>(entryCount);
+    for (Entry entry = lastEntry; entry != null; entry = entry.previousInRange) { entries.add(entry); }
+    return entries.reversed();
+}
 
-    /** The applied entries that satisfy {@code filter}, in timestamp order. */
-    public List<Entry> findApplied(Predicate<Entry> filter) {
-        return entries.stream()
-                .filter(entry -> entry.isApplied() && filter.test(entry))
-                .sorted(Comparator.comparing(entry -> entry.txn.getTimestamp()))
-                .toList();
-    }
+/** The number of entries and applied transactions in memory. */
+public int getTxnCount() { return entryCount + applied.size(); }
+
+/** Whether {@code id} is applied to {@code token} and not evicted. */
+public boolean hasApplied(TxnId id, long token) { return applied.contains(id, token); }
+
+public @Nullable AppliedTxn findApplied(TxnId id, long token) { return applied.find(id, token); }
+
+/** The unevicted applied transactions that satisfy {@code filter}, in timestamp order. */
+public List<AppliedTxn> findApplied(Predicate<AppliedTxn> filter) {
+    return applied.stream().filter(filter).sorted(Comparator.comparing(AppliedTxn::getTimestamp)).toList();
+}
+
+/** The unevicted transactions that satisfy {@code filter} and are not known to be invalid. */
+public List<TxnRef> findWitnessed(Predicate<TxnId> filter) {
+    return Stream.concat(applied.stream().map(txn -> new TxnRef(txn.id(), txn.token())),
+            getEntries().stream().filter(entry -> !entry.isApplied && !entry.txn.isInvalid()).map(Entry::toRef))
+        .filter(ref -> filter.test(ref.id())).toList();
+}
+
+/** The distinct tokens from {@code firstToken} to {@code lastToken} that have a pending or an unevicted applied transaction. */
+public LongStream findActiveTokens(long firstToken, long lastToken) {
+    return findWitnessed(_ -> true).stream().mapToLong(TxnRef::token).filter(token -> firstToken <= token && token <= lastToken).distinct();
+}
+
+void addEntry(Entry entry) {
+    entry.previousInRange = lastEntry;
+    if (lastEntry != null) { lastEntry.nextInRange = entry; }
+    lastEntry = entry;
+    entryCount++;
+}
+
+void removeEntry(Entry entry) {
+    if (entry.previousInRange != null) { entry.previousInRange.nextInRange = entry.nextInRange; }
+    if (entry.nextInRange != null) { entry.nextInRange.previousInRange = entry.previousInRange; } else { lastEntry = entry.previousInRange; }
+    entry.previousInRange = null;
+    entry.nextInRange = null;
+    entryCount--;
+}
+
+/** The higher of {@code lastApplied} and the watermark of {@code token}. */
+Timestamp getFrontier(long token, Timestamp lastApplied) {
+    long micros = getWatermarkMicros(token);
+    return lastApplied.micros() >= micros ? lastApplied : Timestamp.createBound(micros);
+}
 
     /** Tells {@code listener} the journal position of each outcome that is applied from now on. */
     public void addApplyListener(LongConsumer listener) {

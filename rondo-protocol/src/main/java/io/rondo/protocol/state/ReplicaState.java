@@ -1,5 +1,6 @@
 package io.rondo.protocol.state;
 
+import io.rondo.protocol.txn.Dependencies;
 import static io.rondo.protocol.Invariants.checkState;
 
 import io.rondo.protocol.host.Event;
@@ -72,7 +73,7 @@ public final class ReplicaState {
     }
 
     public @Nullable TxnState findTxn(TxnId id) {
-        return tables.txns.find(id);
+        return tables.txns.get(id);
     }
 
     public @Nullable Entry findEntry(TxnId id, long token) {
@@ -80,13 +81,40 @@ public final class ReplicaState {
     }
 
     public int getTxnCount() {
-        return tables.txns.size();
+        return tables.txns.size() + tables.appliedCount;
     }
 
     public Timestamp getFrontier(RangeState range, long token) {
-        TokenState tokenState = tables.tokens.get(token);
-        return tokenState == null ? Timestamp.createBound(range.getWatermarkMicros(token)) : tokenState.getFrontier();
-    }
+        return range.getFrontier(token, tables.frontiers.getLastApplied(token)); }
+
+/** The highest timestamp on {@code token} of an unevicted transaction that is applied or has an entry, or 0. */
+public long getHighestMicros(long token) {
+TokenState tokenState = tables.tokens.get(token);
+return tokenState != null ? tokenState.highestMicros : tables.frontiers.getLastApplied(token).micros();
+}
+
+/** What a read of {@code token} must wait for, or null if that is only the watermark. */
+public @Nullable Dependencies findReadDependencies(long token) {
+TokenState tokenState = tables.tokens.get(token);
+if (tokenState != null) { return tokenState.getDependencies(null, Long.MAX_VALUE); }
+Timestamp lastApplied = tables.frontiers.getLastApplied(token);
+return lastApplied.isBound() ? null : new Dependencies(lastApplied, List.of());
+}
+
+/** Whether this engine has applied {@code id} to {@code token} and not evicted it. */
+public boolean hasApplied(TxnId id, long token) {
+RangeState range = findRangeOfToken(token);
+return range != null && range.hasApplied(id, token);
+}
+
+/** The commit timestamp of {@code id}, if this engine has it in memory. */
+public @Nullable Timestamp findTimestamp(TxnId id, long token) {
+TxnState txn = findTxn(id);
+if (txn != null && txn.isCommitted()) { return txn.getTimestamp(); }
+RangeState range = findRangeOfToken(token);
+AppliedTxn applied = range == null ? null : range.findApplied(id, token);
+return applied == null ? null : applied.getTimestamp();
+}
 
     /** Whether the rows of {@code token} include every transaction at or below {@code frontier}. */
     public boolean hasReached(RangeState range, long token, Timestamp frontier) {
@@ -102,19 +130,18 @@ public final class ReplicaState {
             return false;
         }
         TxnState txn = findTxn(id);
-        if (txn == null || !txn.isDecided()) {
-            return true;
-        }
-        Entry entry = txn.findEntry(token);
-        return !txn.isInvalid()
-                && (entry == null || !entry.isApplied())
-                && (bound == null || bound.isAfter(txn.getTimestamp()));
+Entry entry = txn == null ? null : txn.findEntry(token);
+if (entry != null ? entry.isApplied : range.hasApplied(id, token)) { return false; }
+if (txn == null || !txn.isDecided()) { return true; }
+return !txn.isInvalid() && (bound == null || bound.isAfter(txn.getTimestamp()));
     }
 
     /** "No record, below my watermark": {@code id} is either applied and evicted, or invalid. */
     public boolean hasNoRecord(RangeState range, TxnId id, long token) {
-        return id.micros() < range.getWatermarkMicros(token) && tables.findEntry(id, token) == null;
-    }
+        return id.micros() < range.getWatermarkMicros(token) && !hasWitnessed(range, id, token); }
+
+/** Whether {@code id} is in memory on {@code token}, applied or not. */
+public boolean hasWitnessed(RangeState range, TxnId id, long token) { return tables.findEntry(id, token) != null || range.hasApplied(id, token); }
 
     /** Whether {@code range} holds a notice of a later incarnation of the coordinator of {@code id}. */
     public boolean isSuperseded(RangeState range, TxnId id) {
@@ -170,7 +197,7 @@ public final class ReplicaState {
     public void readApplied(RangeState range, long[] positions, Consumer<AppliedOutcomes> callback) {
         checkState(!range.isDropped, "the outcomes of the dropped range %s are read", range.index);
         Map<TxnId, StoreOutcome> unreplicatedById = new HashMap<>();
-        for (Entry entry : range.entries) {
+        for (Entry entry : range.getEntries()) {
             StoreOutcome whole = entry.txn.getUnreplicatedOutcome();
             if (whole != null) {
                 unreplicatedById.put(whole.id(), whole);
@@ -210,19 +237,20 @@ public final class ReplicaState {
     public Entry witness(RangeState range, TxnId id, long token) {
         int pendingCount = range.pendingCount;
         Entry entry = tables.getOrCreateEntry(range, id, token);
+checkState(!entry.isApplied || entry.txn.hasOutcome(), "%s is witnessed again on token %s", id, token);
         if (range.pendingCount > pendingCount && entry.nextPending == null) {
             entry.token.lastAdvanceMicros = context.getNowMicros();
         }
         return entry;
     }
 
-    /** Witnesses {@code id} on those of {@code tokens} that this engine holds and has not evicted it from. */
+    /** Witnesses {@code id} on those of {@code tokens} that this engine holds, and on which it has neither applied nor evicted it. */
     public @Nullable TxnState witnessHeld(TxnId id, long[] tokens) {
         TxnState txn = null;
         for (long token : tokens) {
             RangeState range = findRangeOfToken(token);
             if (range != null
-                    && id.micros() >= range.getWatermarkMicros(token)
+                    && id.micros() >= range.getWatermarkMicros(token) && !range.hasApplied(id, token)
                     && !context.getRing().predatesLoss(id, token)) {
                 txn = witness(range, id, token).txn;
             }
@@ -241,9 +269,8 @@ public final class ReplicaState {
      * past gets a no too: the clock of a suspended coordinator has stopped, and its cells would expire early.
      */
     public Entry castVote(RangeState range, TxnId id, long token) {
-        TokenState tokenState = tables.tokens.get(token);
-        long voteMicros = tokenState == null ? id.micros() : Math.max(id.micros(), tokenState.highestMicros + 1);
-        long currentMicros = getCurrentMicros(range);
+long voteMicros = Math.max(id.micros(), getHighestMicros(token) + 1);
+long currentMicros = getCurrentMicros(range);
         Entry entry = witness(range, id, token);
         entry.voteMicros =
                 voteMicros < currentMicros - context.getSettings().requestTimeoutMicros() ? currentMicros : voteMicros;
@@ -301,13 +328,14 @@ public final class ReplicaState {
                 "%s is applied out of order on token %s",
                 entry.txn,
                 part.token());
-        tables.markApplied(entry, part, records.appendApplied(part));
+        long position = records.appendApplied(part);
+tables.markApplied(entry, part, position);
         if (entry.token.firstPending != null) {
             entry.token.lastAdvanceMicros = context.getNowMicros();
         }
         List<LongConsumer> listeners = entry.token.range.applyListeners;
         for (int index = 0; index < listeners.size(); index++) {
-            listeners.get(index).accept(entry.appliedPosition);
+            listeners.get(index).accept(position);
         }
         context.getObserver().onApplied(part.id(), part.getTimestamp(), part.effect());
     }
@@ -461,7 +489,7 @@ public final class ReplicaState {
 
     /** Journals again all but the applied outcome of each entry that needs a record below {@code position}. */
     public void relocateTransactions(RangeState range, long position) {
-        for (Entry entry : range.entries) {
+        for (Entry entry : range.getEntries()) {
             if (entry.txn.firstPosition < position) {
                 entry.txn.firstPosition = NO_POSITION;
                 entry.txn.isDefinitionJournaled = false;
@@ -475,9 +503,10 @@ public final class ReplicaState {
     /** Journals again those of {@code outcomes}, read from this journal, that are still unevicted. */
     public void relocateApplied(RangeState range, List<TokenOutcome> outcomes) {
         for (TokenOutcome part : outcomes) {
-            Entry entry = tables.findEntry(part.id(), part.token());
-            if (entry != null && entry.isApplied()) {
-                entry.appliedPosition = records.appendRelocated(part);
+            AppliedTxn txn = range.findApplied(part.id(), part.token());
+if (txn != null) {
+long position = records.appendRelocated(part, txn.hasVote());
+range.applied.put(new AppliedTxn(txn.id(), txn.token(), txn.micros(), position, txn.hasVote() ? position : NO_POSITION));
             }
         }
         tables.updateOldestPosition(range);

@@ -1,5 +1,9 @@
 package io.rondo.protocol.state;
 
+import io.rondo.protocol.txn.Timestamp;
+import java.util.HashMap;
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
 import static io.rondo.protocol.Invariants.checkState;
 
 import io.rondo.protocol.message.Apply;
@@ -34,13 +38,17 @@ final class Tables {
 
     final List<RangeState> heldRanges = new ArrayList<>();
     final Long2ObjectMap<TokenState> tokens = new Long2ObjectOpenHashMap<>();
-    final TxnIndex txns = new TxnIndex();
+    final Map<TxnId, TxnState> txns = new HashMap<>();
+final FrontierTable frontiers = new FrontierTable();
     final RecoveryBounds recoveryBounds = new RecoveryBounds();
 
     /** By node ID, the highest incarnation of a notice in any range. Most votes then need no visit to the notices. */
     private final Int2IntMap highestNoticeIncarnations = new Int2IntOpenHashMap();
 
-    Tables(Ranges ranges) {
+    /** The total size of the ranges' {@link AppliedLog}s. */
+int appliedCount;
+
+Tables(Ranges ranges) {
         this.ranges = ranges;
         this.rangesByIndex = new RangeState[ranges.getCount()];
         this.erasurePositions = new long[ranges.getCount()];
@@ -58,15 +66,15 @@ final class Tables {
 
     @Nullable
     Entry findEntry(TxnId id, long token) {
-        TxnState txn = txns.find(id);
+        TxnState txn = txns.get(id);
         return txn == null ? null : txn.findEntry(token);
     }
 
     Entry getOrCreateEntry(RangeState range, TxnId id, long token) {
-        TxnState txn = txns.find(id);
+        TxnState txn = txns.get(id);
         if (txn == null) {
             txn = new TxnState(id);
-            txns.add(txn);
+            txns.put(id, txn);
         }
         Entry entry = txn.findEntry(token);
         if (entry != null) {
@@ -74,17 +82,17 @@ final class Tables {
         }
         TokenState tokenState = tokens.get(token);
         if (tokenState == null) {
-            tokenState = new TokenState(token, range);
+            tokenState = new TokenState(token, range, frontiers.getLastApplied(token));
             tokens.put(token, tokenState);
         }
         entry = new Entry(txn, tokenState);
-        txn.entries = Arrays.copyOf(txn.entries, txn.entries.length + 1);
+        entry.isApplied = range.hasApplied(id, token);
+txn.entries = txn.entries.length == 0 ? new Entry[1] : Arrays.copyOf(txn.entries, txn.entries.length + 1);
         txn.entries[txn.entries.length - 1] = entry;
-        range.entries.add(entry);
+        range.addEntry(entry);
         range.oldestPosition = Math.min(range.oldestPosition, txn.firstPosition);
         tokenState.entryCount++;
-        if (!txn.isInvalid()) {
-            entry.nextPending = tokenState.firstPending;
+        if (!txn.isInvalid() && !entry.isApplied) { entry.nextPending = tokenState.firstPending;
             tokenState.firstPending = entry;
             range.pendingCount++;
         }
@@ -149,7 +157,8 @@ final class Tables {
                 hasNewPart |= entry.outcome != null;
             }
         }
-        return hasNewPart;
+        removeFinishedEntries(txn);
+return hasNewPart;
     }
 
     /**
@@ -158,28 +167,56 @@ final class Tables {
      */
     void markApplied(RangeState range, TokenOutcome part, long position) {
         range.appliedBoundMicros = Math.max(range.appliedBoundMicros, part.micros() + 1);
-        if (part.micros() >= range.getWatermarkMicros(part.token())) {
-            Entry entry = getOrCreateEntry(range, part.id(), part.token());
-            if (!entry.txn.hasOutcome()) {
-                entry.txn.markReplicated(part.micros());
-                witnessTimestamp(entry.txn, part.micros());
-            }
-            markApplied(entry, part, position);
-        }
-    }
+        if (part.micros() < range.getWatermarkMicros(part.token())) { return; }
+Entry entry = getOrCreateEntry(range, part.id(), part.token());
+if (!entry.txn.hasOutcome()) {
+    entry.txn.markReplicated(part.micros());
+    witnessTimestamp(entry.txn, part.micros());
+}
+markApplied(entry, part, position);
+}
 
-    void markApplied(Entry entry, TokenOutcome part, long position) {
-        checkState(entry.txn.decidedMicros == part.micros(), "%s is applied at %s", entry.txn, part.micros());
-        TokenState token = entry.token;
-        entry.outcome = null;
-        entry.appliedPosition = position;
-        token.removePending(entry);
-        token.raiseLastApplied(part.getTimestamp());
-        token.range.appliedBoundMicros = Math.max(token.range.appliedBoundMicros, part.micros() + 1);
-        token.range.oldestPosition = Math.min(token.range.oldestPosition, position);
+void markApplied(Entry entry, TokenOutcome part, long position) {
+    TxnState txn = entry.txn;
+    TokenState token = entry.token;
+    RangeState range = token.range;
+    checkState(txn.decidedMicros == part.micros(), "%s is applied at %s", txn, part.micros());
+    if (entry.isApplied) {
+        AppliedTxn earlier = requireNonNull(range.findApplied(txn.id, token.token));
+        checkState(earlier.micros() == part.micros(), "%s is applied again at %s", earlier, part.micros());
+        range.applied.put(new AppliedTxn(txn.id, token.token, part.micros(), position, earlier.votePosition()));
+    } else {
+        long votePosition = entry.voteMicros == Entry.NO_VOTE ? ReplicaState.NO_POSITION : txn.firstPosition;
+        range.applied.append(new AppliedTxn(txn.id, token.token, part.micros(), position, votePosition));
+        appliedCount++;
     }
+    entry.outcome = null;
+    entry.isApplied = true;
+    token.removePending(entry);
+    Timestamp timestamp = part.getTimestamp();
+    token.raiseLastApplied(timestamp);
+    frontiers.raiseLastApplied(token.token, timestamp);
+    range.appliedBoundMicros = Math.max(range.appliedBoundMicros, part.micros() + 1);
+    range.oldestPosition = Math.min(range.oldestPosition, position);
+    if (txn.getStatus() == TxnStatus.REPLICATED) { removeEntry(entry); }
+}
 
-    void setFirstPosition(TxnState txn, long position) {
+/** Notes that the record at {@code position} shows this replica's vote on {@code id}, if that is applied to {@code token}. */
+void setVotePosition(RangeState range, TxnId id, long token, long position) {
+    AppliedTxn txn = range.findApplied(id, token);
+    if (txn != null) {
+        range.applied.put(new AppliedTxn(id, token, txn.micros(), txn.position(), position));
+    }
+}
+
+/** Leaves the applied entries of a replicated transaction to the {@link AppliedLog}. */
+void removeFinishedEntries(TxnState txn) {
+    for (Entry entry : txn.entries) {
+        if (entry.isApplied && txn.getStatus() == TxnStatus.REPLICATED) { removeEntry(entry); }
+    }
+}
+
+void setFirstPosition(TxnState txn, long position) {
         txn.firstPosition = position;
         for (Entry entry : txn.entries) {
             entry.token.range.oldestPosition = Math.min(entry.token.range.oldestPosition, position);
@@ -195,27 +232,22 @@ final class Tables {
         range.fenceMicros = Math.max(range.fenceMicros, watermark.getHighestMicros());
         History history = range.history;
         if (history.getFloorMicros() < watermark.getHighestMicros()) {
-            for (Entry entry : range.findApplied(Tables::isBelowWatermark)) {
-                if (entry.txn.decidedMicros >= history.getFloorMicros()) {
-                    history.add(entry.txn.decidedMicros, entry.appliedPosition);
-                }
-            }
-        }
-        removeEntries(range, Tables::isBelowWatermark);
-    }
+            range.findApplied(txn -> txn.micros() >= history.getFloorMicros() && txn.micros() < range.getWatermarkMicros(txn.token()))
+ .forEach(txn -> history.add(txn.micros(), txn.position()));
+}
+removeBelow(range, range.getWatermark());
+}
 
-    void dropRange(RangeState range) {
-        removeEntries(range, _ -> true);
-        range.isDropped = true;
+void dropRange(RangeState range) {
+removeBelow(range, Bound.of(Long.MAX_VALUE));
+range.isDropped = true;
         rangesByIndex[range.index] = null;
         heldRanges.remove(range);
     }
 
     void updateOldestPosition(RangeState range) {
-        range.oldestPosition = ReplicaState.NO_POSITION;
-        for (Entry entry : range.entries) {
-            range.oldestPosition =
-                    Math.min(range.oldestPosition, Math.min(entry.txn.firstPosition, entry.appliedPosition));
+        range.oldestPosition = range.applied.findFirstPosition();
+for (Entry entry : range.getEntries()) { range.oldestPosition = Math.min(range.oldestPosition, entry.txn.firstPosition);
         }
     }
 
@@ -226,30 +258,29 @@ final class Tables {
                 Keys.getTokenEnd(ranges.getLastToken(range.index))));
     }
 
-    private void removeEntries(RangeState range, Predicate<Entry> filter) {
-        int retainedCount = 0;
-        for (int index = 0; index < range.entries.size(); index++) {
-            Entry entry = range.entries.get(index);
-            if (filter.test(entry)) {
-                unlinkEntry(entry);
-            } else {
-                range.entries.set(retainedCount++, entry);
-            }
-        }
-        range.entries.subList(retainedCount, range.entries.size()).clear();
-        updateOldestPosition(range);
-    }
-
-    private void unlinkEntry(Entry entry) {
-        if (!entry.isApplied()) {
+    private void removeBelow(RangeState range, Bound bound) {
+    for (Entry entry : range.getEntries()) {
+        long micros = entry.isApplied ? entry.txn.decidedMicros : entry.txn.id.micros();
+        if (micros < bound.getMicros(entry.token.token)) {
             entry.token.removePending(entry);
+            removeEntry(entry);
         }
+    }
+    appliedCount -= range.applied.size();
+    range.applied.evictBelow(bound, frontiers::evictThrough);
+    appliedCount += range.applied.size();
+    updateOldestPosition(range);
+}
+
+/** {@code entry} is not pending. */
+private void removeEntry(Entry entry) {
+    entry.token.range.removeEntry(entry);
         if (--entry.token.entryCount == 0) {
             tokens.remove(entry.token.token);
         }
         TxnState txn = entry.txn;
         if (txn.entries.length == 1) {
-            txns.remove(txn);
+            txns.remove(txn.id);
             txn.entries = TxnState.NO_ENTRIES;
             return;
         }
@@ -261,10 +292,7 @@ final class Tables {
         txn.entries = remaining;
     }
 
-    private static boolean isBelowWatermark(Entry entry) {
-        long micros = entry.isApplied() ? entry.txn.decidedMicros : entry.txn.id.micros();
-        return micros < entry.token.range.getWatermarkMicros(entry.token.token);
-    }
+    
 
     private static void raiseHighest(TokenState token, long micros) {
         token.highestMicros = Math.max(token.highestMicros, micros);

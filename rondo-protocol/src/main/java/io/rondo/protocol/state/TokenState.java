@@ -22,14 +22,10 @@ public final class TokenState {
 
     int entryCount;
 
-    // The fields of the last applied timestamp. As a separate object, it would cost each vote and read a cache miss.
-    private long lastAppliedMicros;
-    private long lastAppliedOrigin;
-    private long lastAppliedSequence;
+    private Timestamp lastApplied;
 
-    TokenState(long token, RangeState range) {
-        this.token = token;
-        this.range = range;
+TokenState(long token, RangeState range, Timestamp lastApplied) {
+this.token = token; this.range = range; this.lastApplied = lastApplied; this.highestMicros = lastApplied.micros();
     }
 
     public long getToken() {
@@ -57,8 +53,7 @@ public final class TokenState {
 
     /** What this replica tells others that it has applied. */
     public Timestamp getFrontier() {
-        long watermarkMicros = range.getWatermarkMicros(token);
-        return lastAppliedMicros >= watermarkMicros ? getLastApplied() : Timestamp.createBound(watermarkMicros);
+        return range.getFrontier(token, lastApplied);
     }
 
     /**
@@ -121,20 +116,11 @@ public final class TokenState {
                 return true;
             }
         }
-        return entryCount >= MAX_ENTRIES_OF_EXCEPTION;
+        return range.getTxnCount() >= MAX_ENTRIES_OF_EXCEPTION;
     }
 
     void raiseLastApplied(Timestamp timestamp) {
-        if (timestamp.isAfter(getLastApplied())) {
-            lastAppliedMicros = timestamp.micros();
-            lastAppliedOrigin = timestamp.origin();
-            lastAppliedSequence = timestamp.sequence();
-        }
-    }
-
-    private Timestamp getLastApplied() {
-        return new Timestamp(lastAppliedMicros, lastAppliedOrigin, lastAppliedSequence);
-    }
+        lastApplied = Timestamp.max(lastApplied, timestamp); }
 
     void removePending(Entry entry) {
         Entry previous = null;

@@ -32,8 +32,7 @@ public final class TxnState {
     @Nullable
     Definition definition;
 
-    @Nullable
-    TxnState nextInChain;
+    
 
     Ballot promised = Ballot.ZERO;
 
@@ -54,22 +53,15 @@ public final class TxnState {
     long firstPosition = ReplicaState.NO_POSITION;
 
     TxnState(TxnId id) {
-        // The copy is allocated next to this object, which saves a cache miss in each later lookup, barrier and
-        // eviction.
-        this.id = new TxnId(id.micros(), id.origin(), id.sequence());
+        this.id = id;
     }
 
     public TxnId getId() {
         return id;
     }
 
-    public int getEntryCount() {
-        return entries.length;
-    }
-
-    public Entry getEntry(int index) {
-        return entries[index];
-    }
+    /** The caller must not modify the array. Later changes replace it. */
+public Entry[] getEntries() { return entries; }
 
     public @Nullable Entry findEntry(long token) {
         for (Entry entry : entries) {
