@@ -317,10 +317,7 @@ public final class Engine implements Database {
         }
         switch (message) {
             case Barrier barrier -> barriers.onBarrier(sender, range, barrier);
-            case BarrierResult result -> {
-                barriers.reschedule(range.getIndex());
-                completion.onResult(range, result);
-            }
+            case BarrierResult result -> barriers.onResult(range, result);
             case Progress progress -> watermarks.onProgress(sender, range, progress);
             case RepairRequest request -> rowRepair.onRequest(sender, range, request);
             case Scrub scrub -> scrubber.onScrub(sender, range, scrub);

@@ -1,5 +1,9 @@
 package io.rondo.protocol.barrier;
 
+import io.rondo.protocol.host.Network;
+import io.rondo.protocol.txn.AppliedDigest;
+import io.rondo.protocol.message.BarrierScope;
+import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.BarrierResult;
@@ -29,6 +33,7 @@ public final class BarrierRounds {
         long dueMicros = NOT_DUE;
         long previousHighestMicros;
         long highestFenceMicros;
+boolean needsList;
 
         @Nullable
         Round round;
@@ -48,8 +53,12 @@ public final class BarrierRounds {
         Round(Barrier request, Shards shards, long overdueMicros) {
             this.overdueMicros = overdueMicros;
             this.request = request;
-            this.shards = shards;
-        }
+            this.shards = shards; }
+
+/** A reply to an earlier round at the same timestamp counts, unless it rests on another digest. */
+boolean isAnsweredBy(BarrierReply reply) {
+return request.micros() == reply.micros() && (reply.scope().equals(request.scope()) || reply.scope().equals(request.scope().withoutDigest()));
+}
     }
 
     private final Context context;
@@ -97,7 +106,7 @@ public final class BarrierRounds {
         return true;
     }
 
-    /** Postpones this replica's next barrier, after another's result or a change of placement. */
+    /** Postpones this replica's next barrier, after a change of placement. */
     public void reschedule(int range) {
         schedules[range].dueMicros = NOT_DUE;
     }
@@ -107,24 +116,17 @@ public final class BarrierRounds {
             watermarks.reportTo(sender.nodeId(), range, false);
         } else if (handshake.isReady(range, context.getRing().getBarrierShards(range.getIndex()))) {
             state.raiseFence(range, barrier.micros(), barrier.epoch());
-            List<TxnRef> witnessed = range.findWitnessed(id -> id.micros() < barrier.micros() || id.getEpoch() < barrier.epoch());
-            context.getOutbox()
-                    .send(
-                            sender,
-                            new BarrierReply(
-                                    range.getIndex(),
-                                    barrier.epoch(),
-                                    barrier.micros(),
-                                    range.getFenceMicros(),
-                                    range.getWatermark(),
-                                    witnessed));
+            boolean isMatch = matchesDigest(range, barrier.scope(), barrier.micros());
+List<TxnRef> witnessed = isMatch ? range.findUnfinished(barrier.micros()) : range.findWitnessed(id -> id.micros() < barrier.micros() || id.getEpoch() < barrier.epoch());
+BarrierScope scope = isMatch ? barrier.scope() : barrier.scope().withoutDigest();
+context.getOutbox().send(sender, new BarrierReply(scope, barrier.micros(), range.getFenceMicros(), range.getWatermark(), witnessed));
         }
     }
 
     public void onReply(Address sender, BarrierReply reply) {
         Schedule schedule = schedules[reply.range()];
         Round round = schedule.round;
-        if (round == null || round.request.micros() != reply.micros() || round.request.epoch() != reply.epoch()) {
+        if (round == null || !round.isAnsweredBy(reply)) {
             return;
         }
         round.witnessed.addAll(reply.witnessed());
@@ -135,16 +137,48 @@ public final class BarrierRounds {
             schedule.round = null;
             schedule.highestFenceMicros = round.fenceMicros;
             // New replicas learn fences only from the draining barrier, so it must not be below an earlier one.
-            int drainedEpoch = round.fenceMicros <= reply.micros() ? reply.epoch() : 0;
+            boolean isDraining = round.fenceMicros <= reply.micros();
+BarrierScope scope = round.request.scope();
+int drainedEpoch = isDraining && scope.digest() == null ? reply.epoch() : 0;
             List<TxnRef> witnessed = List.copyOf(round.witnessed);
             Bound bound = completion.excludeStuckTokens(reply.range(), reply.micros(), witnessed, round.overdueMicros);
             BarrierResult result =
-                    new BarrierResult(reply.range(), reply.epoch(), bound, drainedEpoch, round.watermark, witnessed);
+                    new BarrierResult(scope, bound, drainedEpoch, round.watermark, witnessed);
             context.getOutbox().sendToVoters(round.shards, round.shards.getFullMask(), result);
         }
     }
 
-    /** One replica of each range goes first. The others start only if its barrier does not arrive. */
+    /** A replica that differs from the digest cannot tell what it lacks, and starts a barrier with full lists at once. */
+public void onResult(RangeState range, BarrierResult result) {
+    watermarks.adopt(range, result.watermark());
+    
+    Schedule schedule = schedules[range.getIndex()];
+    if (result.scope().digest() == null || matchesDigest(range, result.scope(), result.bound().micros())) {
+        schedule.dueMicros = NOT_DUE;
+        completion.onResult(range, result);
+    } else {
+        context.count(Event.BARRIER_DIGEST_DIFFERED);
+        schedule.dueMicros = context.getNowMicros();
+        schedule.needsList = true;
+    }
+}
+
+/** Whether {@code range} has applied all that the digest of a barrier at {@code micros} stands for, and nothing else below it. */
+private static boolean matchesDigest(RangeState range, BarrierScope scope, long micros) {
+AppliedDigest digest = scope.digest();
+return digest != null && range.getDrainedEpoch() >= scope.epoch() && range.getComplete().getLowestMicros() >= digest.fromMicros()
+ && digest.equals(range.computeDigest(digest.fromMicros(), micros));
+}
+
+/** Null unless the other replicas probably have the same transactions below {@code micros}, and can decode a digest. */
+private @Nullable AppliedDigest createDigest(RangeState range, Shards shards, long micros) {
+    Network network = context.getHost().network();
+    boolean isSettled = range.getDrainedEpoch() >= context.getRing().getPlacementEpoch(range.getIndex()) && range.findUnfinished(micros).isEmpty();
+    return isSettled && shards.voters().stream().allMatch(nodeId -> nodeId == context.getNodeId() || network.getMessageVersion(nodeId) >= BarrierScope.DIGEST_VERSION)
+        ? range.computeDigest(range.getComplete().getLowestMicros(), micros) : null;
+}
+
+/** One replica of each range goes first. The others start only if its barrier does not arrive. */
     private long chooseDelayMicros(RangeState range, boolean isUndrained) {
         Shards shards = context.getRing().getShards(range.getIndex());
         int rank = Math.floorMod(
@@ -172,7 +206,9 @@ public final class BarrierRounds {
                         - Math.max(intervalMicros / 4, 4 * context.getPeers().getTimeoutMicros(shards));
         micros = Math.max(micros, Math.max(range.getFenceMicros(), schedule.highestFenceMicros));
         schedule.previousHighestMicros = range.getHighestMicros();
-        Barrier barrier = new Barrier(range.getIndex(), context.getRing().getPlacementEpoch(range.getIndex()), micros);
+        AppliedDigest digest = schedule.needsList ? null : createDigest(range, shards, micros);
+schedule.needsList = false;
+Barrier barrier = new Barrier(new BarrierScope(range.getIndex(), context.getRing().getPlacementEpoch(range.getIndex()), digest), micros);
         schedule.round = new Round(barrier, shards, range.getFenceMicros());
         context.getOutbox().sendToVoters(shards, context.getPeers().getLiveMask(shards), barrier);
     }

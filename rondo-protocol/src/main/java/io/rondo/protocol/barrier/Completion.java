@@ -75,7 +75,7 @@ public final class Completion {
     }
 
     public void onResult(RangeState range, BarrierResult result) {
-        watermarks.adopt(range, result.watermark());
+        
         Bound bound = result.bound();
         if (bound.hasExceptions()) {
             List<TxnRef> refs = result.witnessed().stream()

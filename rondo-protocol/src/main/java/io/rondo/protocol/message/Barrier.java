@@ -4,16 +4,18 @@ import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 
 /** Raises the fence of a range to {@code micros} and {@code epoch}. */
-public record Barrier(int range, int epoch, long micros) implements Message.ForRange, Message.Request {
+public record Barrier(BarrierScope scope, long micros) implements Message.ForRange, Message.Request {
 
-    @Override
-    public void writeTo(ByteWriter buffer) {
-        buffer.writeInt(range);
-        buffer.writeInt(epoch);
+    @Override public int range() { return scope.range(); }
+
+@Override public int epoch() { return scope.epoch(); }
+
+@Override public void writeTo(ByteWriter buffer) {
+        scope.writeTo(buffer);
         buffer.writeLong(micros);
     }
 
     static Barrier readFrom(ByteReader buffer) {
-        return new Barrier(buffer.readInt(), buffer.readInt(), buffer.readLong());
+        return new Barrier(BarrierScope.readFrom(buffer), buffer.readLong());
     }
 }

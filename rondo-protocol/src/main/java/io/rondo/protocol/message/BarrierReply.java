@@ -9,13 +9,15 @@ import io.rondo.protocol.txn.TxnRef;
 import java.util.List;
 
 /** The answer to {@link Barrier}, with every unevicted transaction behind the barrier. */
-public record BarrierReply(int range, int epoch, long micros, long fenceMicros, Bound watermark, List<TxnRef> witnessed)
+public record BarrierReply(BarrierScope scope, long micros, long fenceMicros, Bound watermark, List<TxnRef> witnessed)
         implements Message.Reply, Message.Durable {
 
-    @Override
-    public void writeTo(ByteWriter buffer) {
-        buffer.writeInt(range);
-        buffer.writeInt(epoch);
+    public int range() { return scope.range(); }
+
+@Override public int epoch() { return scope.epoch(); }
+
+@Override public void writeTo(ByteWriter buffer) {
+        scope.writeTo(buffer);
         buffer.writeLong(micros);
         buffer.writeLong(fenceMicros);
         TxnCodec.writeBound(buffer, watermark);
@@ -24,8 +26,7 @@ public record BarrierReply(int range, int epoch, long micros, long fenceMicros, 
 
     static BarrierReply readFrom(ByteReader buffer) {
         return new BarrierReply(
-                buffer.readInt(),
-                buffer.readInt(),
+                BarrierScope.readFrom(buffer),
                 buffer.readLong(),
                 buffer.readLong(),
                 TxnCodec.readBound(buffer),

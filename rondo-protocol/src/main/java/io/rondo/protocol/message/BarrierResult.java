@@ -15,13 +15,15 @@ import java.util.List;
  * @param drainedEpoch {@code epoch} if no reply had a fence above the barrier, otherwise 0
  */
 public record BarrierResult(
-        int range, int epoch, Bound bound, int drainedEpoch, Bound watermark, List<TxnRef> witnessed)
+        BarrierScope scope, Bound bound, int drainedEpoch, Bound watermark, List<TxnRef> witnessed)
         implements Message.ForRange {
 
-    @Override
-    public void writeTo(ByteWriter buffer) {
-        buffer.writeInt(range);
-        buffer.writeInt(epoch);
+    @Override public int range() { return scope.range(); }
+
+@Override public int epoch() { return scope.epoch(); }
+
+@Override public void writeTo(ByteWriter buffer) {
+        scope.writeTo(buffer);
         TxnCodec.writeBound(buffer, bound);
         buffer.writeInt(drainedEpoch);
         TxnCodec.writeBound(buffer, watermark);
@@ -30,8 +32,7 @@ public record BarrierResult(
 
     static BarrierResult readFrom(ByteReader buffer) {
         return new BarrierResult(
-                buffer.readInt(),
-                buffer.readInt(),
+                BarrierScope.readFrom(buffer),
                 TxnCodec.readBound(buffer),
                 buffer.readInt(),
                 TxnCodec.readBound(buffer),

@@ -1,4 +1,5 @@
 package io.rondo.protocol.state;
+import io.rondo.protocol.txn.AppliedDigest;
 import org.jspecify.annotations.Nullable;
 import io.rondo.protocol.txn.TxnId;
 import java.util.stream.IntStream;
@@ -75,7 +76,21 @@ final class AppliedLog {
         return IntStream.range(0, size()).mapToObj(index -> readRecord(index * FIELD_COUNT));
     }
 
-    /** The first journal record that the transactions need. */
+    /** The digest of the transactions that were proposed from {@code fromMicros} and below {@code toMicros}. */
+AppliedDigest computeDigest(long fromMicros, long toMicros) {
+    long firstSum = 0;
+    long secondSum = 0;
+    for (int offset = 0; offset < endOffset; offset += FIELD_COUNT) {
+        long micros = fields[offset + PROPOSED_MICROS];
+        if (fromMicros <= micros && micros < toMicros) {
+            firstSum += computeHash(fields[offset + TOKEN], fields[offset + ORIGIN], fields[offset + SEQUENCE]);
+            secondSum += computeHash(fields[offset + SEQUENCE], fields[offset + ORIGIN], fields[offset + TOKEN] + micros);
+        }
+    }
+    return new AppliedDigest(fromMicros, firstSum, secondSum);
+}
+
+/** The first journal record that the transactions need. */
     long findFirstPosition() {
         long position = ReplicaState.NO_POSITION;
         for (int offset = 0; offset < endOffset; offset += FIELD_COUNT) {
@@ -143,4 +158,6 @@ final class AppliedLog {
         return new AppliedTxn(new TxnId(fields[offset + PROPOSED_MICROS], fields[offset + ORIGIN], fields[offset + SEQUENCE]),
                 fields[offset + TOKEN], fields[offset + COMMIT_MICROS], fields[offset + POSITION], fields[offset + VOTE_POSITION]);
     }
+
+private static long computeHash(long first, long second, long third) { return HashCommon.murmurHash3(HashCommon.murmurHash3(HashCommon.murmurHash3(first) + second) + third); }
 }

@@ -1,5 +1,6 @@
 package io.rondo.protocol.state;
 
+import io.rondo.protocol.txn.AppliedDigest;
 import java.util.stream.LongStream;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnRef;
@@ -95,6 +96,20 @@ public List<TxnRef> findWitnessed(Predicate<TxnId> filter) {
             getEntries().stream().filter(entry -> !entry.isApplied && !entry.txn.isInvalid()).map(Entry::toRef))
         .filter(ref -> filter.test(ref.id())).toList();
 }
+
+/** The transactions proposed below {@code micros} that are pending, or applied and not replicated. */
+public List<TxnRef> findUnfinished(long micros) {
+    List<TxnRef> refs = new ArrayList<>(0);
+    for (Entry entry = lastEntry; entry != null; entry = entry.previousInRange) {
+        if (entry.txn.id.micros() < micros && !entry.txn.isInvalid()) { refs.add(entry.toRef()); }
+    }
+    return refs;
+}
+
+/** The digest of the unevicted applied transactions that were proposed from {@code fromMicros} and below {@code toMicros}. */
+public AppliedDigest computeDigest(long fromMicros, long toMicros) { return applied.computeDigest(fromMicros, toMicros); }
+
+
 
 /** The distinct tokens from {@code firstToken} to {@code lastToken} that have a pending or an unevicted applied transaction. */
 public LongStream findActiveTokens(long firstToken, long lastToken) {

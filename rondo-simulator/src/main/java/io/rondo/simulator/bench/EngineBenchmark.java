@@ -1,5 +1,6 @@
 package io.rondo.simulator.bench;
 
+import java.util.function.IntFunction;
 import static io.rondo.protocol.Invariants.checkState;
 
 import com.sun.management.ThreadMXBean;
@@ -26,10 +27,9 @@ import java.util.stream.LongStream;
  * Runs three engines on one thread, without sockets, disks or CQL, in simulated time. Each has the ranges and the load of one of four
  * event loops in a cluster that serves 400,000 operations a second: 60% reads and 40% writes, on players with Zipf's distribution.
  */
-public final class EngineBenchmark implements Clock {
-    /** The cost of one operation, summed over the three engines. It includes creating the command and the rows. */
-    public record Cost(
-            double cpuNanos, double allocatedBytes, double messageCount, double messageBytes, double journalBytes) {}
+public final class EngineBenchmark implements Clock, IntFunction<double[]> {
+    /** The names of the costs of one operation. They are summed over the three engines, and include creating the command and the rows. */
+public static final List<String> COST_NAMES = List.of("CPU ns", "bytes allocated", "messages", "bytes sent", "bytes journaled");
 
     private static final int RANGE_COUNT = 1024;
     private static final long ITERATION_MICROS = 500;
@@ -56,27 +56,10 @@ public final class EngineBenchmark implements Clock {
         runIdleIterations();
     }
 
-    /** Prints the median of nine rounds of 300,000 operations, after three rounds of warm-up. */
-    public static void main(String[] arguments) {
-        EngineBenchmark benchmark = new EngineBenchmark();
-        List<Cost> costs =
-                IntStream.range(0, 12).mapToObj(_ -> benchmark.measure(300_000)).toList().subList(3, 12).stream()
-                        .sorted(Comparator.comparingDouble(Cost::cpuNanos))
-                        .toList();
-        Cost median = costs.get(costs.size() / 2);
-        System.out.printf(
-                "%.0f ns (%.0f to %.0f), %.0f bytes allocated, %.2f messages, %.0f bytes sent, %.0f bytes journaled%n",
-                median.cpuNanos(),
-                costs.getFirst().cpuNanos(),
-                costs.getLast().cpuNanos(),
-                median.allocatedBytes(),
-                median.messageCount(),
-                median.messageBytes(),
-                median.journalBytes());
-    }
+    
 
-    /** Runs {@code operationCount} further operations. Throws unless all succeed, and each write is applied once by every engine. */
-    public Cost measure(int operationCount) {
+    /** Runs further operations and returns their mean costs. Throws unless all succeed, and every engine applies each write once. */
+@Override public double[] apply(int operationCount) {
         long[] before = readCounters();
         for (int index = 1; index <= operationCount; index++) {
             startOperation();
@@ -91,10 +74,10 @@ public final class EngineBenchmark implements Clock {
             long appliedCount = LongStream.of(node.getVersions()).sum();
             checkState(appliedCount == writeCount, "an engine has applied %s of %s writes", appliedCount, writeCount);
         }
-        double[] means = IntStream.range(0, after.length)
+        return  IntStream.range(0, after.length)
                 .mapToDouble(index -> (double) (after[index] - before[index]) / operationCount)
                 .toArray();
-        return new Cost(means[0], means[1], means[2], means[3], means[4]);
+        
     }
 
     @Override
@@ -107,7 +90,7 @@ public final class EngineBenchmark implements Clock {
         return nowMicros;
     }
 
-    /** The totals, in the order of the components of {@link Cost}. */
+    /** The totals, in the order of {@link #COST_NAMES}. */
     private long[] readCounters() {
         return new long[] {
             THREADS.getCurrentThreadCpuTime(),

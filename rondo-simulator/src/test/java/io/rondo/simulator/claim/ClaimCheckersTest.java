@@ -1,5 +1,6 @@
 package io.rondo.simulator.claim;
 
+import io.rondo.protocol.message.BarrierScope;
 import static io.rondo.simulator.Violations.assertViolation;
 
 import io.rondo.protocol.message.Accept;
@@ -358,7 +359,7 @@ class ClaimCheckersTest {
     }
 
     private static BarrierReply createEmptyBarrierReply() {
-        return new BarrierReply(RANGE, 1, 15, 15, Bound.ZERO, List.of());
+        return new BarrierReply(new BarrierScope(RANGE, 1, null), 15, 15, Bound.ZERO, List.of());
     }
 
     private static Progress createProgress(Bound watermark) {
