@@ -1,12 +1,8 @@
 package io.rondo.protocol.backup;
 
-import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.bytes.ByteReader;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
-import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.row.Write;
 import java.util.List;
 
@@ -19,6 +15,6 @@ public final class WriteBlocks {
     }
 
     public static List<Write> decode(byte[] block) {
-        return new ByteReader(block).readList( RowCodec::readWrite);
+        return new ByteReader(block).readList(RowCodec::readWrite);
     }
 }

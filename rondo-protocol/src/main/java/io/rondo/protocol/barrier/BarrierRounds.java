@@ -1,23 +1,20 @@
 package io.rondo.protocol.barrier;
 
-import io.rondo.protocol.host.Network;
-import io.rondo.protocol.txn.AppliedDigest;
-import io.rondo.protocol.message.BarrierScope;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Network;
 import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.BarrierResult;
+import io.rondo.protocol.message.BarrierScope;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
-import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.AppliedDigest;
 import io.rondo.protocol.txn.Bound;
-import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +30,7 @@ public final class BarrierRounds {
         long dueMicros = NOT_DUE;
         long previousHighestMicros;
         long highestFenceMicros;
-boolean needsList;
+        boolean needsList;
 
         @Nullable
         Round round;
@@ -53,12 +50,15 @@ boolean needsList;
         Round(Barrier request, Shards shards, long overdueMicros) {
             this.overdueMicros = overdueMicros;
             this.request = request;
-            this.shards = shards; }
+            this.shards = shards;
+        }
 
-/** A reply to an earlier round at the same timestamp counts, unless it rests on another digest. */
-boolean isAnsweredBy(BarrierReply reply) {
-return request.micros() == reply.micros() && (reply.scope().equals(request.scope()) || reply.scope().equals(request.scope().withoutDigest()));
-}
+        /** A reply to an earlier round at the same timestamp counts, unless it rests on another digest. */
+        boolean isAnsweredBy(BarrierReply reply) {
+            return request.micros() == reply.micros()
+                    && (reply.scope().equals(request.scope())
+                            || reply.scope().equals(request.scope().withoutDigest()));
+        }
     }
 
     private final Context context;
@@ -117,9 +117,15 @@ return request.micros() == reply.micros() && (reply.scope().equals(request.scope
         } else if (handshake.isReady(range, context.getRing().getBarrierShards(range.getIndex()))) {
             state.raiseFence(range, barrier.micros(), barrier.epoch());
             boolean isMatch = matchesDigest(range, barrier.scope(), barrier.micros());
-List<TxnRef> witnessed = isMatch ? range.findUnfinished(barrier.micros()) : range.findWitnessed(id -> id.micros() < barrier.micros() || id.getEpoch() < barrier.epoch());
-BarrierScope scope = isMatch ? barrier.scope() : barrier.scope().withoutDigest();
-context.getOutbox().send(sender, new BarrierReply(scope, barrier.micros(), range.getFenceMicros(), range.getWatermark(), witnessed));
+            List<TxnRef> witnessed = isMatch
+                    ? range.findUnfinished(barrier.micros())
+                    : range.findWitnessed(id -> id.micros() < barrier.micros() || id.getEpoch() < barrier.epoch());
+            BarrierScope scope = isMatch ? barrier.scope() : barrier.scope().withoutDigest();
+            context.getOutbox()
+                    .send(
+                            sender,
+                            new BarrierReply(
+                                    scope, barrier.micros(), range.getFenceMicros(), range.getWatermark(), witnessed));
         }
     }
 
@@ -138,47 +144,54 @@ context.getOutbox().send(sender, new BarrierReply(scope, barrier.micros(), range
             schedule.highestFenceMicros = round.fenceMicros;
             // New replicas learn fences only from the draining barrier, so it must not be below an earlier one.
             boolean isDraining = round.fenceMicros <= reply.micros();
-BarrierScope scope = round.request.scope();
-int drainedEpoch = isDraining && scope.digest() == null ? reply.epoch() : 0;
+            BarrierScope scope = round.request.scope();
+            int drainedEpoch = isDraining && scope.digest() == null ? reply.epoch() : 0;
             List<TxnRef> witnessed = List.copyOf(round.witnessed);
             Bound bound = completion.excludeStuckTokens(reply.range(), reply.micros(), witnessed, round.overdueMicros);
-            BarrierResult result =
-                    new BarrierResult(scope, bound, drainedEpoch, round.watermark, witnessed);
+            BarrierResult result = new BarrierResult(scope, bound, drainedEpoch, round.watermark, witnessed);
             context.getOutbox().sendToVoters(round.shards, round.shards.getFullMask(), result);
         }
     }
 
     /** A replica that differs from the digest cannot tell what it lacks, and starts a barrier with full lists at once. */
-public void onResult(RangeState range, BarrierResult result) {
-    watermarks.adopt(range, result.watermark());
-    
-    Schedule schedule = schedules[range.getIndex()];
-    if (result.scope().digest() == null || matchesDigest(range, result.scope(), result.bound().micros())) {
-        schedule.dueMicros = NOT_DUE;
-        completion.onResult(range, result);
-    } else {
-        context.count(Event.BARRIER_DIGEST_DIFFERED);
-        schedule.dueMicros = context.getNowMicros();
-        schedule.needsList = true;
+    public void onResult(RangeState range, BarrierResult result) {
+        watermarks.adopt(range, result.watermark());
+
+        Schedule schedule = schedules[range.getIndex()];
+        if (result.scope().digest() == null
+                || matchesDigest(range, result.scope(), result.bound().micros())) {
+            schedule.dueMicros = NOT_DUE;
+            completion.onResult(range, result);
+        } else {
+            context.count(Event.BARRIER_DIGEST_DIFFERED);
+            schedule.dueMicros = context.getNowMicros();
+            schedule.needsList = true;
+        }
     }
-}
 
-/** Whether {@code range} has applied all that the digest of a barrier at {@code micros} stands for, and nothing else below it. */
-private static boolean matchesDigest(RangeState range, BarrierScope scope, long micros) {
-AppliedDigest digest = scope.digest();
-return digest != null && range.getDrainedEpoch() >= scope.epoch() && range.getComplete().getLowestMicros() >= digest.fromMicros()
- && digest.equals(range.computeDigest(digest.fromMicros(), micros));
-}
+    /** Whether {@code range} has applied all that the digest of a barrier at {@code micros} stands for, and nothing else below it. */
+    private static boolean matchesDigest(RangeState range, BarrierScope scope, long micros) {
+        AppliedDigest digest = scope.digest();
+        return digest != null
+                && range.getDrainedEpoch() >= scope.epoch()
+                && range.getComplete().getLowestMicros() >= digest.fromMicros()
+                && digest.equals(range.computeDigest(digest.fromMicros(), micros));
+    }
 
-/** Null unless the other replicas probably have the same transactions below {@code micros}, and can decode a digest. */
-private @Nullable AppliedDigest createDigest(RangeState range, Shards shards, long micros) {
-    Network network = context.getHost().network();
-    boolean isSettled = range.getDrainedEpoch() >= context.getRing().getPlacementEpoch(range.getIndex()) && range.findUnfinished(micros).isEmpty();
-    return isSettled && shards.voters().stream().allMatch(nodeId -> nodeId == context.getNodeId() || network.getMessageVersion(nodeId) >= BarrierScope.DIGEST_VERSION)
-        ? range.computeDigest(range.getComplete().getLowestMicros(), micros) : null;
-}
+    /** Null unless the other replicas probably have the same transactions below {@code micros}, and can decode a digest. */
+    private @Nullable AppliedDigest createDigest(RangeState range, Shards shards, long micros) {
+        Network network = context.getHost().network();
+        boolean isSettled = range.getDrainedEpoch() >= context.getRing().getPlacementEpoch(range.getIndex())
+                && range.findUnfinished(micros).isEmpty();
+        return isSettled
+                        && shards.voters().stream()
+                                .allMatch(nodeId -> nodeId == context.getNodeId()
+                                        || network.getMessageVersion(nodeId) >= BarrierScope.DIGEST_VERSION)
+                ? range.computeDigest(range.getComplete().getLowestMicros(), micros)
+                : null;
+    }
 
-/** One replica of each range goes first. The others start only if its barrier does not arrive. */
+    /** One replica of each range goes first. The others start only if its barrier does not arrive. */
     private long chooseDelayMicros(RangeState range, boolean isUndrained) {
         Shards shards = context.getRing().getShards(range.getIndex());
         int rank = Math.floorMod(
@@ -207,8 +220,10 @@ private @Nullable AppliedDigest createDigest(RangeState range, Shards shards, lo
         micros = Math.max(micros, Math.max(range.getFenceMicros(), schedule.highestFenceMicros));
         schedule.previousHighestMicros = range.getHighestMicros();
         AppliedDigest digest = schedule.needsList ? null : createDigest(range, shards, micros);
-schedule.needsList = false;
-Barrier barrier = new Barrier(new BarrierScope(range.getIndex(), context.getRing().getPlacementEpoch(range.getIndex()), digest), micros);
+        schedule.needsList = false;
+        Barrier barrier = new Barrier(
+                new BarrierScope(range.getIndex(), context.getRing().getPlacementEpoch(range.getIndex()), digest),
+                micros);
         schedule.round = new Round(barrier, shards, range.getFenceMicros());
         context.getOutbox().sendToVoters(shards, context.getPeers().getLiveMask(shards), barrier);
     }

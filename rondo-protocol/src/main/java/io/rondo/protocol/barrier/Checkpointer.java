@@ -1,11 +1,10 @@
 package io.rondo.protocol.barrier;
 
-import io.rondo.protocol.state.AppliedTxn;
 import io.rondo.protocol.catchup.CatchUpSource;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.runtime.Context;
-import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.AppliedTxn;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import java.util.ArrayDeque;

@@ -75,7 +75,7 @@ public final class Completion {
     }
 
     public void onResult(RangeState range, BarrierResult result) {
-        
+
         Bound bound = result.bound();
         if (bound.hasExceptions()) {
             List<TxnRef> refs = result.witnessed().stream()
@@ -189,7 +189,7 @@ public final class Completion {
     }
 
     /** An applied transaction keeps its entry until it is replicated. */
-private boolean isResolved(TxnRef ref) {
+    private boolean isResolved(TxnRef ref) {
         Entry entry = state.findEntry(ref.id(), ref.token());
         return entry != null ? entry.getTxn().isInvalid() : state.hasApplied(ref.id(), ref.token());
     }

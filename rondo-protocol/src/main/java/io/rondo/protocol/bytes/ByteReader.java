@@ -1,14 +1,15 @@
 package io.rondo.protocol.bytes;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Function;
 import java.lang.invoke.MethodHandles;
-import java.util.List;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The inverse of {@link ByteWriter}. A read past the end throws {@link IndexOutOfBoundsException}, and a length is checked against
  * the remaining input before anything is allocated.
@@ -23,23 +24,35 @@ public final class ByteReader {
     private final int length;
     private int offset;
 
-    public ByteReader(byte[] bytes) { this(bytes, bytes.length); }
+    public ByteReader(byte[] bytes) {
+        this(bytes, bytes.length);
+    }
 
     ByteReader(byte[] bytes, int length) {
         this.bytes = bytes;
         this.length = length;
     }
 
-    public boolean isReadable() { return offset < length; }
+    public boolean isReadable() {
+        return offset < length;
+    }
 
     /** Reads an unsigned byte. */
-    public int readByte() { return bytes[consumeBytes(1)] & 0xFF; }
+    public int readByte() {
+        return bytes[consumeBytes(1)] & 0xFF;
+    }
 
-    public boolean readBoolean() { return readByte() != 0; }
+    public boolean readBoolean() {
+        return readByte() != 0;
+    }
 
-    public int readInt() { return (int) INT.get(bytes, consumeBytes(Integer.BYTES)); }
+    public int readInt() {
+        return (int) INT.get(bytes, consumeBytes(Integer.BYTES));
+    }
 
-    public long readLong() { return (long) LONG.get(bytes, consumeBytes(Long.BYTES)); }
+    public long readLong() {
+        return (long) LONG.get(bytes, consumeBytes(Long.BYTES));
+    }
 
     public long readVarlong() {
         long value = 0;
@@ -53,7 +66,9 @@ public final class ByteReader {
         throw new IllegalArgumentException("varint is longer than 64 bits");
     }
 
-    public int readVarint() { return bytes[offset] >= 0 ? readByte() : Math.toIntExact(readVarlong()); }
+    public int readVarint() {
+        return bytes[offset] >= 0 ? readByte() : Math.toIntExact(readVarlong());
+    }
 
     public byte[] readBytes() {
         int start = consumeBytes(readVarint());
@@ -71,10 +86,14 @@ public final class ByteReader {
 
     public <T> List<T> readList(Function<ByteReader, T> elementReader) {
         int size = readCount();
-        return size == 0 ? List.of() : size == 1 ? List.of(elementReader.apply(this)) : readElements(size, elementReader);
+        return size == 0
+                ? List.of()
+                : size == 1 ? List.of(elementReader.apply(this)) : readElements(size, elementReader);
     }
 
-    public <T> @Nullable T readNullable(Function<ByteReader, T> valueReader) { return readBoolean() ? valueReader.apply(this) : null; }
+    public <T> @Nullable T readNullable(Function<ByteReader, T> valueReader) {
+        return readBoolean() ? valueReader.apply(this) : null;
+    }
 
     private <T> List<T> readElements(int size, Function<ByteReader, T> elementReader) {
         List<T> list = new ArrayList<>(size);

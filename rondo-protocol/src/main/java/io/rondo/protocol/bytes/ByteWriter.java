@@ -1,10 +1,11 @@
 package io.rondo.protocol.bytes;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+
 import io.netty.buffer.ByteBuf;
-import java.util.function.BiConsumer;
-import java.util.List;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends big-endian numbers, varints, arrays and lists to a growing array. Its methods are small enough to be inlined, unlike
@@ -17,7 +18,9 @@ public final class ByteWriter {
     private byte[] bytes = new byte[INITIAL_CAPACITY];
     private int length;
 
-    public int getLength() { return length; }
+    public int getLength() {
+        return length;
+    }
 
     /** Empties this writer, and releases an array of more than 512 KiB. */
     public ByteWriter clear() {
@@ -34,7 +37,9 @@ public final class ByteWriter {
         return this;
     }
 
-    public ByteWriter writeBoolean(boolean value) { return writeByte(value ? 1 : 0); }
+    public ByteWriter writeBoolean(boolean value) {
+        return writeByte(value ? 1 : 0);
+    }
 
     public ByteWriter writeInt(int value) {
         int offset = reserveBytes(Integer.BYTES);
@@ -64,7 +69,9 @@ public final class ByteWriter {
     }
 
     /** Writes the length of {@code source}, and then its bytes. */
-    public ByteWriter writeBytes(byte[] source) { return writeVarint(source.length).writeRaw(source, 0, source.length); }
+    public ByteWriter writeBytes(byte[] source) {
+        return writeVarint(source.length).writeRaw(source, 0, source.length);
+    }
 
     public ByteWriter writeLongs(long[] values) {
         writeVarint(values.length);
@@ -90,10 +97,14 @@ public final class ByteWriter {
         return this;
     }
 
-    public byte[] toArray() { return Arrays.copyOf(bytes, length); }
+    public byte[] toArray() {
+        return Arrays.copyOf(bytes, length);
+    }
 
     /** A reader of the bytes so far, which is valid until {@link #clear}. */
-    public ByteReader toReader() { return new ByteReader(bytes, length); }
+    public ByteReader toReader() {
+        return new ByteReader(bytes, length);
+    }
 
     /** Appends the readable bytes of {@code source}, and consumes them. */
     public ByteWriter copyFrom(ByteBuf source) {
@@ -103,7 +114,9 @@ public final class ByteWriter {
         return this;
     }
 
-    public void copyTo(ByteBuf target) { target.writeBytes(bytes, 0, length); }
+    public void copyTo(ByteBuf target) {
+        target.writeBytes(bytes, 0, length);
+    }
 
     /** Returns the offset of {@code byteCount} further bytes. It may replace the array. */
     private int reserveBytes(int byteCount) {
@@ -115,5 +128,7 @@ public final class ByteWriter {
         return offset;
     }
 
-    private void growArray() { bytes = ByteArrays.grow(bytes, length); }
+    private void growArray() {
+        bytes = ByteArrays.grow(bytes, length);
+    }
 }

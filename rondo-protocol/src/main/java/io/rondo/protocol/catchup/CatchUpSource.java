@@ -124,8 +124,8 @@ public final class CatchUpSource {
             } else {
                 unsent.addAll(range.getHistory().getPositionsFrom(fromMicros));
             }
-            range.findApplied(
-                            txn -> isSnapshot || txn.micros() >= fromMicros).forEach(txn -> unsent.add(txn.position()));
+            range.findApplied(txn -> isSnapshot || txn.micros() >= fromMicros)
+                    .forEach(txn -> unsent.add(txn.position()));
             range.addApplyListener(applyListener);
         }
 

@@ -1,11 +1,10 @@
 package io.rondo.protocol.catchup;
 
-import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.row.Span;
-import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Frontiers;
 import io.rondo.protocol.txn.TokenDependencies;
@@ -17,7 +16,9 @@ record FrontierSync(Watermarks watermarks, Waits waits) {
     static Frontiers getFrontiers(ReplicaState state, RangeState range, Span span) {
         return new Frontiers(
                 range.getWatermark(),
-                range.findActiveTokens(span.getFirstToken(), span.getLastToken()).mapToObj(token -> new TokenDependencies(token, new Dependencies(state.getFrontier(range, token), List.of())))
+                range.findActiveTokens(span.getFirstToken(), span.getLastToken())
+                        .mapToObj(token -> new TokenDependencies(
+                                token, new Dependencies(state.getFrontier(range, token), List.of())))
                         .toList());
     }
 

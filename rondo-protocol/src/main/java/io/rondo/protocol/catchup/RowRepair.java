@@ -174,7 +174,11 @@ public final class RowRepair {
                     .send(
                             nodeId,
                             new RepairRequest(
-                                    range.getIndex(), epoch, requestId, span, FrontierSync.getFrontiers(state, range, span)));
+                                    range.getIndex(),
+                                    epoch,
+                                    requestId,
+                                    span,
+                                    FrontierSync.getFrontiers(state, range, span)));
             context.getPeers().check(nodeId);
             timeout = context.getScheduler().schedule(context.getSettings().requestTimeoutMicros(), this::askNextPeer);
         }

@@ -20,7 +20,8 @@ public final class RowCodec {
         switch (write) {
             case Write.Put put -> buffer.writeByte(PUT).writeBytes(put.value());
             case Write.Delete _ -> buffer.writeByte(DELETE);
-            case Write.DeleteInterval interval -> buffer.writeByte(DELETE_INTERVAL).writeBytes(interval.end());
+            case Write.DeleteInterval interval ->
+                buffer.writeByte(DELETE_INTERVAL).writeBytes(interval.end());
         }
     }
 

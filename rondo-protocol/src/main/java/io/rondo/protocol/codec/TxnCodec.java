@@ -119,8 +119,7 @@ public final class TxnCodec {
     }
 
     public static Notice readNotice(ByteReader buffer) {
-        return new Notice(
-                buffer.readVarint(), buffer.readVarint(), buffer.readList(TxnCodec::readId));
+        return new Notice(buffer.readVarint(), buffer.readVarint(), buffer.readList(TxnCodec::readId));
     }
 
     public static void writeFrontiers(ByteWriter buffer, Frontiers frontiers) {

@@ -73,11 +73,12 @@ public final class Coordinator {
         for (int index = 0; index < tokens.length; index++) {
             int rangeIndex = context.getRing().getRange(tokens[index]);
             RangeState range = state.findRange(rangeIndex);
-            
+
             isMember[index] = range != null && handshake.isVoter(range);
             micros = Math.max(micros, knownFencesMicros.get(rangeIndex));
-micros = Math.max(micros, range == null ? 0 : Math.max(range.getFenceMicros(), state.getCurrentMicros(range)));
-micros = Math.max(micros, state.getHighestMicros(tokens[index]) + 1);
+            micros = Math.max(
+                    micros, range == null ? 0 : Math.max(range.getFenceMicros(), state.getCurrentMicros(range)));
+            micros = Math.max(micros, state.getHighestMicros(tokens[index]) + 1);
         }
         int epoch = context.getRing().getEpoch(tokens);
         TxnId id = TxnId.create(

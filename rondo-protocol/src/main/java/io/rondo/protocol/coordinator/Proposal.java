@@ -242,8 +242,10 @@ final class Proposal {
             return; // Only the own vote's sync is missing, and it comes before that of a commit record.
         }
         // Eviction erases a promise, so it also ends the quorum path.
-        boolean mayUseQuorumPath =
-                txn != null && txn.getEntries().length > 0 && !txn.isDecided() && txn.getPromised().isZero();
+        boolean mayUseQuorumPath = txn != null
+                && txn.getEntries().length > 0
+                && !txn.isDecided()
+                && txn.getPromised().isZero();
         if (txn != null
                 && mayUseQuorumPath
                 && holdsOnEveryToken(index -> shards[index].hasFastQuorum(getYesMask(index), getMemberBit(index)))) {

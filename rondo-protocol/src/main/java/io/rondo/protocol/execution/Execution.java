@@ -217,7 +217,9 @@ final class Execution {
         for (TxnId dependency : dependencies.pending()) {
             TxnState txn = executor.state.findTxn(dependency);
             Timestamp committed = executor.state.findTimestamp(dependency, decision.tokens()[tokenIndex]);
-boolean isIrrelevant = committed != null ? label.isAfter(committed) || committed.isAfter(timestamp) : txn != null && txn.isInvalid();
+            boolean isIrrelevant = committed != null
+                    ? label.isAfter(committed) || committed.isAfter(timestamp)
+                    : txn != null && txn.isInvalid();
             if (!isIrrelevant && !label.belongsTo(dependency)) {
                 return false;
             }

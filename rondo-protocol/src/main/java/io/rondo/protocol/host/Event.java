@@ -47,8 +47,8 @@ public enum Event {
     READ_MERGED,
     READ_HEDGED,
     BARRIER_COMPLETED,
-/** A replica had not applied the transactions of a barrier's digest, and repeated the barrier with full lists. */
-BARRIER_DIGEST_DIFFERED,
+    /** A replica had not applied the transactions of a barrier's digest, and repeated the barrier with full lists. */
+    BARRIER_DIGEST_DIFFERED,
     /** A barrier completed on all tokens but those on which a transaction is stuck. */
     BARRIER_EXCEPTED,
     /** Undecided transactions that a barrier proved invalid. */

@@ -3,7 +3,6 @@ package io.rondo.protocol.message;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
-import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.TokenDependencies;
 import io.rondo.protocol.txn.TxnId;
@@ -22,8 +21,6 @@ public record Accepted(TxnId id, Ballot ballot, List<TokenDependencies> dependen
 
     static Accepted readFrom(ByteReader buffer) {
         return new Accepted(
-                TxnCodec.readId(buffer),
-                TxnCodec.readBallot(buffer),
-                buffer.readList(TxnCodec::readTokenDependencies));
+                TxnCodec.readId(buffer), TxnCodec.readBallot(buffer), buffer.readList(TxnCodec::readTokenDependencies));
     }
 }

@@ -2,7 +2,6 @@ package io.rondo.protocol.message;
 
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
-import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import java.util.HashMap;

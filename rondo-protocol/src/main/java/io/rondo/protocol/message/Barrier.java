@@ -6,11 +6,18 @@ import io.rondo.protocol.bytes.ByteWriter;
 /** Raises the fence of a range to {@code micros} and {@code epoch}. */
 public record Barrier(BarrierScope scope, long micros) implements Message.ForRange, Message.Request {
 
-    @Override public int range() { return scope.range(); }
+    @Override
+    public int range() {
+        return scope.range();
+    }
 
-@Override public int epoch() { return scope.epoch(); }
+    @Override
+    public int epoch() {
+        return scope.epoch();
+    }
 
-@Override public void writeTo(ByteWriter buffer) {
+    @Override
+    public void writeTo(ByteWriter buffer) {
         scope.writeTo(buffer);
         buffer.writeLong(micros);
     }

@@ -3,7 +3,6 @@ package io.rondo.protocol.message;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
-import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.TxnRef;
 import java.util.List;
@@ -12,11 +11,17 @@ import java.util.List;
 public record BarrierReply(BarrierScope scope, long micros, long fenceMicros, Bound watermark, List<TxnRef> witnessed)
         implements Message.Reply, Message.Durable {
 
-    public int range() { return scope.range(); }
+    public int range() {
+        return scope.range();
+    }
 
-@Override public int epoch() { return scope.epoch(); }
+    @Override
+    public int epoch() {
+        return scope.epoch();
+    }
 
-@Override public void writeTo(ByteWriter buffer) {
+    @Override
+    public void writeTo(ByteWriter buffer) {
         scope.writeTo(buffer);
         buffer.writeLong(micros);
         buffer.writeLong(fenceMicros);

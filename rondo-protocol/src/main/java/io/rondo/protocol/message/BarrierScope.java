@@ -4,6 +4,7 @@ import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.txn.AppliedDigest;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What the three messages of a barrier share.
  *
@@ -12,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 public record BarrierScope(int range, int epoch, @Nullable AppliedDigest digest) {
     public static final int DIGEST_VERSION = 5;
 
-    public BarrierScope withoutDigest() { return new BarrierScope(range, epoch, null); }
+    public BarrierScope withoutDigest() {
+        return new BarrierScope(range, epoch, null);
+    }
 
     /** The complement of the range announces a digest. */
     void writeTo(ByteWriter buffer) {
@@ -25,6 +28,9 @@ public record BarrierScope(int range, int epoch, @Nullable AppliedDigest digest)
     static BarrierScope readFrom(ByteReader buffer) {
         int range = buffer.readInt();
         int epoch = buffer.readInt();
-        return range >= 0 ? new BarrierScope(range, epoch, null) : new BarrierScope(~range, epoch, new AppliedDigest(buffer.readLong(), buffer.readLong(), buffer.readLong()));
+        return range >= 0
+                ? new BarrierScope(range, epoch, null)
+                : new BarrierScope(
+                        ~range, epoch, new AppliedDigest(buffer.readLong(), buffer.readLong(), buffer.readLong()));
     }
 }

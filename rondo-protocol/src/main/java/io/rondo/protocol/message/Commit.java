@@ -3,7 +3,6 @@ package io.rondo.protocol.message;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
-import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Timestamp;

@@ -3,7 +3,6 @@ package io.rondo.protocol.message;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
-import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.TxnRef;
 import java.util.List;
@@ -22,9 +21,6 @@ public record NoticeStored(int range, int incarnation, Bound watermark, List<Txn
 
     static NoticeStored readFrom(ByteReader buffer) {
         return new NoticeStored(
-                buffer.readInt(),
-                buffer.readInt(),
-                TxnCodec.readBound(buffer),
-                buffer.readList(TxnCodec::readRef));
+                buffer.readInt(), buffer.readInt(), TxnCodec.readBound(buffer), buffer.readList(TxnCodec::readRef));
     }
 }

@@ -4,7 +4,6 @@ import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.TxnCodec;
-import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TxnId;

@@ -3,7 +3,6 @@ package io.rondo.protocol.message;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
-import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Timestamp;
 import java.util.List;
@@ -28,8 +27,7 @@ public record Scrub(int range, byte[] startKey, byte[] endKey, Bound watermark, 
         }
 
         static TokenDigest readFrom(ByteReader buffer) {
-            return new TokenDigest(
-                    buffer.readLong(), buffer.readNullable(TxnCodec::readTimestamp), buffer.readLong());
+            return new TokenDigest(buffer.readLong(), buffer.readNullable(TxnCodec::readTimestamp), buffer.readLong());
         }
     }
 

@@ -1,7 +1,7 @@
 package io.rondo.protocol.read;
 
-import io.rondo.protocol.txn.Dependencies;
 import static java.util.Objects.requireNonNull;
+
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
@@ -21,10 +21,9 @@ import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.LoadShedder;
 import io.rondo.protocol.runtime.Scheduler;
-import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
-import io.rondo.protocol.state.TokenState;
+import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenDependencies;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -143,9 +142,11 @@ public final class Reader {
         List<TokenDependencies> dependencies;
         if (probe.firstToken() == probe.lastToken()) {
             Dependencies ofToken = state.findReadDependencies(probe.firstToken());
-dependencies = ofToken == null ? List.of() : List.of(new TokenDependencies(probe.firstToken(), ofToken));
-} else {
-dependencies = range.findActiveTokens(probe.firstToken(), probe.lastToken()).mapToObj(token -> new TokenDependencies(token, requireNonNull(state.findReadDependencies(token)))).toList();
+            dependencies = ofToken == null ? List.of() : List.of(new TokenDependencies(probe.firstToken(), ofToken));
+        } else {
+            dependencies = range.findActiveTokens(probe.firstToken(), probe.lastToken())
+                    .mapToObj(token -> new TokenDependencies(token, requireNonNull(state.findReadDependencies(token))))
+                    .toList();
         }
         return new ProbeReply(
                 probe.readId(),
@@ -153,8 +154,6 @@ dependencies = range.findActiveTokens(probe.firstToken(), probe.lastToken()).map
                 range.getWatermark(),
                 range.getComplete().micros());
     }
-
-    
 
     private final class Read {
         final long id = context.createRequestId();

@@ -51,7 +51,8 @@ public final class OutcomeSearch {
     public void onQuery(Address sender, OutcomeQuery query) {
         TxnId id = query.id();
         TxnState txn = state.findTxn(id);
-        if ((txn != null && txn.hasOutcome()) || Arrays.stream(query.tokens()).anyMatch(token -> state.hasApplied(id, token))) {
+        if ((txn != null && txn.hasOutcome())
+                || Arrays.stream(query.tokens()).anyMatch(token -> state.hasApplied(id, token))) {
             decisions.sendDecision(sender, id, query.tokens());
             return;
         }

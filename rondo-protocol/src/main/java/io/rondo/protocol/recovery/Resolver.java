@@ -135,8 +135,10 @@ public final class Resolver implements Waits.Unblocker {
     public void resolveTransaction(TxnId id, long token) {
         TxnState txn = state.findTxn(id);
         Entry entry = txn == null ? null : txn.findEntry(token);
-        if (entry == null && state.hasApplied(id, token)) { return; }
-if (txn != null && entry != null && (entry.isApplied() || entry.getOutcome() != null)) {
+        if (entry == null && state.hasApplied(id, token)) {
+            return;
+        }
+        if (txn != null && entry != null && (entry.isApplied() || entry.getOutcome() != null)) {
             // The learner is already waiting for the predecessor, if anything.
             if (entry.isApplied() && txn.getUnreplicatedOutcome() != null) {
                 Resolution resolution = track(id, token);
@@ -356,7 +358,8 @@ if (txn != null && entry != null && (entry.isApplied() || entry.getOutcome() != 
         }
         List<TxnRef> blockers = new ArrayList<>(0);
         Commit commit = txn.getCommit();
-        for (Entry entry : txn.getEntries()) { TokenState token = entry.getTokenState();
+        for (Entry entry : txn.getEntries()) {
+            TokenState token = entry.getTokenState();
             Entry lowest = token.getRange().isCurrent() ? token.findLowestCommitted() : null;
             if (lowest != null && txn.getTimestamp().isAfter(lowest.getTxn().getTimestamp())) {
                 blockers.add(lowest.toRef());

@@ -1,16 +1,14 @@
 package io.rondo.protocol.replica;
 
-import io.rondo.protocol.state.AppliedTxn;
 import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
-import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.AppliedTxn;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
-import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.TxnId;
 import java.util.List;
@@ -29,12 +27,15 @@ public final class DecisionSource {
     public boolean sendDecision(Address receiver, TxnId id, long[] tokens) {
         TxnState txn = state.findTxn(id);
         Message whole = txn == null ? null : txn.hasOutcome() ? txn.getUnreplicatedOutcome() : txn.getCommit();
-if (whole != null) { context.getOutbox().send(receiver, whole); return true; }
-return sendParts(receiver, id, tokens) || sendInvalidation(receiver, id, tokens);
-}
+        if (whole != null) {
+            context.getOutbox().send(receiver, whole);
+            return true;
+        }
+        return sendParts(receiver, id, tokens) || sendInvalidation(receiver, id, tokens);
+    }
 
-private boolean sendInvalidation(Address receiver, TxnId id, long[] tokens) {
-TxnState txn = state.findTxn(id);
+    private boolean sendInvalidation(Address receiver, TxnId id, long[] tokens) {
+        TxnState txn = state.findTxn(id);
         boolean isInvalid = txn != null && txn.isInvalid();
         for (long token : tokens) {
             RangeState range = state.findRangeOfToken(token);
@@ -55,29 +56,39 @@ TxnState txn = state.findTxn(id);
             sendDecision(sender, id, fetch.tokens());
         }
         // The search visits the whole range, so a token that has nothing newer must not start it.
-        if (fetch.through().isAfter(fetch.after()) && state.getFrontier(range, fetch.token()).isAfter(fetch.after())) {
-sendApplied(sender, range, range.findApplied(txn -> txn.token() == fetch.token() && txn.getTimestamp().isAfter(fetch.after()) && !txn.getTimestamp().isAfter(fetch.through())));
+        if (fetch.through().isAfter(fetch.after())
+                && state.getFrontier(range, fetch.token()).isAfter(fetch.after())) {
+            sendApplied(
+                    sender,
+                    range,
+                    range.findApplied(txn -> txn.token() == fetch.token()
+                            && txn.getTimestamp().isAfter(fetch.after())
+                            && !txn.getTimestamp().isAfter(fetch.through())));
         }
     }
 
     /** Returns whether this engine knows the outcome of {@code id} to be replicated. */
-private boolean sendParts(Address receiver, TxnId id, long[] tokens) {
-boolean hasApplied = false;
-for (long token : tokens) {
-    RangeState range = state.findRangeOfToken(token);
-    AppliedTxn applied = range == null ? null : range.findApplied(id, token);
-    if (range != null && applied != null) {
-        sendApplied(receiver, range, List.of(applied));
-        hasApplied = true;
+    private boolean sendParts(Address receiver, TxnId id, long[] tokens) {
+        boolean hasApplied = false;
+        for (long token : tokens) {
+            RangeState range = state.findRangeOfToken(token);
+            AppliedTxn applied = range == null ? null : range.findApplied(id, token);
+            if (range != null && applied != null) {
+                sendApplied(receiver, range, List.of(applied));
+                hasApplied = true;
+            }
+        }
+        TxnState txn = state.findTxn(id);
+        if (txn == null || !txn.hasOutcome()) {
+            return hasApplied;
+        }
+        List<Outcome> unapplied = txn.getStoredOutcomes();
+        unapplied.forEach(part -> context.getOutbox().send(receiver, part));
+        if (!hasApplied && unapplied.isEmpty()) {
+            context.getOutbox().send(receiver, txn.createAnnouncement(tokens));
+        }
+        return true;
     }
-}
-TxnState txn = state.findTxn(id);
-if (txn == null || !txn.hasOutcome()) { return hasApplied; }
-List<Outcome> unapplied = txn.getStoredOutcomes();
-unapplied.forEach(part -> context.getOutbox().send(receiver, part));
-if (!hasApplied && unapplied.isEmpty()) { context.getOutbox().send(receiver, txn.createAnnouncement(tokens)); }
-return true;
-}
 
     private void sendApplied(Address receiver, RangeState range, List<AppliedTxn> txns) {
         state.readApplied(

@@ -104,7 +104,8 @@ public final class Learner {
     }
 
     private void advanceTokens(TxnState txn) {
-        for (Entry entry : txn.getEntries()) { advanceToken(entry.getTokenState());
+        for (Entry entry : txn.getEntries()) {
+            advanceToken(entry.getTokenState());
         }
     }
 

@@ -1,7 +1,5 @@
 package io.rondo.protocol.replica;
 
-import io.rondo.protocol.state.AppliedTxn;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.barrier.Watermarks;
@@ -14,6 +12,7 @@ import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.AppliedTxn;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -24,6 +23,7 @@ import io.rondo.protocol.txn.TxnRef;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,10 +138,16 @@ public final class RestartHandshake {
     private Notice createNotice(RangeState range) {
         Address self = new Address(context.getNodeId(), context.getHost().loopIndex());
         Map<Integer, TxnId> survivors = new TreeMap<>();
-        Stream.concat(range.findApplied(AppliedTxn::hasVote).stream().map(AppliedTxn::id),
- range.getEntries().stream().filter(entry -> entry.getVoteMicros() != Entry.NO_VOTE).map(entry -> entry.getTxn().getId()))
- .filter(id -> Address.ofCoordinator(id).equals(self))
- .forEach(id -> survivors.merge(id.getIncarnation(), id, (first, second) -> first.sequence() > second.sequence() ? first : second));
+        Stream.concat(
+                        range.findApplied(AppliedTxn::hasVote).stream().map(AppliedTxn::id),
+                        range.getEntries().stream()
+                                .filter(entry -> entry.getVoteMicros() != Entry.NO_VOTE)
+                                .map(entry -> entry.getTxn().getId()))
+                .filter(id -> Address.ofCoordinator(id).equals(self))
+                .forEach(id -> survivors.merge(
+                        id.getIncarnation(),
+                        id,
+                        (first, second) -> first.sequence() > second.sequence() ? first : second));
         return new Notice(context.getNodeId(), context.getHost().incarnation(), List.copyOf(survivors.values()));
     }
 

@@ -133,7 +133,8 @@ public final class Scrubber {
 
     private Long2ObjectMap<Timestamp> getFrontiers(RangeState range) {
         Long2ObjectMap<Timestamp> frontiers = new Long2ObjectOpenHashMap<>();
-        range.findActiveTokens(Long.MIN_VALUE, Long.MAX_VALUE).forEach(token -> frontiers.put(token, state.getFrontier(range, token)));
+        range.findActiveTokens(Long.MIN_VALUE, Long.MAX_VALUE)
+                .forEach(token -> frontiers.put(token, state.getFrontier(range, token)));
         return frontiers;
     }
 

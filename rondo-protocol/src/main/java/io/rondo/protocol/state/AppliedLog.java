@@ -1,14 +1,15 @@
 package io.rondo.protocol.state;
+
 import io.rondo.protocol.txn.AppliedDigest;
-import org.jspecify.annotations.Nullable;
-import io.rondo.protocol.txn.TxnId;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.HashCommon;
 import io.rondo.protocol.txn.Bound;
-import java.util.stream.Stream;
+import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link AppliedTxn}s of one range, in one array. Nearly all are appended, and evicted a second later, without ever being looked
@@ -42,7 +43,9 @@ final class AppliedLog {
 
     private int indexedEndOffset;
 
-    int size() { return endOffset / FIELD_COUNT; }
+    int size() {
+        return endOffset / FIELD_COUNT;
+    }
 
     /** The caller knows that the log lacks {@code txn}. */
     void append(AppliedTxn txn) {
@@ -64,7 +67,9 @@ final class AppliedLog {
         }
     }
 
-    boolean contains(TxnId id, long token) { return findOffset(id, token) != ABSENT; }
+    boolean contains(TxnId id, long token) {
+        return findOffset(id, token) != ABSENT;
+    }
 
     @Nullable
     AppliedTxn find(TxnId id, long token) {
@@ -77,20 +82,21 @@ final class AppliedLog {
     }
 
     /** The digest of the transactions that were proposed from {@code fromMicros} and below {@code toMicros}. */
-AppliedDigest computeDigest(long fromMicros, long toMicros) {
-    long firstSum = 0;
-    long secondSum = 0;
-    for (int offset = 0; offset < endOffset; offset += FIELD_COUNT) {
-        long micros = fields[offset + PROPOSED_MICROS];
-        if (fromMicros <= micros && micros < toMicros) {
-            firstSum += computeHash(fields[offset + TOKEN], fields[offset + ORIGIN], fields[offset + SEQUENCE]);
-            secondSum += computeHash(fields[offset + SEQUENCE], fields[offset + ORIGIN], fields[offset + TOKEN] + micros);
+    AppliedDigest computeDigest(long fromMicros, long toMicros) {
+        long firstSum = 0;
+        long secondSum = 0;
+        for (int offset = 0; offset < endOffset; offset += FIELD_COUNT) {
+            long micros = fields[offset + PROPOSED_MICROS];
+            if (fromMicros <= micros && micros < toMicros) {
+                firstSum += computeHash(fields[offset + TOKEN], fields[offset + ORIGIN], fields[offset + SEQUENCE]);
+                secondSum += computeHash(
+                        fields[offset + SEQUENCE], fields[offset + ORIGIN], fields[offset + TOKEN] + micros);
+            }
         }
+        return new AppliedDigest(fromMicros, firstSum, secondSum);
     }
-    return new AppliedDigest(fromMicros, firstSum, secondSum);
-}
 
-/** The first journal record that the transactions need. */
+    /** The first journal record that the transactions need. */
     long findFirstPosition() {
         long position = ReplicaState.NO_POSITION;
         for (int offset = 0; offset < endOffset; offset += FIELD_COUNT) {
@@ -136,9 +142,14 @@ AppliedDigest computeDigest(long fromMicros, long toMicros) {
     /** The slot of the record, or the empty one in which it belongs. */
     private int findSlot(long token, long origin, long sequence) {
         int mask = slots.length - 1;
-        for (int slot = (int) HashCommon.mix(HashCommon.mix(token + origin) + sequence) & mask; ; slot = (slot + 1) & mask) {
+        for (int slot = (int) HashCommon.mix(HashCommon.mix(token + origin) + sequence) & mask;
+                ;
+                slot = (slot + 1) & mask) {
             int offset = slots[slot] - 1;
-            if (offset == ABSENT || (fields[offset + SEQUENCE] == sequence && fields[offset + ORIGIN] == origin && fields[offset + TOKEN] == token)) {
+            if (offset == ABSENT
+                    || (fields[offset + SEQUENCE] == sequence
+                            && fields[offset + ORIGIN] == origin
+                            && fields[offset + TOKEN] == token)) {
                 return slot;
             }
         }
@@ -155,9 +166,15 @@ AppliedDigest computeDigest(long fromMicros, long toMicros) {
     }
 
     private AppliedTxn readRecord(int offset) {
-        return new AppliedTxn(new TxnId(fields[offset + PROPOSED_MICROS], fields[offset + ORIGIN], fields[offset + SEQUENCE]),
-                fields[offset + TOKEN], fields[offset + COMMIT_MICROS], fields[offset + POSITION], fields[offset + VOTE_POSITION]);
+        return new AppliedTxn(
+                new TxnId(fields[offset + PROPOSED_MICROS], fields[offset + ORIGIN], fields[offset + SEQUENCE]),
+                fields[offset + TOKEN],
+                fields[offset + COMMIT_MICROS],
+                fields[offset + POSITION],
+                fields[offset + VOTE_POSITION]);
     }
 
-private static long computeHash(long first, long second, long third) { return HashCommon.murmurHash3(HashCommon.murmurHash3(HashCommon.murmurHash3(first) + second) + third); }
+    private static long computeHash(long first, long second, long third) {
+        return HashCommon.murmurHash3(HashCommon.murmurHash3(HashCommon.murmurHash3(first) + second) + third);
+    }
 }

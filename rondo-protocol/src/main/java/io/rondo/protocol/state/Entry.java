@@ -23,11 +23,13 @@ public final class Entry {
     @Nullable
     Entry nextPending;
 
-@Nullable Entry previousInRange;
+    @Nullable
+    Entry previousInRange;
 
-@Nullable Entry nextInRange;
+    @Nullable
+    Entry nextInRange;
 
-Entry(TxnState txn, TokenState token) {
+    Entry(TxnState txn, TokenState token) {
         this.txn = txn;
         this.token = token;
     }
@@ -54,7 +56,8 @@ Entry(TxnState txn, TokenState token) {
     }
 
     public boolean isApplied() {
-        return isApplied; }
+        return isApplied;
+    }
 
     public @Nullable Entry getNextPending() {
         return nextPending;

@@ -1,7 +1,8 @@
 package io.rondo.protocol.state;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import io.rondo.protocol.txn.Timestamp;
+import it.unimi.dsi.fastutil.HashCommon;
+
 /**
  * The timestamp of the last applied transaction of each token, until that is evicted. A lookup costs one cache miss: the table is
  * one array with linear probing. A slot is empty if its origin is 0, which no transaction has.
@@ -82,13 +83,23 @@ final class FrontierTable {
         }
     }
 
-    private Timestamp readTimestamp(int offset) { return new Timestamp(fields[offset + MICROS], fields[offset + ORIGIN], fields[offset + SEQUENCE]); }
+    private Timestamp readTimestamp(int offset) {
+        return new Timestamp(fields[offset + MICROS], fields[offset + ORIGIN], fields[offset + SEQUENCE]);
+    }
 
-    private boolean isEmpty(int offset) { return fields[offset + ORIGIN] == 0; }
+    private boolean isEmpty(int offset) {
+        return fields[offset + ORIGIN] == 0;
+    }
 
-    private int getSlotCount() { return fields.length / FIELD_COUNT; }
+    private int getSlotCount() {
+        return fields.length / FIELD_COUNT;
+    }
 
-    private int getHomeOffset(long token) { return wrapOffset((int) HashCommon.mix(token) * FIELD_COUNT); }
+    private int getHomeOffset(long token) {
+        return wrapOffset((int) HashCommon.mix(token) * FIELD_COUNT);
+    }
 
-    private int wrapOffset(int offset) { return offset & (fields.length - 1); }
+    private int wrapOffset(int offset) {
+        return offset & (fields.length - 1);
+    }
 }

@@ -1,15 +1,12 @@
 package io.rondo.protocol.state;
 
 import static io.rondo.protocol.Invariants.checkState;
-import io.rondo.protocol.bytes.ByteWriter;
-import java.util.function.Consumer;
-import io.rondo.protocol.bytes.ByteReader;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.Unpooled;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.TxnCodec;
-import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.Observer;
@@ -25,6 +22,7 @@ import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Writes and replays journal records. Each is a type byte followed by fields. A replay may start in the middle of a
@@ -52,8 +50,8 @@ final class JournalRecords {
     private final RowStore rowStore;
     private final Observer observer;
     private final Tables tables;
-private final ByteWriter recordBuffer = new ByteWriter();
-private final Journal.RecordWriter recordCopier = recordBuffer::copyTo;
+    private final ByteWriter recordBuffer = new ByteWriter();
+    private final Journal.RecordWriter recordCopier = recordBuffer::copyTo;
 
     JournalRecords(Host host, Tables tables) {
         this.journal = host.journal();
@@ -88,13 +86,17 @@ private final Journal.RecordWriter recordCopier = recordBuffer::copyTo;
         return position;
     }
 
-    long appendRelocated(TokenOutcome part, boolean hasVote) { return append(buffer -> { OutcomeCodec.writePart(buffer.writeByte(RELOCATED), part); buffer.writeBoolean(hasVote); });
+    long appendRelocated(TokenOutcome part, boolean hasVote) {
+        return append(buffer -> {
+            OutcomeCodec.writePart(buffer.writeByte(RELOCATED), part);
+            buffer.writeBoolean(hasVote);
+        });
     }
 
     static TokenOutcome decodeApplied(byte[] record) {
-ByteReader buffer = new ByteReader(record);
-int type = buffer.readByte();
-checkState(type == APPLIED || type == RELOCATED, "expected an applied outcome, but found record type %s", type);
+        ByteReader buffer = new ByteReader(record);
+        int type = buffer.readByte();
+        checkState(type == APPLIED || type == RELOCATED, "expected an applied outcome, but found record type %s", type);
         return OutcomeCodec.readPart(buffer);
     }
 
@@ -140,8 +142,8 @@ checkState(type == APPLIED || type == RELOCATED, "expected an applied outcome, b
 
     void replay() {
         ByteWriter replayBuffer = new ByteWriter();
-journal.replay((position, record) -> {
-ByteReader buffer = replayBuffer.clear().copyFrom(record).toReader();
+        journal.replay((position, record) -> {
+            ByteReader buffer = replayBuffer.clear().copyFrom(record).toReader();
             int type = buffer.readByte();
             switch (type) {
                 case TRANSACTION -> replayTransaction(position, buffer);
@@ -158,19 +160,21 @@ ByteReader buffer = replayBuffer.clear().copyFrom(record).toReader();
     }
 
     private long append(Consumer<ByteWriter> encoder) {
-encoder.accept(recordBuffer);
-long position = journal.append(recordCopier);
-recordBuffer.clear();
-return position;
-}
+        encoder.accept(recordBuffer);
+        long position = journal.append(recordCopier);
+        recordBuffer.clear();
+        return position;
+    }
 
-private void replayTransaction(long position, ByteReader buffer) {
+    private void replayTransaction(long position, ByteReader buffer) {
         TxnId id = TxnCodec.readId(buffer);
         for (int remaining = buffer.readVarint(); remaining > 0; remaining--) {
             long token = buffer.readLong();
             Entry entry = tables.getOrCreateEntry(getRangeOfToken(token), id, token);
-entry.voteMicros = buffer.readLong();
-if (entry.voteMicros != Entry.NO_VOTE) { tables.setVotePosition(entry.token.range, id, token, position); }
+            entry.voteMicros = buffer.readLong();
+            if (entry.voteMicros != Entry.NO_VOTE) {
+                tables.setVotePosition(entry.token.range, id, token, position);
+            }
         }
         TxnState txn = requireNonNull(tables.txns.get(id));
         tables.setFirstPosition(txn, Math.min(txn.firstPosition, position));
@@ -199,15 +203,18 @@ if (entry.voteMicros != Entry.NO_VOTE) { tables.setVotePosition(entry.token.rang
             tables.learnOutcome(txn, outcome);
         }
         if (outcomes.isEmpty() && dependencies.isEmpty() && !txn.isInvalid() && decidedMicros != TxnState.UNDECIDED) {
-            txn.markReplicated(decidedMicros); }
-tables.removeFinishedEntries(txn);
+            txn.markReplicated(decidedMicros);
+        }
+        tables.removeFinishedEntries(txn);
     }
 
     private void replayApplied(long position, ByteReader buffer, boolean shouldWriteRows) {
-TokenOutcome part = OutcomeCodec.readPart(buffer);
-RangeState range = getRangeOfToken(part.token());
-tables.markApplied(range, part, position);
-if (buffer.isReadable() && buffer.readBoolean()) { tables.setVotePosition(range, part.id(), part.token(), position); }
+        TokenOutcome part = OutcomeCodec.readPart(buffer);
+        RangeState range = getRangeOfToken(part.token());
+        tables.markApplied(range, part, position);
+        if (buffer.isReadable() && buffer.readBoolean()) {
+            tables.setVotePosition(range, part.id(), part.token(), position);
+        }
         if (shouldWriteRows) {
             writeRows(position, part.effect().writes());
         }

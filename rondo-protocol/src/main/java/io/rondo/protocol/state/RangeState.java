@@ -1,17 +1,17 @@
 package io.rondo.protocol.state;
 
 import io.rondo.protocol.txn.AppliedDigest;
-import java.util.stream.LongStream;
-import io.rondo.protocol.txn.Timestamp;
-import io.rondo.protocol.txn.TxnRef;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Notice;
+import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
+import io.rondo.protocol.txn.TxnRef;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +52,8 @@ public final class RangeState {
     boolean isNew;
 
     private @Nullable Entry lastEntry;
-private int entryCount;
-private Bound complete = Bound.ZERO;
+    private int entryCount;
+    private Bound complete = Bound.ZERO;
     private Bound watermark = Bound.ZERO;
 
     // Derived from the two bounds. Every request needs these values, and each bound would cost it a cache miss.
@@ -71,71 +71,99 @@ private Bound complete = Bound.ZERO;
     }
 
     /** A copy of the entries, oldest first. */
-public List<Entry> getEntries() {
-    List<Entry> entries = new ArrayList<>(entryCount);
-    for (Entry entry = lastEntry; entry != null; entry = entry.previousInRange) { entries.add(entry); }
-    return entries.reversed();
-}
-
-/** The number of entries and applied transactions in memory. */
-public int getTxnCount() { return entryCount + applied.size(); }
-
-/** Whether {@code id} is applied to {@code token} and not evicted. */
-public boolean hasApplied(TxnId id, long token) { return applied.contains(id, token); }
-
-public @Nullable AppliedTxn findApplied(TxnId id, long token) { return applied.find(id, token); }
-
-/** The unevicted applied transactions that satisfy {@code filter}, in timestamp order. */
-public List<AppliedTxn> findApplied(Predicate<AppliedTxn> filter) {
-    return applied.stream().filter(filter).sorted(Comparator.comparing(AppliedTxn::getTimestamp)).toList();
-}
-
-/** The unevicted transactions that satisfy {@code filter} and are not known to be invalid. */
-public List<TxnRef> findWitnessed(Predicate<TxnId> filter) {
-    return Stream.concat(applied.stream().map(txn -> new TxnRef(txn.id(), txn.token())),
-            getEntries().stream().filter(entry -> !entry.isApplied && !entry.txn.isInvalid()).map(Entry::toRef))
-        .filter(ref -> filter.test(ref.id())).toList();
-}
-
-/** The transactions proposed below {@code micros} that are pending, or applied and not replicated. */
-public List<TxnRef> findUnfinished(long micros) {
-    List<TxnRef> refs = new ArrayList<>(0);
-    for (Entry entry = lastEntry; entry != null; entry = entry.previousInRange) {
-        if (entry.txn.id.micros() < micros && !entry.txn.isInvalid()) { refs.add(entry.toRef()); }
+    public List<Entry> getEntries() {
+        List<Entry> entries = new ArrayList<>(entryCount);
+        for (Entry entry = lastEntry; entry != null; entry = entry.previousInRange) {
+            entries.add(entry);
+        }
+        return entries.reversed();
     }
-    return refs;
-}
 
-/** The digest of the unevicted applied transactions that were proposed from {@code fromMicros} and below {@code toMicros}. */
-public AppliedDigest computeDigest(long fromMicros, long toMicros) { return applied.computeDigest(fromMicros, toMicros); }
+    /** The number of entries and applied transactions in memory. */
+    public int getTxnCount() {
+        return entryCount + applied.size();
+    }
 
+    /** Whether {@code id} is applied to {@code token} and not evicted. */
+    public boolean hasApplied(TxnId id, long token) {
+        return applied.contains(id, token);
+    }
 
+    public @Nullable AppliedTxn findApplied(TxnId id, long token) {
+        return applied.find(id, token);
+    }
 
-/** The distinct tokens from {@code firstToken} to {@code lastToken} that have a pending or an unevicted applied transaction. */
-public LongStream findActiveTokens(long firstToken, long lastToken) {
-    return findWitnessed(_ -> true).stream().mapToLong(TxnRef::token).filter(token -> firstToken <= token && token <= lastToken).distinct();
-}
+    /** The unevicted applied transactions that satisfy {@code filter}, in timestamp order. */
+    public List<AppliedTxn> findApplied(Predicate<AppliedTxn> filter) {
+        return applied.stream()
+                .filter(filter)
+                .sorted(Comparator.comparing(AppliedTxn::getTimestamp))
+                .toList();
+    }
 
-void addEntry(Entry entry) {
-    entry.previousInRange = lastEntry;
-    if (lastEntry != null) { lastEntry.nextInRange = entry; }
-    lastEntry = entry;
-    entryCount++;
-}
+    /** The unevicted transactions that satisfy {@code filter} and are not known to be invalid. */
+    public List<TxnRef> findWitnessed(Predicate<TxnId> filter) {
+        return Stream.concat(
+                        applied.stream().map(txn -> new TxnRef(txn.id(), txn.token())),
+                        getEntries().stream()
+                                .filter(entry -> !entry.isApplied && !entry.txn.isInvalid())
+                                .map(Entry::toRef))
+                .filter(ref -> filter.test(ref.id()))
+                .toList();
+    }
 
-void removeEntry(Entry entry) {
-    if (entry.previousInRange != null) { entry.previousInRange.nextInRange = entry.nextInRange; }
-    if (entry.nextInRange != null) { entry.nextInRange.previousInRange = entry.previousInRange; } else { lastEntry = entry.previousInRange; }
-    entry.previousInRange = null;
-    entry.nextInRange = null;
-    entryCount--;
-}
+    /** The transactions proposed below {@code micros} that are pending, or applied and not replicated. */
+    public List<TxnRef> findUnfinished(long micros) {
+        List<TxnRef> refs = new ArrayList<>(0);
+        for (Entry entry = lastEntry; entry != null; entry = entry.previousInRange) {
+            if (entry.txn.id.micros() < micros && !entry.txn.isInvalid()) {
+                refs.add(entry.toRef());
+            }
+        }
+        return refs;
+    }
 
-/** The higher of {@code lastApplied} and the watermark of {@code token}. */
-Timestamp getFrontier(long token, Timestamp lastApplied) {
-    long micros = getWatermarkMicros(token);
-    return lastApplied.micros() >= micros ? lastApplied : Timestamp.createBound(micros);
-}
+    /** The digest of the unevicted applied transactions that were proposed from {@code fromMicros} and below {@code toMicros}. */
+    public AppliedDigest computeDigest(long fromMicros, long toMicros) {
+        return applied.computeDigest(fromMicros, toMicros);
+    }
+
+    /** The distinct tokens from {@code firstToken} to {@code lastToken} that have a pending or an unevicted applied transaction. */
+    public LongStream findActiveTokens(long firstToken, long lastToken) {
+        return findWitnessed(_ -> true).stream()
+                .mapToLong(TxnRef::token)
+                .filter(token -> firstToken <= token && token <= lastToken)
+                .distinct();
+    }
+
+    void addEntry(Entry entry) {
+        entry.previousInRange = lastEntry;
+        if (lastEntry != null) {
+            lastEntry.nextInRange = entry;
+        }
+        lastEntry = entry;
+        entryCount++;
+    }
+
+    void removeEntry(Entry entry) {
+        if (entry.previousInRange != null) {
+            entry.previousInRange.nextInRange = entry.nextInRange;
+        }
+        if (entry.nextInRange != null) {
+            entry.nextInRange.previousInRange = entry.previousInRange;
+        } else {
+            lastEntry = entry.previousInRange;
+        }
+        entry.previousInRange = null;
+        entry.nextInRange = null;
+        entryCount--;
+    }
+
+    /** The higher of {@code lastApplied} and the watermark of {@code token}. */
+    Timestamp getFrontier(long token, Timestamp lastApplied) {
+        long micros = getWatermarkMicros(token);
+        return lastApplied.micros() >= micros ? lastApplied : Timestamp.createBound(micros);
+    }
 
     /** Tells {@code listener} the journal position of each outcome that is applied from now on. */
     public void addApplyListener(LongConsumer listener) {

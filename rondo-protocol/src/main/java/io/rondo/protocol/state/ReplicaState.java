@@ -1,6 +1,5 @@
 package io.rondo.protocol.state;
 
-import io.rondo.protocol.txn.Dependencies;
 import static io.rondo.protocol.Invariants.checkState;
 
 import io.rondo.protocol.host.Event;
@@ -20,6 +19,7 @@ import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenOutcome;
@@ -85,36 +85,43 @@ public final class ReplicaState {
     }
 
     public Timestamp getFrontier(RangeState range, long token) {
-        return range.getFrontier(token, tables.frontiers.getLastApplied(token)); }
+        return range.getFrontier(token, tables.frontiers.getLastApplied(token));
+    }
 
-/** The highest timestamp on {@code token} of an unevicted transaction that is applied or has an entry, or 0. */
-public long getHighestMicros(long token) {
-TokenState tokenState = tables.tokens.get(token);
-return tokenState != null ? tokenState.highestMicros : tables.frontiers.getLastApplied(token).micros();
-}
+    /** The highest timestamp on {@code token} of an unevicted transaction that is applied or has an entry, or 0. */
+    public long getHighestMicros(long token) {
+        TokenState tokenState = tables.tokens.get(token);
+        return tokenState != null
+                ? tokenState.highestMicros
+                : tables.frontiers.getLastApplied(token).micros();
+    }
 
-/** What a read of {@code token} must wait for, or null if that is only the watermark. */
-public @Nullable Dependencies findReadDependencies(long token) {
-TokenState tokenState = tables.tokens.get(token);
-if (tokenState != null) { return tokenState.getDependencies(null, Long.MAX_VALUE); }
-Timestamp lastApplied = tables.frontiers.getLastApplied(token);
-return lastApplied.isBound() ? null : new Dependencies(lastApplied, List.of());
-}
+    /** What a read of {@code token} must wait for, or null if that is only the watermark. */
+    public @Nullable Dependencies findReadDependencies(long token) {
+        TokenState tokenState = tables.tokens.get(token);
+        if (tokenState != null) {
+            return tokenState.getDependencies(null, Long.MAX_VALUE);
+        }
+        Timestamp lastApplied = tables.frontiers.getLastApplied(token);
+        return lastApplied.isBound() ? null : new Dependencies(lastApplied, List.of());
+    }
 
-/** Whether this engine has applied {@code id} to {@code token} and not evicted it. */
-public boolean hasApplied(TxnId id, long token) {
-RangeState range = findRangeOfToken(token);
-return range != null && range.hasApplied(id, token);
-}
+    /** Whether this engine has applied {@code id} to {@code token} and not evicted it. */
+    public boolean hasApplied(TxnId id, long token) {
+        RangeState range = findRangeOfToken(token);
+        return range != null && range.hasApplied(id, token);
+    }
 
-/** The commit timestamp of {@code id}, if this engine has it in memory. */
-public @Nullable Timestamp findTimestamp(TxnId id, long token) {
-TxnState txn = findTxn(id);
-if (txn != null && txn.isCommitted()) { return txn.getTimestamp(); }
-RangeState range = findRangeOfToken(token);
-AppliedTxn applied = range == null ? null : range.findApplied(id, token);
-return applied == null ? null : applied.getTimestamp();
-}
+    /** The commit timestamp of {@code id}, if this engine has it in memory. */
+    public @Nullable Timestamp findTimestamp(TxnId id, long token) {
+        TxnState txn = findTxn(id);
+        if (txn != null && txn.isCommitted()) {
+            return txn.getTimestamp();
+        }
+        RangeState range = findRangeOfToken(token);
+        AppliedTxn applied = range == null ? null : range.findApplied(id, token);
+        return applied == null ? null : applied.getTimestamp();
+    }
 
     /** Whether the rows of {@code token} include every transaction at or below {@code frontier}. */
     public boolean hasReached(RangeState range, long token, Timestamp frontier) {
@@ -130,18 +137,25 @@ return applied == null ? null : applied.getTimestamp();
             return false;
         }
         TxnState txn = findTxn(id);
-Entry entry = txn == null ? null : txn.findEntry(token);
-if (entry != null ? entry.isApplied : range.hasApplied(id, token)) { return false; }
-if (txn == null || !txn.isDecided()) { return true; }
-return !txn.isInvalid() && (bound == null || bound.isAfter(txn.getTimestamp()));
+        Entry entry = txn == null ? null : txn.findEntry(token);
+        if (entry != null ? entry.isApplied : range.hasApplied(id, token)) {
+            return false;
+        }
+        if (txn == null || !txn.isDecided()) {
+            return true;
+        }
+        return !txn.isInvalid() && (bound == null || bound.isAfter(txn.getTimestamp()));
     }
 
     /** "No record, below my watermark": {@code id} is either applied and evicted, or invalid. */
     public boolean hasNoRecord(RangeState range, TxnId id, long token) {
-        return id.micros() < range.getWatermarkMicros(token) && !hasWitnessed(range, id, token); }
+        return id.micros() < range.getWatermarkMicros(token) && !hasWitnessed(range, id, token);
+    }
 
-/** Whether {@code id} is in memory on {@code token}, applied or not. */
-public boolean hasWitnessed(RangeState range, TxnId id, long token) { return tables.findEntry(id, token) != null || range.hasApplied(id, token); }
+    /** Whether {@code id} is in memory on {@code token}, applied or not. */
+    public boolean hasWitnessed(RangeState range, TxnId id, long token) {
+        return tables.findEntry(id, token) != null || range.hasApplied(id, token);
+    }
 
     /** Whether {@code range} holds a notice of a later incarnation of the coordinator of {@code id}. */
     public boolean isSuperseded(RangeState range, TxnId id) {
@@ -237,7 +251,7 @@ public boolean hasWitnessed(RangeState range, TxnId id, long token) { return tab
     public Entry witness(RangeState range, TxnId id, long token) {
         int pendingCount = range.pendingCount;
         Entry entry = tables.getOrCreateEntry(range, id, token);
-checkState(!entry.isApplied || entry.txn.hasOutcome(), "%s is witnessed again on token %s", id, token);
+        checkState(!entry.isApplied || entry.txn.hasOutcome(), "%s is witnessed again on token %s", id, token);
         if (range.pendingCount > pendingCount && entry.nextPending == null) {
             entry.token.lastAdvanceMicros = context.getNowMicros();
         }
@@ -250,7 +264,8 @@ checkState(!entry.isApplied || entry.txn.hasOutcome(), "%s is witnessed again on
         for (long token : tokens) {
             RangeState range = findRangeOfToken(token);
             if (range != null
-                    && id.micros() >= range.getWatermarkMicros(token) && !range.hasApplied(id, token)
+                    && id.micros() >= range.getWatermarkMicros(token)
+                    && !range.hasApplied(id, token)
                     && !context.getRing().predatesLoss(id, token)) {
                 txn = witness(range, id, token).txn;
             }
@@ -269,8 +284,8 @@ checkState(!entry.isApplied || entry.txn.hasOutcome(), "%s is witnessed again on
      * past gets a no too: the clock of a suspended coordinator has stopped, and its cells would expire early.
      */
     public Entry castVote(RangeState range, TxnId id, long token) {
-long voteMicros = Math.max(id.micros(), getHighestMicros(token) + 1);
-long currentMicros = getCurrentMicros(range);
+        long voteMicros = Math.max(id.micros(), getHighestMicros(token) + 1);
+        long currentMicros = getCurrentMicros(range);
         Entry entry = witness(range, id, token);
         entry.voteMicros =
                 voteMicros < currentMicros - context.getSettings().requestTimeoutMicros() ? currentMicros : voteMicros;
@@ -329,7 +344,7 @@ long currentMicros = getCurrentMicros(range);
                 entry.txn,
                 part.token());
         long position = records.appendApplied(part);
-tables.markApplied(entry, part, position);
+        tables.markApplied(entry, part, position);
         if (entry.token.firstPending != null) {
             entry.token.lastAdvanceMicros = context.getNowMicros();
         }
@@ -504,9 +519,10 @@ tables.markApplied(entry, part, position);
     public void relocateApplied(RangeState range, List<TokenOutcome> outcomes) {
         for (TokenOutcome part : outcomes) {
             AppliedTxn txn = range.findApplied(part.id(), part.token());
-if (txn != null) {
-long position = records.appendRelocated(part, txn.hasVote());
-range.applied.put(new AppliedTxn(txn.id(), txn.token(), txn.micros(), position, txn.hasVote() ? position : NO_POSITION));
+            if (txn != null) {
+                long position = records.appendRelocated(part, txn.hasVote());
+                range.applied.put(new AppliedTxn(
+                        txn.id(), txn.token(), txn.micros(), position, txn.hasVote() ? position : NO_POSITION));
             }
         }
         tables.updateOldestPosition(range);

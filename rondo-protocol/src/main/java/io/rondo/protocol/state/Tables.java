@@ -1,10 +1,7 @@
 package io.rondo.protocol.state;
 
-import io.rondo.protocol.txn.Timestamp;
-import java.util.HashMap;
-import java.util.Map;
-import static java.util.Objects.requireNonNull;
 import static io.rondo.protocol.Invariants.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
@@ -17,6 +14,7 @@ import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Notice;
+import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -25,8 +23,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The indexes of an engine's ranges, tokens and transactions, and the changes to them that replay also makes. */
@@ -39,16 +38,16 @@ final class Tables {
     final List<RangeState> heldRanges = new ArrayList<>();
     final Long2ObjectMap<TokenState> tokens = new Long2ObjectOpenHashMap<>();
     final Map<TxnId, TxnState> txns = new HashMap<>();
-final FrontierTable frontiers = new FrontierTable();
+    final FrontierTable frontiers = new FrontierTable();
     final RecoveryBounds recoveryBounds = new RecoveryBounds();
 
     /** By node ID, the highest incarnation of a notice in any range. Most votes then need no visit to the notices. */
     private final Int2IntMap highestNoticeIncarnations = new Int2IntOpenHashMap();
 
     /** The total size of the ranges' {@link AppliedLog}s. */
-int appliedCount;
+    int appliedCount;
 
-Tables(Ranges ranges) {
+    Tables(Ranges ranges) {
         this.ranges = ranges;
         this.rangesByIndex = new RangeState[ranges.getCount()];
         this.erasurePositions = new long[ranges.getCount()];
@@ -87,12 +86,13 @@ Tables(Ranges ranges) {
         }
         entry = new Entry(txn, tokenState);
         entry.isApplied = range.hasApplied(id, token);
-txn.entries = txn.entries.length == 0 ? new Entry[1] : Arrays.copyOf(txn.entries, txn.entries.length + 1);
+        txn.entries = txn.entries.length == 0 ? new Entry[1] : Arrays.copyOf(txn.entries, txn.entries.length + 1);
         txn.entries[txn.entries.length - 1] = entry;
         range.addEntry(entry);
         range.oldestPosition = Math.min(range.oldestPosition, txn.firstPosition);
         tokenState.entryCount++;
-        if (!txn.isInvalid() && !entry.isApplied) { entry.nextPending = tokenState.firstPending;
+        if (!txn.isInvalid() && !entry.isApplied) {
+            entry.nextPending = tokenState.firstPending;
             tokenState.firstPending = entry;
             range.pendingCount++;
         }
@@ -158,7 +158,7 @@ txn.entries = txn.entries.length == 0 ? new Entry[1] : Arrays.copyOf(txn.entries
             }
         }
         removeFinishedEntries(txn);
-return hasNewPart;
+        return hasNewPart;
     }
 
     /**
@@ -167,56 +167,62 @@ return hasNewPart;
      */
     void markApplied(RangeState range, TokenOutcome part, long position) {
         range.appliedBoundMicros = Math.max(range.appliedBoundMicros, part.micros() + 1);
-        if (part.micros() < range.getWatermarkMicros(part.token())) { return; }
-Entry entry = getOrCreateEntry(range, part.id(), part.token());
-if (!entry.txn.hasOutcome()) {
-    entry.txn.markReplicated(part.micros());
-    witnessTimestamp(entry.txn, part.micros());
-}
-markApplied(entry, part, position);
-}
-
-void markApplied(Entry entry, TokenOutcome part, long position) {
-    TxnState txn = entry.txn;
-    TokenState token = entry.token;
-    RangeState range = token.range;
-    checkState(txn.decidedMicros == part.micros(), "%s is applied at %s", txn, part.micros());
-    if (entry.isApplied) {
-        AppliedTxn earlier = requireNonNull(range.findApplied(txn.id, token.token));
-        checkState(earlier.micros() == part.micros(), "%s is applied again at %s", earlier, part.micros());
-        range.applied.put(new AppliedTxn(txn.id, token.token, part.micros(), position, earlier.votePosition()));
-    } else {
-        long votePosition = entry.voteMicros == Entry.NO_VOTE ? ReplicaState.NO_POSITION : txn.firstPosition;
-        range.applied.append(new AppliedTxn(txn.id, token.token, part.micros(), position, votePosition));
-        appliedCount++;
+        if (part.micros() < range.getWatermarkMicros(part.token())) {
+            return;
+        }
+        Entry entry = getOrCreateEntry(range, part.id(), part.token());
+        if (!entry.txn.hasOutcome()) {
+            entry.txn.markReplicated(part.micros());
+            witnessTimestamp(entry.txn, part.micros());
+        }
+        markApplied(entry, part, position);
     }
-    entry.outcome = null;
-    entry.isApplied = true;
-    token.removePending(entry);
-    Timestamp timestamp = part.getTimestamp();
-    token.raiseLastApplied(timestamp);
-    frontiers.raiseLastApplied(token.token, timestamp);
-    range.appliedBoundMicros = Math.max(range.appliedBoundMicros, part.micros() + 1);
-    range.oldestPosition = Math.min(range.oldestPosition, position);
-    if (txn.getStatus() == TxnStatus.REPLICATED) { removeEntry(entry); }
-}
 
-/** Notes that the record at {@code position} shows this replica's vote on {@code id}, if that is applied to {@code token}. */
-void setVotePosition(RangeState range, TxnId id, long token, long position) {
-    AppliedTxn txn = range.findApplied(id, token);
-    if (txn != null) {
-        range.applied.put(new AppliedTxn(id, token, txn.micros(), txn.position(), position));
+    void markApplied(Entry entry, TokenOutcome part, long position) {
+        TxnState txn = entry.txn;
+        TokenState token = entry.token;
+        RangeState range = token.range;
+        checkState(txn.decidedMicros == part.micros(), "%s is applied at %s", txn, part.micros());
+        if (entry.isApplied) {
+            AppliedTxn earlier = requireNonNull(range.findApplied(txn.id, token.token));
+            checkState(earlier.micros() == part.micros(), "%s is applied again at %s", earlier, part.micros());
+            range.applied.put(new AppliedTxn(txn.id, token.token, part.micros(), position, earlier.votePosition()));
+        } else {
+            long votePosition = entry.voteMicros == Entry.NO_VOTE ? ReplicaState.NO_POSITION : txn.firstPosition;
+            range.applied.append(new AppliedTxn(txn.id, token.token, part.micros(), position, votePosition));
+            appliedCount++;
+        }
+        entry.outcome = null;
+        entry.isApplied = true;
+        token.removePending(entry);
+        Timestamp timestamp = part.getTimestamp();
+        token.raiseLastApplied(timestamp);
+        frontiers.raiseLastApplied(token.token, timestamp);
+        range.appliedBoundMicros = Math.max(range.appliedBoundMicros, part.micros() + 1);
+        range.oldestPosition = Math.min(range.oldestPosition, position);
+        if (txn.getStatus() == TxnStatus.REPLICATED) {
+            removeEntry(entry);
+        }
     }
-}
 
-/** Leaves the applied entries of a replicated transaction to the {@link AppliedLog}. */
-void removeFinishedEntries(TxnState txn) {
-    for (Entry entry : txn.entries) {
-        if (entry.isApplied && txn.getStatus() == TxnStatus.REPLICATED) { removeEntry(entry); }
+    /** Notes that the record at {@code position} shows this replica's vote on {@code id}, if that is applied to {@code token}. */
+    void setVotePosition(RangeState range, TxnId id, long token, long position) {
+        AppliedTxn txn = range.findApplied(id, token);
+        if (txn != null) {
+            range.applied.put(new AppliedTxn(id, token, txn.micros(), txn.position(), position));
+        }
     }
-}
 
-void setFirstPosition(TxnState txn, long position) {
+    /** Leaves the applied entries of a replicated transaction to the {@link AppliedLog}. */
+    void removeFinishedEntries(TxnState txn) {
+        for (Entry entry : txn.entries) {
+            if (entry.isApplied && txn.getStatus() == TxnStatus.REPLICATED) {
+                removeEntry(entry);
+            }
+        }
+    }
+
+    void setFirstPosition(TxnState txn, long position) {
         txn.firstPosition = position;
         for (Entry entry : txn.entries) {
             entry.token.range.oldestPosition = Math.min(entry.token.range.oldestPosition, position);
@@ -232,22 +238,24 @@ void setFirstPosition(TxnState txn, long position) {
         range.fenceMicros = Math.max(range.fenceMicros, watermark.getHighestMicros());
         History history = range.history;
         if (history.getFloorMicros() < watermark.getHighestMicros()) {
-            range.findApplied(txn -> txn.micros() >= history.getFloorMicros() && txn.micros() < range.getWatermarkMicros(txn.token()))
- .forEach(txn -> history.add(txn.micros(), txn.position()));
-}
-removeBelow(range, range.getWatermark());
-}
+            range.findApplied(txn -> txn.micros() >= history.getFloorMicros()
+                            && txn.micros() < range.getWatermarkMicros(txn.token()))
+                    .forEach(txn -> history.add(txn.micros(), txn.position()));
+        }
+        removeBelow(range, range.getWatermark());
+    }
 
-void dropRange(RangeState range) {
-removeBelow(range, Bound.of(Long.MAX_VALUE));
-range.isDropped = true;
+    void dropRange(RangeState range) {
+        removeBelow(range, Bound.of(Long.MAX_VALUE));
+        range.isDropped = true;
         rangesByIndex[range.index] = null;
         heldRanges.remove(range);
     }
 
     void updateOldestPosition(RangeState range) {
         range.oldestPosition = range.applied.findFirstPosition();
-for (Entry entry : range.getEntries()) { range.oldestPosition = Math.min(range.oldestPosition, entry.txn.firstPosition);
+        for (Entry entry : range.getEntries()) {
+            range.oldestPosition = Math.min(range.oldestPosition, entry.txn.firstPosition);
         }
     }
 
@@ -259,22 +267,22 @@ for (Entry entry : range.getEntries()) { range.oldestPosition = Math.min(range.o
     }
 
     private void removeBelow(RangeState range, Bound bound) {
-    for (Entry entry : range.getEntries()) {
-        long micros = entry.isApplied ? entry.txn.decidedMicros : entry.txn.id.micros();
-        if (micros < bound.getMicros(entry.token.token)) {
-            entry.token.removePending(entry);
-            removeEntry(entry);
+        for (Entry entry : range.getEntries()) {
+            long micros = entry.isApplied ? entry.txn.decidedMicros : entry.txn.id.micros();
+            if (micros < bound.getMicros(entry.token.token)) {
+                entry.token.removePending(entry);
+                removeEntry(entry);
+            }
         }
+        appliedCount -= range.applied.size();
+        range.applied.evictBelow(bound, frontiers::evictThrough);
+        appliedCount += range.applied.size();
+        updateOldestPosition(range);
     }
-    appliedCount -= range.applied.size();
-    range.applied.evictBelow(bound, frontiers::evictThrough);
-    appliedCount += range.applied.size();
-    updateOldestPosition(range);
-}
 
-/** {@code entry} is not pending. */
-private void removeEntry(Entry entry) {
-    entry.token.range.removeEntry(entry);
+    /** {@code entry} is not pending. */
+    private void removeEntry(Entry entry) {
+        entry.token.range.removeEntry(entry);
         if (--entry.token.entryCount == 0) {
             tokens.remove(entry.token.token);
         }
@@ -291,8 +299,6 @@ private void removeEntry(Entry entry) {
         }
         txn.entries = remaining;
     }
-
-    
 
     private static void raiseHighest(TokenState token, long micros) {
         token.highestMicros = Math.max(token.highestMicros, micros);

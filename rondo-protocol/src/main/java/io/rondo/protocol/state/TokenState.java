@@ -24,8 +24,11 @@ public final class TokenState {
 
     private Timestamp lastApplied;
 
-TokenState(long token, RangeState range, Timestamp lastApplied) {
-this.token = token; this.range = range; this.lastApplied = lastApplied; this.highestMicros = lastApplied.micros();
+    TokenState(long token, RangeState range, Timestamp lastApplied) {
+        this.token = token;
+        this.range = range;
+        this.lastApplied = lastApplied;
+        this.highestMicros = lastApplied.micros();
     }
 
     public long getToken() {
@@ -120,7 +123,8 @@ this.token = token; this.range = range; this.lastApplied = lastApplied; this.hig
     }
 
     void raiseLastApplied(Timestamp timestamp) {
-        lastApplied = Timestamp.max(lastApplied, timestamp); }
+        lastApplied = Timestamp.max(lastApplied, timestamp);
+    }
 
     void removePending(Entry entry) {
         Entry previous = null;

@@ -32,8 +32,6 @@ public final class TxnState {
     @Nullable
     Definition definition;
 
-    
-
     Ballot promised = Ballot.ZERO;
 
     @Nullable
@@ -61,7 +59,9 @@ public final class TxnState {
     }
 
     /** The caller must not modify the array. Later changes replace it. */
-public Entry[] getEntries() { return entries; }
+    public Entry[] getEntries() {
+        return entries;
+    }
 
     public @Nullable Entry findEntry(long token) {
         for (Entry entry : entries) {

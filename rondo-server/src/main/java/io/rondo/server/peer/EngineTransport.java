@@ -1,11 +1,11 @@
 package io.rondo.server.peer;
 
-import io.rondo.protocol.bytes.ByteWriter;
-import io.rondo.protocol.bytes.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.MessageCodec;
@@ -55,8 +55,8 @@ public final class EngineTransport implements Network {
     private final Map<Connection, Handshake> connections = new HashMap<>();
     private final Set<Connection> outboundConnections = new HashSet<>();
     private final ByteWriter outputBuffer = new ByteWriter();
-private final ByteWriter inputBuffer = new ByteWriter();
-private ClusterState state;
+    private final ByteWriter inputBuffer = new ByteWriter();
+    private ClusterState state;
 
     public EngineTransport(
             EventLoop loop,
@@ -90,8 +90,8 @@ private ClusterState state;
                 : peer.link.startMessage();
         if (frame != null) {
             MessageCodec.encode(message, outputBuffer.writeByte(destinationLoopIndex));
-outputBuffer.copyTo(frame);
-outputBuffer.clear();
+            outputBuffer.copyTo(frame);
+            outputBuffer.clear();
         }
     }
 
@@ -169,10 +169,11 @@ outputBuffer.clear();
             handleClosingFrame(connection, sender.nodeId());
         }
         ByteReader messages = inputBuffer.clear().copyFrom(payload).toReader();
-while (messages.isReadable()) {
-int destinationLoopIndex = (byte) messages.readByte();
-receiver.deliver(sender.nodeId(), sender.loopIndex(), progress, destinationLoopIndex, MessageCodec.decode(messages));
-}
+        while (messages.isReadable()) {
+            int destinationLoopIndex = (byte) messages.readByte();
+            receiver.deliver(
+                    sender.nodeId(), sender.loopIndex(), progress, destinationLoopIndex, MessageCodec.decode(messages));
+        }
     }
 
     private void handleClosingFrame(Connection connection, int nodeId) {

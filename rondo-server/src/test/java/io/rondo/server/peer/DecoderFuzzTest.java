@@ -1,14 +1,13 @@
 package io.rondo.server.peer;
 
-import io.rondo.protocol.bytes.ByteReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.netty.buffer.Unpooled;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.Commands;
 import io.rondo.membership.message.ControlCodec;
 import io.rondo.protocol.backup.WriteBlocks;
+import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.message.MessageCodec;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;

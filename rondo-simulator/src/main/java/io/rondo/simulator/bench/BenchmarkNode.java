@@ -1,11 +1,11 @@
 package io.rondo.simulator.bench;
 
-import io.rondo.protocol.bytes.ByteWriter;
-import io.rondo.protocol.bytes.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
@@ -36,7 +36,7 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     /** The sender and encoding of each message that is in flight to this node. */
     private ByteWriter inbox = new ByteWriter();
 
-private ByteWriter spareInbox = new ByteWriter();
+    private ByteWriter spareInbox = new ByteWriter();
 
     private long endPosition = 1;
     private long requestedPosition = 1;
@@ -84,9 +84,11 @@ private ByteWriter spareInbox = new ByteWriter();
     void runIteration() {
         syncedPosition = requestedPosition;
         ByteWriter arrived = inbox;
-inbox = spareInbox.clear();
-spareInbox = arrived;
-for (ByteReader messages = arrived.toReader(); messages.isReadable(); ) { engine.receive(messages.readByte(), 0, MessageCodec.decode(messages)); }
+        inbox = spareInbox.clear();
+        spareInbox = arrived;
+        for (ByteReader messages = arrived.toReader(); messages.isReadable(); ) {
+            engine.receive(messages.readByte(), 0, MessageCodec.decode(messages));
+        }
         var _ = engine.poll();
     }
 

@@ -1,6 +1,5 @@
 package io.rondo.simulator.bench;
 
-import java.util.function.IntFunction;
 import static io.rondo.protocol.Invariants.checkState;
 
 import com.sun.management.ThreadMXBean;
@@ -17,9 +16,9 @@ import io.rondo.protocol.row.Span;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -29,7 +28,8 @@ import java.util.stream.LongStream;
  */
 public final class EngineBenchmark implements Clock, IntFunction<double[]> {
     /** The names of the costs of one operation. They are summed over the three engines, and include creating the command and the rows. */
-public static final List<String> COST_NAMES = List.of("CPU ns", "bytes allocated", "messages", "bytes sent", "bytes journaled");
+    public static final List<String> COST_NAMES =
+            List.of("CPU ns", "bytes allocated", "messages", "bytes sent", "bytes journaled");
 
     private static final int RANGE_COUNT = 1024;
     private static final long ITERATION_MICROS = 500;
@@ -56,10 +56,9 @@ public static final List<String> COST_NAMES = List.of("CPU ns", "bytes allocated
         runIdleIterations();
     }
 
-    
-
     /** Runs further operations and returns their mean costs. Throws unless all succeed, and every engine applies each write once. */
-@Override public double[] apply(int operationCount) {
+    @Override
+    public double[] apply(int operationCount) {
         long[] before = readCounters();
         for (int index = 1; index <= operationCount; index++) {
             startOperation();
@@ -74,10 +73,9 @@ public static final List<String> COST_NAMES = List.of("CPU ns", "bytes allocated
             long appliedCount = LongStream.of(node.getVersions()).sum();
             checkState(appliedCount == writeCount, "an engine has applied %s of %s writes", appliedCount, writeCount);
         }
-        return  IntStream.range(0, after.length)
+        return IntStream.range(0, after.length)
                 .mapToDouble(index -> (double) (after[index] - before[index]) / operationCount)
                 .toArray();
-        
     }
 
     @Override

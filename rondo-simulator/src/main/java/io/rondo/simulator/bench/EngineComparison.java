@@ -1,13 +1,13 @@
 package io.rondo.simulator.bench;
 
-import java.util.List;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.io.File;
-import java.util.function.IntFunction;
+import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.net.MalformedURLException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Runs the {@link EngineBenchmark} of several builds in one process. They take turns of about 0.2 s, so that a change in the speed of
@@ -44,12 +44,15 @@ public final class EngineComparison {
         }
     }
 
-    private static IntFunction<?> loadBenchmark(String classPath) throws ReflectiveOperationException, MalformedURLException {
+    private static IntFunction<?> loadBenchmark(String classPath)
+            throws ReflectiveOperationException, MalformedURLException {
         List<URL> urls = new ArrayList<>();
         for (String element : classPath.split(File.pathSeparator, -1)) {
             urls.add(Path.of(element).toUri().toURL());
         }
         ClassLoader loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
-        return (IntFunction<?>) loader.loadClass(EngineBenchmark.class.getName()).getConstructor().newInstance();
+        return (IntFunction<?>) loader.loadClass(EngineBenchmark.class.getName())
+                .getConstructor()
+                .newInstance();
     }
 }

@@ -144,12 +144,14 @@ public final class ProtocolChecker {
     }
 
     /** Whether {@code id} has executed, and no replica needs to keep its whole outcome. Only then may a digest stand for it. */
-public boolean isReplicated(TxnId id) {
-CommittedTransaction transaction = commits.get(id);
-return transaction != null && transaction.isExecuted() && (transaction.tokens.length == 1 || transaction.isReplicated);
-}
+    public boolean isReplicated(TxnId id) {
+        CommittedTransaction transaction = commits.get(id);
+        return transaction != null
+                && transaction.isExecuted()
+                && (transaction.tokens.length == 1 || transaction.isReplicated);
+    }
 
-public void recordReplication(TxnId id) {
+    public void recordReplication(TxnId id) {
         getCommit(id).isReplicated = true;
     }
 

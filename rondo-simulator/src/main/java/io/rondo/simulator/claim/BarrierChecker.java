@@ -29,7 +29,7 @@ final class BarrierChecker implements ClaimChecker {
     @Override
     public void onReceive(Replica receiver, int senderNodeId, Message message) {
         if (message instanceof BarrierReply reply) {
-            Barrier barrier = new Barrier(reply.range(), reply.epoch(), reply.micros());
+            Barrier barrier = new Barrier(reply.scope().withoutDigest(), reply.micros());
             replies.computeIfAbsent(new Question(receiver, barrier, senderNodeId), _ -> new ArrayList<>())
                     .add(reply);
         }
@@ -39,7 +39,7 @@ final class BarrierChecker implements ClaimChecker {
     public void onSend(Replica sender, int receiverNodeId, Message message) {
         if (message instanceof BarrierResult result) {
             Barrier barrier =
-                    new Barrier(result.range(), result.epoch(), result.bound().micros());
+                    new Barrier(result.scope().withoutDigest(), result.bound().micros());
             IntPredicate isIncluded =
                     nodeId -> replies.getOrDefault(new Question(sender, barrier, nodeId), List.of()).stream()
                             .anyMatch(reply -> includesReply(result, reply));

@@ -71,7 +71,8 @@ final class WitnessChecker implements ClaimChecker {
                         reply.range(),
                         reply.watermark(),
                         reply.witnessed(),
-                        id -> (id.micros() < reply.micros() || id.getEpoch() < reply.epoch()) && !(reply.scope().digest() != null && decisions.isReplicated(id)));
+                        id -> (id.micros() < reply.micros() || id.getEpoch() < reply.epoch())
+                                && !(reply.scope().digest() != null && decisions.isReplicated(id)));
             case NoticeStored reply ->
                 checkList(
                         sender,

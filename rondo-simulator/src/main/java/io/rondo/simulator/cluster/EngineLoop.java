@@ -1,13 +1,10 @@
 package io.rondo.simulator.cluster;
 
-import io.rondo.protocol.bytes.ByteWriter;
-import io.rondo.protocol.bytes.ByteReader;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.rondo.membership.rollback.ObservingJournal;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.protocol.Engine;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.message.Message;
@@ -140,8 +137,9 @@ public final class EngineLoop implements Replica, Network {
     public void send(int nodeId, int receiverLoopIndex, Message message) {
         MessageCodec.encode(message, encodingBuffer.clear());
         cluster.recordMessage(message, encodingBuffer.toArray());
-ByteReader encoded = encodingBuffer.toReader();
-Message decoded = MessageCodec.decode(encoded); if (encoded.isReadable()) {
+        ByteReader encoded = encodingBuffer.toReader();
+        Message decoded = MessageCodec.decode(encoded);
+        if (encoded.isReadable()) {
             throw Invariant.NO_INTERNAL_ERROR.createViolation("decoding leaves unread bytes of %s", message);
         }
         if (environment.trace().isEnabled()) {

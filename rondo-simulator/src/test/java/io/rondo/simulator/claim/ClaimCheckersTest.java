@@ -1,12 +1,12 @@
 package io.rondo.simulator.claim;
 
-import io.rondo.protocol.message.BarrierScope;
 import static io.rondo.simulator.Violations.assertViolation;
 
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.BarrierResult;
+import io.rondo.protocol.message.BarrierScope;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NoticeStored;
@@ -234,11 +234,17 @@ class ClaimCheckersTest {
     void rejectsBarrierResultThatDropsAListOrDrainsBelowAFence() {
         List<TxnRef> listed = List.of(new TxnRef(FIRST, TOKEN));
         receive(coordinator, 1, createEmptyBarrierReply(), 0);
-        receive(coordinator, 2, new BarrierReply(RANGE, 1, 15, 16, Bound.ZERO, listed), 0);
+        receive(coordinator, 2, new BarrierReply(new BarrierScope(RANGE, 1, null), 15, 16, Bound.ZERO, listed), 0);
 
-        assertRejected(Invariant.QUORUMS, coordinator, new BarrierResult(RANGE, 1, BOUND, 0, Bound.ZERO, List.of()));
-        assertRejected(Invariant.QUORUMS, coordinator, new BarrierResult(RANGE, 1, BOUND, 1, Bound.ZERO, listed));
-        send(coordinator, new BarrierResult(RANGE, 1, BOUND, 0, Bound.ZERO, listed));
+        assertRejected(
+                Invariant.QUORUMS,
+                coordinator,
+                new BarrierResult(new BarrierScope(RANGE, 1, null), BOUND, 0, Bound.ZERO, List.of()));
+        assertRejected(
+                Invariant.QUORUMS,
+                coordinator,
+                new BarrierResult(new BarrierScope(RANGE, 1, null), BOUND, 1, Bound.ZERO, listed));
+        send(coordinator, new BarrierResult(new BarrierScope(RANGE, 1, null), BOUND, 0, Bound.ZERO, listed));
     }
 
     @Test
