@@ -34,6 +34,9 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--ring-changes", description = "Also run membership, and add, remove and wipe nodes.")
     private boolean hasRingChanges;
 
+    @Option(names = "--cql", description = "Send CQL statements with request IDs and TTLs, and run the sweep.")
+    private boolean hasCql;
+
     @Option(names = "--trace", description = "Print every message, fault and decision of one --seed.")
     private boolean isTracing;
 
@@ -59,7 +62,8 @@ final class SimulateCommand implements Callable<Integer> {
 
     private int replaySeed(long replayedSeed) {
         PrintWriter output = spec.commandLine().getOut();
-        Simulation.Result result = Simulation.runSeed(replayedSeed, hasRingChanges, isTracing ? output::println : null);
+        Simulation.Result result = Simulation.runSeed(
+                replayedSeed, new Simulation.Mode(hasRingChanges, hasCql), isTracing ? output::println : null);
         Violation violation = result.violation();
         if (violation != null) {
             violation.printStackTrace(output);
@@ -77,7 +81,8 @@ final class SimulateCommand implements Callable<Integer> {
     private int runCampaign(long firstSeed, long count) {
         PrintWriter output = spec.commandLine().getOut();
         long startNanos = System.nanoTime();
-        Campaign campaign = Campaign.run(firstSeed, count, hasRingChanges, threadCount, maxFailureCount);
+        Campaign campaign = Campaign.run(
+                firstSeed, count, new Simulation.Mode(hasRingChanges, hasCql), threadCount, maxFailureCount);
         campaign.getEventCounts().forEach((name, eventCount) -> output.printf("%-32s %,15d%n", name, eventCount));
         campaign.getViolationsBySeed()
                 .forEach((failedSeed, violation) -> output.printf("seed %d: %s%n", failedSeed, violation.getMessage()));

@@ -2,6 +2,7 @@ package io.rondo.simulator;
 
 import io.rondo.protocol.host.Event;
 import io.rondo.simulator.core.Violation;
+import io.rondo.simulator.cql.CqlEvent;
 import io.rondo.simulator.ring.RingEvent;
 import io.rondo.simulator.run.Fault;
 import java.util.List;
@@ -27,22 +28,24 @@ public final class Campaign {
     private long operationCount;
     private long messageCount;
 
-    private Campaign(boolean hasRingChanges, int maxFailureCount) {
+    private Campaign(Simulation.Mode mode, int maxFailureCount) {
         this.maxFailureCount = maxFailureCount;
-        Stream.of(Event.values(), Fault.values(), RingEvent.values())
-                .flatMap(Stream::of)
-                .filter(event -> hasRingChanges || !(event instanceof RingEvent || MOVE_EVENTS.contains(event)))
+        Stream<Enum<?>> requiredEvents = mode.hasCql()
+                ? Stream.of(CqlEvent.values())
+                : Stream.of(Event.values(), Fault.values(), RingEvent.values()).flatMap(Stream::of);
+        requiredEvents
+                .filter(event -> mode.hasRingChanges() || !(event instanceof RingEvent || MOVE_EVENTS.contains(event)))
                 .forEach(event -> eventCounts.put(event.name(), 0L));
     }
 
     /** Runs {@code seedCount} seeds from {@code firstSeed}, and starts no more after {@code maxFailureCount} failures. */
     public static Campaign run(
-            long firstSeed, long seedCount, boolean hasRingChanges, int threadCount, int maxFailureCount) {
-        Campaign campaign = new Campaign(hasRingChanges, maxFailureCount);
+            long firstSeed, long seedCount, Simulation.Mode mode, int threadCount, int maxFailureCount) {
+        Campaign campaign = new Campaign(mode, maxFailureCount);
         AtomicLong nextIndex = new AtomicLong();
         Runnable worker = () -> {
             for (long index; !campaign.isAborted() && (index = nextIndex.getAndIncrement()) < seedCount; ) {
-                campaign.addResult(Simulation.runSeed(firstSeed + index, hasRingChanges, null));
+                campaign.addResult(Simulation.runSeed(firstSeed + index, mode, null));
             }
         };
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {

@@ -9,6 +9,7 @@ import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Parameters;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.core.Violation;
+import io.rondo.simulator.cql.CqlWorkload;
 import io.rondo.simulator.ring.MembershipRing;
 import io.rondo.simulator.ring.RingChanger;
 import io.rondo.simulator.ring.StaticRing;
@@ -17,6 +18,7 @@ import io.rondo.simulator.run.ClockCheck;
 import io.rondo.simulator.run.FaultInjector;
 import io.rondo.simulator.run.FinalChecks;
 import io.rondo.simulator.workload.History;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -25,6 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One seeded run: clients under faults, progress with a majority, and the checks on the healed cluster. */
 public final class Simulation {
+    /**
+     * What a run includes.
+     *
+     * @param hasRingChanges membership, in place of a static ring
+     * @param hasCql the {@link CqlWorkload}, in place of commands whose whole history is checked
+     */
+    public record Mode(boolean hasRingChanges, boolean hasCql) {}
+
     /**
      * The result of a run.
      *
@@ -42,26 +52,32 @@ public final class Simulation {
     private final SeededRandom random;
     private final Cluster cluster;
     private final Clients clients;
+    private final @Nullable CqlWorkload cql;
     private final FinalChecks finalChecks;
 
-    private Simulation(long seed, boolean hasRingChanges, @Nullable Consumer<String> traceOutput) {
+    private Simulation(long seed, Mode mode, @Nullable Consumer<String> traceOutput) {
         this.random = new SeededRandom(seed);
-        // The timers of membership are fixed, so a slow network is what fits several range moves into a run.
-        Parameters parameters = hasRingChanges
+        // The timers of membership and TTLs are fixed, so a slow network is what fits range moves and expiry into a
+        // run.
+        Parameters parameters = mode.hasRingChanges() || mode.hasCql()
                 ? Parameters.createRandom(random, 2_000, 12_000)
                 : Parameters.createRandom(random, 50, 2_000);
+        if (mode.hasCql()) {
+            parameters = parameters.withTokens(CqlWorkload.getTokens(parameters.ranges()));
+        }
         this.environment = Environment.create(parameters, random, traceOutput);
         ProtocolChecker checker = new ProtocolChecker(parameters.ranges(), environment.trace());
         ControlPlane controlPlane =
-                hasRingChanges ? new MembershipRing(environment) : StaticRing.createRandom(parameters, random);
+                mode.hasRingChanges() ? new MembershipRing(environment) : StaticRing.createRandom(parameters, random);
         this.cluster = new Cluster(environment, controlPlane, checker);
         this.clients = new Clients(cluster, new History());
+        this.cql = mode.hasCql() ? new CqlWorkload(cluster, mode.hasRingChanges()) : null;
         this.finalChecks = new FinalChecks(cluster, clients, checker);
     }
 
     /** Runs {@code seed}. A null {@code traceOutput} disables the trace. */
-    public static Result runSeed(long seed, boolean hasRingChanges, @Nullable Consumer<String> traceOutput) {
-        Simulation simulation = new Simulation(seed, hasRingChanges, traceOutput);
+    public static Result runSeed(long seed, Mode mode, @Nullable Consumer<String> traceOutput) {
+        Simulation simulation = new Simulation(seed, mode, traceOutput);
         Violation violation = null;
         try {
             simulation.runPhases();
@@ -74,7 +90,9 @@ public final class Simulation {
                 seed,
                 violation,
                 simulation.cluster.getEventCounts(),
-                simulation.clients.getHistory().getOperations().size(),
+                simulation.cql != null
+                        ? simulation.cql.getStatementCount()
+                        : simulation.clients.getHistory().getOperations().size(),
                 simulation.cluster.getMessageCount(),
                 simulation.cluster.getMessageDigest());
     }
@@ -82,10 +100,13 @@ public final class Simulation {
     private void runPhases() {
         Parameters parameters = environment.parameters();
         environment.trace().log("run", "has", parameters);
-        Stream.generate(cluster::addMachine)
+        List<Machine> machines = Stream.generate(cluster::addMachine)
                 .limit(parameters.nodeCount())
-                .toList()
-                .forEach(Machine::start);
+                .toList();
+        if (cql != null) {
+            cql.chooseFoundingClocks();
+        }
+        machines.forEach(Machine::start);
         boolean hasLostNode = false;
         if (cluster.getControlPlane() instanceof MembershipRing ring) {
             ring.initialize(cluster);
@@ -98,6 +119,11 @@ public final class Simulation {
         } else {
             environment.trace().log("ring", "is", cluster.getControlPlane().getTopology());
             runFaults(parameters.getRoundMicros() * random.nextLogUniform(100, 1_500), () -> false);
+        }
+        if (cql != null) {
+            cql.checkHealedCluster();
+            finalChecks.checkRecoveredCluster();
+            return;
         }
         Machine downMachine = random.choose(cluster.getMachines());
         if (parameters.replicationFactor() > 1 && !hasLostNode && !cluster.hasDamagedRows() && random.nextBoolean()) {
@@ -118,7 +144,12 @@ public final class Simulation {
     private void runFaults(long durationMicros, BooleanSupplier hasLostNode) {
         FaultInjector faults =
                 new FaultInjector(cluster, (int) random.nextLogUniform(4, 120), durationMicros, hasLostNode);
-        clients.start((int) random.nextLogUniform(50, 500), durationMicros);
+        int operationCount = (int) random.nextLogUniform(50, 500);
+        if (cql == null) {
+            clients.start(operationCount, durationMicros);
+        } else {
+            cql.start(operationCount, durationMicros);
+        }
         faults.start();
         environment.queue().runFor(durationMicros);
         clients.stop();

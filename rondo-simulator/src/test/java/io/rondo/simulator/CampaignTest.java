@@ -3,6 +3,8 @@ package io.rondo.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Short campaigns. The system property {@code rondo.seeds} makes them longer. */
 class CampaignTest {
@@ -10,17 +12,27 @@ class CampaignTest {
 
     @Test
     void staticRingKeepsEveryPromise() {
-        assertSuccess(Campaign.run(1, Long.getLong("rondo.seeds", 400), false, THREAD_COUNT, 1));
+        assertSuccess(
+                Campaign.run(1, Long.getLong("rondo.seeds", 400), new Simulation.Mode(false, false), THREAD_COUNT, 1));
     }
 
     @Test
     void ringChangesKeepEveryPromise() {
-        assertSuccess(Campaign.run(1, Long.getLong("rondo.seeds", 300), true, THREAD_COUNT, 1));
+        assertSuccess(
+                Campaign.run(1, Long.getLong("rondo.seeds", 300), new Simulation.Mode(true, false), THREAD_COUNT, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cqlKeepsEveryPromise(boolean hasRingChanges) {
+        assertSuccess(Campaign.run(
+                1, Long.getLong("rondo.seeds", 100), new Simulation.Mode(hasRingChanges, true), THREAD_COUNT, 1));
     }
 
     @Test
     void campaignReportsMissedPaths() {
-        assertThat(Campaign.run(1, 1, false, 1, 1).getMissedEvents()).isNotEmpty();
+        assertThat(Campaign.run(1, 1, new Simulation.Mode(false, false), 1, 1).getMissedEvents())
+                .isNotEmpty();
     }
 
     private static void assertSuccess(Campaign campaign) {

@@ -9,15 +9,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SimulationTest {
     @ParameterizedTest
-    @CsvSource({"1, false", "2, false", "3, false", "4, true", "5, true", "6, true"})
-    void seedReplaysExactlyWithAndWithoutTrace(long seed, boolean hasRingChanges) {
+    @CsvSource({
+        "1, false, false",
+        "2, false, false",
+        "3, false, false",
+        "4, true, false",
+        "5, true, false",
+        "6, true, false",
+        "7, true, true"
+    })
+    void seedReplaysExactlyWithAndWithoutTrace(long seed, boolean hasRingChanges, boolean hasCql) {
+        Simulation.Mode mode = new Simulation.Mode(hasRingChanges, hasCql);
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();
-        Simulation.Result result = Simulation.runSeed(seed, hasRingChanges, null);
-        assertThat(Simulation.runSeed(seed, hasRingChanges, firstTrace::add)).isEqualTo(result);
-        assertThat(Simulation.runSeed(seed, hasRingChanges, secondTrace::add)).isEqualTo(result);
+        Simulation.Result result = Simulation.runSeed(seed, mode, null);
+        assertThat(Simulation.runSeed(seed, mode, firstTrace::add)).isEqualTo(result);
+        assertThat(Simulation.runSeed(seed, mode, secondTrace::add)).isEqualTo(result);
         assertThat(secondTrace).isEqualTo(firstTrace).anyMatch(line -> line.contains("PreAccept{"));
-        assertThat(Simulation.runSeed(seed + 1, hasRingChanges, null).messageDigest())
-                .isNotEqualTo(result.messageDigest());
+        assertThat(Simulation.runSeed(seed + 1, mode, null).messageDigest()).isNotEqualTo(result.messageDigest());
     }
 }

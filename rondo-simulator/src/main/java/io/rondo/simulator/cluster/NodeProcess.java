@@ -1,6 +1,9 @@
 package io.rondo.simulator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.protocol.Engine;
+import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.simulator.core.Environment;
@@ -51,6 +54,11 @@ public final class NodeProcess {
     /** The ID with which the engines started, or 0 before that. */
     public int getNodeId() {
         return context == null ? 0 : context.nodeId();
+    }
+
+    /** The clock of a process that is serving. */
+    public Clock getClock() {
+        return requireNonNull(context).clock();
     }
 
     public List<EngineLoop> getLoops() {

@@ -39,6 +39,14 @@ public enum Invariant {
     READ_TIMESTAMPS,
     /** A command executes in at most one transaction, and in none if its client received a definite failure. */
     AT_MOST_ONCE,
+    /** A request with an ID is applied at most once, and to all its partitions or none, however often it is sent. */
+    EXACTLY_ONCE,
+    /** All answers about a request ID agree with each other and with the rows, and a reported status stays known. */
+    FINAL_STATUS,
+    /** A cell is present until its TTL has passed, disappears soon afterwards, and never returns. */
+    EXPIRY,
+    /** Once all clocks are right, a request with a new ID is applied. */
+    VALID_REQUEST,
     /** Every request has exactly one callback, unless its node crashes first. */
     SINGLE_CALLBACK,
     /** Requests succeed and ring changes finish while a majority of every range is healthy. */

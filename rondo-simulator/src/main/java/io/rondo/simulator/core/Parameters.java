@@ -69,6 +69,21 @@ public record Parameters(
                 settings);
     }
 
+    public Parameters withTokens(List<Long> newTokens) {
+        return new Parameters(
+                nodeCount,
+                replicationFactor,
+                maxLoopCount,
+                ranges,
+                newTokens,
+                latencyMicros,
+                syncMicros,
+                flushIntervalMicros,
+                delayedReadShare,
+                segmentBytes,
+                settings);
+    }
+
     /** The duration of a commit on the fast path, and the unit of every other duration in a run. */
     public long getRoundMicros() {
         return 2 * latencyMicros + syncMicros;

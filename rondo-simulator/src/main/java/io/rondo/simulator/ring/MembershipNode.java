@@ -24,7 +24,7 @@ import io.rondo.simulator.cluster.NodeProcess;
 import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.cluster.TaskLoop;
 import io.rondo.simulator.core.Environment;
-import io.rondo.simulator.workload.TestCommand;
+import io.rondo.simulator.cql.CqlWorkload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -98,7 +98,7 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
                 nodeId,
                 incarnation,
                 membership.getClock(),
-                Membership.extendDecoder(TestCommand::decode),
+                Membership.extendDecoder(CqlWorkload::decodeCommand),
                 membership::requestTopology,
                 membership::onPeerUnreachable);
         diskCheck = new DiskCheck(ring, this, context);

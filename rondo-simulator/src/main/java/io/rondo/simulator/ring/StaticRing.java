@@ -16,7 +16,7 @@ import io.rondo.simulator.cluster.NodeProcess;
 import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.core.Parameters;
 import io.rondo.simulator.core.SeededRandom;
-import io.rondo.simulator.workload.TestCommand;
+import io.rondo.simulator.cql.CqlWorkload;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,7 +58,7 @@ public final class StaticRing implements ControlPlane {
                 nodeId,
                 incarnationsByNodeId.merge(nodeId, 1, Integer::sum),
                 new MachineClock(process),
-                TestCommand::decode,
+                CqlWorkload::decodeCommand,
                 (peerNodeId, _) -> fetchTopology(process, peerNodeId),
                 _ -> {});
         process.startEngines(context, getKnownTopology(nodeId));

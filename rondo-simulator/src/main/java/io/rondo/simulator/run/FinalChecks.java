@@ -77,7 +77,7 @@ public final class FinalChecks {
         checkSettledCluster(() -> HistoryChecker.checkHistory(clients.getHistory(), checker.getSerialOrder()));
     }
 
-    /** Like {@link #checkHealedCluster}, after a loss of data: the history has gaps, but the replicas must be equal. */
+    /** Like {@link #checkHealedCluster}, without a complete history, as after a loss of data. The replicas must be equal. */
     public void checkRecoveredCluster() {
         checkSettledCluster(this::collectStoredRows);
     }

@@ -1,0 +1,138 @@
+package io.rondo.simulator.cql;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.Result;
+import io.rondo.cql.type.Values;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Span;
+import io.rondo.simulator.cluster.NodeProcess;
+import io.rondo.simulator.core.Environment;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs statements through one process. If that ends first, they have no answer. */
+record CqlNode(NodeProcess process) implements Database {
+    private static final int INVALID = 0x2200;
+
+    /** The rows of a result, or its error. */
+    record Answer(List<byte[] @Nullable []> rows, @Nullable CqlException error) {
+        /** Whether another attempt may have another answer. */
+        boolean isTransient() {
+            return error != null && error.getCode() != INVALID;
+        }
+
+        boolean hasError(String messagePart) {
+            return error != null && String.valueOf(error.getMessage()).contains(messagePart);
+        }
+
+        /** The first four bytes of each row's second value, such as a list's length, by the row's first value. */
+        Map<Integer, Integer> toMap() {
+            Map<Integer, Integer> values = new TreeMap<>();
+            rows.forEach(row -> values.put(
+                    ByteBuffer.wrap(requireNonNull(row[0])).getInt(),
+                    ByteBuffer.wrap(requireNonNull(row[1])).getInt()));
+            return values;
+        }
+    }
+
+    private record Call(
+            byte[] @Nullable [] getValues,
+            byte @Nullable [] getRequestId,
+            Database getDatabase,
+            Ranges getRanges,
+            Clock getClock,
+            Consumer<Answer> receiver)
+            implements Execution {
+        @Override
+        public int getPageSize() {
+            return Integer.MAX_VALUE;
+        }
+
+        @Override
+        public byte @Nullable [] getPagingState() {
+            return null;
+        }
+
+        @Override
+        public void complete(Result result) {
+            receiver.accept(new Answer(
+                    result instanceof Result.Rows rows
+                            ? rows.rows().decode(rows.columns().size())
+                            : List.of(),
+                    null));
+        }
+
+        @Override
+        public void fail(CqlException error) {
+            receiver.accept(new Answer(List.of(), error));
+        }
+    }
+
+    /** Each of {@code values} is an {@link Integer} or a {@link UUID}. */
+    void execute(Query query, List<?> values, @Nullable UUID requestId, Consumer<Answer> receiver) {
+        Environment environment = process.getCluster().getEnvironment();
+        environment.trace().log(process.getMachine(), "runs", query, values, requestId);
+        query.plan.execute(new Call(
+                values.stream()
+                        .map(value -> value instanceof UUID uuid ? Values.ofUuid(uuid) : Values.ofInt((Integer) value))
+                        .toArray(byte[][]::new),
+                requestId == null ? null : Values.ofUuid(requestId),
+                this,
+                environment.parameters().ranges(),
+                process.getClock(),
+                answer -> {
+                    environment
+                            .trace()
+                            .log(
+                                    process.getMachine(),
+                                    "answers",
+                                    query,
+                                    values,
+                                    "with",
+                                    answer.rows().size(),
+                                    "rows and",
+                                    answer.error());
+                    receiver.accept(answer);
+                }));
+    }
+
+    @Override
+    public void submit(Command command, Callback<byte[]> callback) {
+        process.getLoop(command.getTokens()[0]).execute(engine -> engine.submit(command, deferCallback(callback)));
+    }
+
+    @Override
+    public void read(List<Span> spans, Callback<ReadResult> callback) {
+        process.getLoop(spans.getFirst().getFirstToken())
+                .execute(engine -> engine.read(spans, deferCallback(callback)));
+    }
+
+    /** As in a server, a callback never runs inside an engine. */
+    private <T> Callback<T> deferCallback(Callback<T> callback) {
+        return new Callback<>() {
+            @Override
+            public void onSuccess(T result) {
+                process.schedule(0, () -> callback.onSuccess(result));
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                process.schedule(0, () -> callback.onFailure(failure));
+            }
+        };
+    }
+}
