@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class PreparedStatements {
     static final int MAX_TEXT_LENGTH = 64 << 10;
 
-    private static final int MAX_HEAP_BYTES = 64 << 20;
+    private static final long MAX_HEAP_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
     private static final int HEAP_BYTES_PER_STATEMENT = 2048;
     private static final int HEAP_BYTES_PER_CHARACTER = 24;
 

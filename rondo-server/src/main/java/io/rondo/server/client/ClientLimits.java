@@ -29,7 +29,7 @@ public record ClientLimits(
         return new ClientLimits(
                 16_384,
                 16 << 20,
-                128 << 20,
+                Math.clamp(Runtime.getRuntime().maxMemory() / 4, 32 << 20, 128 << 20),
                 Runtime.getRuntime().maxMemory() / 4,
                 4096,
                 Duration.ofSeconds(10),
