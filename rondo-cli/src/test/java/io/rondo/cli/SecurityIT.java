@@ -1,5 +1,6 @@
 package io.rondo.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,8 +20,12 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -112,6 +117,40 @@ class SecurityIT {
         assertThat(readPeerPort(TlsContexts.loadClientContext(adminDirectory)))
                 .as("closed for want of a handshake")
                 .isEqualTo(-1);
+    }
+
+    @Test
+    void bodyWithoutCertificateIsRefusedBeforeItArrives() throws IOException {
+        try (Socket socket =
+                createAnonymousContext().getSocketFactory().createSocket(cluster.getHost(1), Addresses.ADMIN_PORT)) {
+            socket.setSoTimeout(60_000);
+            socket.getOutputStream()
+                    .write("POST /admin/init HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n".getBytes(UTF_8));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 403");
+        }
+    }
+
+    @Test
+    void oldestConnectionWithoutCertificateIsClosedAtTheLimit() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        try (SSLSocket oldest = (SSLSocket)
+                createAnonymousContext().getSocketFactory().createSocket(cluster.getHost(2), Addresses.ADMIN_PORT)) {
+            oldest.setSoTimeout(60_000);
+            oldest.startHandshake();
+            while (sockets.size() < 600) {
+                sockets.add(new Socket(cluster.getHost(2), Addresses.ADMIN_PORT));
+            }
+
+            assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+            assertThat(new AdminClient(adminDirectory)
+                            .getClusterStatus(cluster.getAdminAddress(2))
+                            .nodes())
+                    .hasSize(3);
+        } finally {
+            IOUtils.close(sockets.toArray(Socket[]::new));
+        }
     }
 
     private static int readPeerPort(SSLContext context) throws IOException {

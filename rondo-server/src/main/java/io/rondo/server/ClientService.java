@@ -13,6 +13,7 @@ import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.client.ClientLimits;
 import io.rondo.server.loop.DeferredFlushHandler;
 import io.rondo.server.loop.Sockets;
+import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -35,6 +36,7 @@ final class ClientService {
     private final RequestProcessor processor;
     private final ClientInitializer initializer;
     private final Sweeper sweeper;
+    private final UnauthenticatedConnections unauthenticatedConnections = new UnauthenticatedConnections();
     private @Nullable Channel listener;
     private CompletableFuture<?> upgradeRecord = CompletableFuture.completedFuture(true);
 
@@ -80,7 +82,7 @@ final class ClientService {
             @Override
             protected void initChannel(Channel channel) {
                 if (sslContext != null) {
-                    channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+                    channel.pipeline().addLast(sslContext.newHandler(channel.alloc()), unauthenticatedConnections);
                 }
                 channel.pipeline().addLast(new DeferredFlushHandler(), initializer);
             }

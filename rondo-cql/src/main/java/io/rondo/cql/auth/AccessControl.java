@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -60,7 +61,8 @@ public final class AccessControl {
         return roles.refresh();
     }
 
-    public CompletableFuture<Identity> logIn(String name, String password) {
+    /** Hashes no password once {@code isAbandoned}, so that clients that have given up do not delay the others. */
+    public CompletableFuture<Identity> logIn(String name, String password, BooleanSupplier isAbandoned) {
         StoredValue.Snapshot<Roles> cached = roles.getSnapshot();
         if (isRemembered(findPassword(cached.value(), name), password)) {
             return CompletableFuture.completedFuture(createIdentity(name, cached));
@@ -68,7 +70,12 @@ public final class AccessControl {
         // The role may be new. If the register is unavailable, the cached roles still serve.
         return roles.refresh()
                 .exceptionally(_ -> roles.getSnapshot())
-                .thenCompose(snapshot -> runHash(() -> verify(name, password, snapshot)));
+                .thenCompose(snapshot -> runHash(() -> {
+                    if (isAbandoned.getAsBoolean()) {
+                        throw CqlException.ofWriteFailure(Failure.OVERLOADED);
+                    }
+                    return verify(name, password, snapshot);
+                }));
     }
 
     /** {@code identity} under the newest roles that this node knows. */

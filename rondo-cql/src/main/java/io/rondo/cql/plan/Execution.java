@@ -41,6 +41,11 @@ public interface Execution {
         return InheritedHorizon.NONE;
     }
 
+    /** Runs {@code fetch} once this execution may hold {@code byteCount} bytes of stored rows, or fails it as overloaded. */
+    default void reserveReadBytes(long byteCount, Runnable fetch) {
+        fetch.run();
+    }
+
     Database getDatabase();
 
     /** The ranges of {@link #getDatabase}. */

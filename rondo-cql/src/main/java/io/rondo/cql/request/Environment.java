@@ -2,6 +2,7 @@ package io.rondo.cql.request;
 
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.protocol.api.Database;
@@ -21,4 +22,5 @@ record Environment(
         ClusterView cluster,
         Clock clock,
         Executor executor,
+        ReadBudget readBudget,
         @Nullable AccessControl accessControl) {}

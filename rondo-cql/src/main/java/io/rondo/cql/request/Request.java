@@ -10,6 +10,7 @@ import io.rondo.cql.StoredValue;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
+import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
@@ -45,6 +46,7 @@ final class Request implements Execution {
     private byte[] @Nullable [] values = StatementMessage.NO_VALUES;
     private ResultMetadata.@Nullable Cache metadataCache;
     private boolean omitsColumns;
+    private ReadBudget.@Nullable Reservation readReservation;
     private long schemaVersion = Command.ANY_SCHEMA_VERSION;
     private long preparedVersion;
     private int restartCount;
@@ -174,6 +176,9 @@ final class Request implements Execution {
         if (!isAnswered) {
             isAnswered = true;
             session.getResponder().respond(frame.streamId(), response, warnings);
+            if (readReservation != null) {
+                session.getResponder().runAfterResponses(readReservation::release);
+            }
         }
     }
 
@@ -270,6 +275,25 @@ final class Request implements Execution {
     @Override
     public InheritedHorizon getInheritedHorizon() {
         return environment.schema().getSnapshot().value().inheritedHorizon();
+    }
+
+    @Override
+    public void reserveReadBytes(long byteCount, Runnable fetch) {
+        // Drivers need the system tables to connect.
+        if (!database.equals(environment.database())) {
+            fetch.run();
+            return;
+        }
+        if (readReservation == null) {
+            readReservation = environment.readBudget().createReservation();
+        }
+        continueAfter(readReservation.resize(byteCount), isGranted -> {
+            if (!isGranted || session.isClosed()) {
+                throw CqlException.overloaded(
+                        "Too many large reads are in progress on this node; use paging, or fewer reads at a time");
+            }
+            fetch.run();
+        });
     }
 
     @Override

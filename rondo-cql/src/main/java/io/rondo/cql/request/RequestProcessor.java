@@ -16,6 +16,7 @@ import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.auth.Identity;
 import io.rondo.cql.plan.Plan;
+import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.syntax.DataStatement;
@@ -83,6 +84,7 @@ public final class RequestProcessor {
                 cluster,
                 clock,
                 executor,
+                ReadBudget.createDefault(executor),
                 accessControl);
         schemaCommands = new SchemaCommands(environment);
         // Loading the parser and the system schema would otherwise stall an event loop at the first request.
@@ -172,7 +174,7 @@ public final class RequestProcessor {
         if (fields.length != 3) {
             throw CqlException.badCredentials("The credentials are not in the form of SASL PLAIN");
         }
-        request.continueAfter(accessControl.logIn(fields[1], fields[2]), identity -> {
+        request.continueAfter(accessControl.logIn(fields[1], fields[2], request.getSession()::isClosed), identity -> {
             request.getSession().setIdentity(identity);
             request.respond(new AuthSuccess(null));
         });

@@ -15,6 +15,9 @@ public final class Session {
     /** Receives the one response to each request, on any thread. A {@link RowsMessage} is valid only during the call. */
     public interface Responder {
         void respond(int streamId, Message response, List<String> warnings);
+
+        /** Runs {@code task} once the responses that this thread has passed are encoded. */
+        void runAfterResponses(Runnable task);
     }
 
     private static final int MAX_PREPARED_VERSION_COUNT = 4096;
@@ -23,9 +26,18 @@ public final class Session {
     private final Map<PreparedStatement.Key, Long> preparedVersions = new ConcurrentHashMap<>();
     private volatile @Nullable String keyspace;
     private volatile @Nullable Identity identity;
+    private volatile boolean isClosed;
 
     public Session(Responder responder) {
         this.responder = responder;
+    }
+
+    public void markClosed() {
+        isClosed = true;
+    }
+
+    boolean isClosed() {
+        return isClosed;
     }
 
     public boolean isLoggedIn() {

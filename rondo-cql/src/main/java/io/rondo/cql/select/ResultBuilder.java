@@ -5,6 +5,7 @@ import static io.rondo.cql.CqlException.invalid;
 import io.rondo.cql.bytes.ThreadCache;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.plan.ResultRows;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.schema.Column;
@@ -68,6 +69,10 @@ final class ResultBuilder {
 
     int getRowDemand() {
         return bound.getRowDemand(rows.getRowCount());
+    }
+
+    int getMaxResultBytes() {
+        return !bound.isPaged() && !List.of().equals(query.groupKey()) ? Limits.MAX_RESULT_BYTES : PAGE_BYTES;
     }
 
     boolean isFull() {

@@ -34,7 +34,9 @@ final class ScanReader implements Callback<List<ReadResult>> {
         if (source.isExhausted()) {
             execution.complete(builder.build(true));
         } else {
-            source.fetch(execution.getDatabase(), builder.getRowDemand(), this);
+            execution.reserveReadBytes(
+                    (long) ScanSource.FETCH_BYTES + builder.getMaxResultBytes(),
+                    () -> source.fetch(execution.getDatabase(), builder.getRowDemand(), this));
         }
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScanSource {
     private static final int MAX_PARALLEL_READS = 256;
-    private static final int FETCH_BYTES = 4 << 20;
+    static final int FETCH_BYTES = 4 << 20;
     private static final int MAX_SPAN_BYTES = 1 << 20;
     private static final int MIN_SPAN_ROWS = 64;
 

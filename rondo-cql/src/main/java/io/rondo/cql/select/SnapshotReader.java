@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * fetch leave the page incomplete, its rows are discarded and the fetch is repeated with higher limits.
  */
 final class SnapshotReader implements Callback<ReadResult> {
-    private static final int FIRST_FETCH_BYTES = 8 << 20;
+    /** Most reads end with one fetch of this size, which needs no reservation. */
+    private static final int SMALL_FETCH_BYTES = 64 << 10;
+
+    private static final int MAX_SMALL_FETCH_SPANS = 16;
+    private static final int MEDIUM_FETCH_BYTES = 1 << 20;
+    private static final int LARGE_FETCH_BYTES = 8 << 20;
     private static final int MIN_SPAN_BYTES = 4 << 10;
     private static final int GROWTH_FACTOR = 4;
 
@@ -87,6 +92,29 @@ final class SnapshotReader implements Callback<ReadResult> {
     private void fetch(List<Page> previousPages) {
         fetchCount++;
         fetchedSpans = query.query().where().getClustering().namesRows() ? spans : limitSpans(previousPages);
+        if (isSmallFetch()) {
+            checkSizeAndRead();
+            return;
+        }
+        long byteCount = 0;
+        for (Span span : fetchedSpans) {
+            byteCount += span.end() == null ? MIN_SPAN_BYTES : span.byteLimit();
+        }
+        execution.reserveReadBytes(byteCount, this::checkSizeAndRead);
+    }
+
+    private int getFetchBytes() {
+        if (isSmallFetch()) {
+            return SMALL_FETCH_BYTES;
+        }
+        return fetchCount == 2 && spans.size() <= MAX_SMALL_FETCH_SPANS ? MEDIUM_FETCH_BYTES : LARGE_FETCH_BYTES;
+    }
+
+    private boolean isSmallFetch() {
+        return fetchCount == 1 && spans.size() <= MAX_SMALL_FETCH_SPANS;
+    }
+
+    private void checkSizeAndRead() {
         if (InputSizeCheck.isNeeded(fetchedSpans)) {
             InputSizeCheck.run(execution, fetchedSpans, this::readSpans);
         } else {
@@ -142,7 +170,7 @@ final class SnapshotReader implements Callback<ReadResult> {
         for (Page page : previousPages) {
             incompleteCount -= page.isTruncated() ? 0 : 1;
         }
-        long shareBytes = FIRST_FETCH_BYTES / incompleteCount;
+        long shareBytes = getFetchBytes() / incompleteCount;
         int maxBytes = getMaxBytes();
         int rowDemand = query.getRowDemand(0);
         List<Span> limited = new ArrayList<>(spans.size());

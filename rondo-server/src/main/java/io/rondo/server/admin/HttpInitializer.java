@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -27,6 +26,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -36,15 +36,21 @@ import org.slf4j.LoggerFactory;
 
 /** Serves an {@link AdminApi} over HTTP/1.1, one request at a time on each connection. */
 public final class HttpInitializer extends ChannelInitializer<Channel> {
+    static final HttpAnswer CERTIFICATE_REQUIRED =
+            HttpAnswer.ofRefusal(HttpResponseStatus.FORBIDDEN, "a client certificate is required");
+    static final HttpAnswer TOO_MANY_REQUESTS =
+            HttpAnswer.ofRefusal(HttpResponseStatus.TOO_MANY_REQUESTS, "too many concurrent requests");
+
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpInitializer.class);
-    private static final int MAX_ANONYMOUS_BODY_BYTES = 1 << 20;
-    private static final int MAX_BODY_BYTES = 32 << 20;
     private static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final int MAX_CONCURRENT_REQUESTS = 64;
 
     private final AdminApi api;
     private final @Nullable SslContext sslContext;
     private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
+    private final Semaphore bodyBytes = new Semaphore(
+            Math.clamp(Runtime.getRuntime().maxMemory() / 16, BodyLimiter.MAX_BODY_BYTES, Integer.MAX_VALUE));
+    private final UnauthenticatedConnections unauthenticatedConnections = new UnauthenticatedConnections();
 
     public HttpInitializer(AdminApi api, @Nullable SslContext sslContext) {
         this.api = api;
@@ -58,10 +64,12 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
         }
         channel.pipeline()
                 .addLast(
+                        unauthenticatedConnections,
                         new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
                         new HttpServerCodec(),
                         new HttpServerKeepAliveHandler(),
-                        new BodyLimitSelector(),
+                        new BodyLimiter(bodyBytes),
+                        new HttpObjectAggregator(BodyLimiter.MAX_BODY_BYTES),
                         new RequestHandler());
     }
 
@@ -78,7 +86,7 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
         }
     }
 
-    private static boolean isAuthenticated(Channel channel) {
+    static boolean isAuthenticated(Channel channel) {
         SslHandler ssl = channel.pipeline().get(SslHandler.class);
         try {
             return ssl == null || ssl.engine().getSession().getPeerCertificates().length > 0;
@@ -90,16 +98,6 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
     /** A web page cannot send this content type to another origin, so a browser cannot be used to reach loopback. */
     private static boolean isJson(FullHttpRequest request) {
         return HttpHeaderValues.APPLICATION_JSON.contentEqualsIgnoreCase(HttpUtil.getMimeType(request));
-    }
-
-    /** Replaces itself with the aggregator. Only an authenticated client may send a body that fits the largest row. */
-    private static final class BodyLimitSelector extends ChannelInboundHandlerAdapter {
-        @Override
-        public void channelRead(ChannelHandlerContext context, Object message) {
-            int maxBytes = isAuthenticated(context.channel()) ? MAX_BODY_BYTES : MAX_ANONYMOUS_BODY_BYTES;
-            context.pipeline().replace(this, "aggregator", new HttpObjectAggregator(maxBytes));
-            context.fireChannelRead(message);
-        }
     }
 
     private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
@@ -119,19 +117,28 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
             if (request.decoderResult().isFailure()) {
                 send(channel, HttpAnswer.ofRefusal(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request"));
             } else if (!AdminApi.isPublic(path) && !isAuthenticated(channel)) {
-                send(channel, HttpAnswer.ofRefusal(HttpResponseStatus.FORBIDDEN, "a client certificate is required"));
+                send(channel, CERTIFICATE_REQUIRED);
             } else if (method.equals(HttpMethod.POST) && !isJson(request)) {
                 send(
                         channel,
                         HttpAnswer.ofRefusal(
                                 HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE, "Content-Type must be application/json"));
             } else if (!requestPermits.tryAcquire()) {
-                send(
-                        channel,
-                        HttpAnswer.ofRefusal(HttpResponseStatus.TOO_MANY_REQUESTS, "too many concurrent requests"));
+                send(channel, TOO_MANY_REQUESTS);
             } else {
                 byte[] body = ByteBufUtil.getBytes(request.content());
                 Thread.startVirtualThread(() -> send(channel, answerRequest(method, path, body)));
+            }
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (!(event instanceof HttpAnswer refusal)) {
+                context.fireUserEventTriggered(event);
+            } else if (isAnswering) {
+                var _ = context.close();
+            } else {
+                send(context.channel(), refusal);
             }
         }
 

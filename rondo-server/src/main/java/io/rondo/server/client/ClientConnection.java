@@ -2,6 +2,7 @@ package io.rondo.server.client;
 
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
+import com.datastax.oss.protocol.internal.response.AuthSuccess;
 import com.datastax.oss.protocol.internal.response.Event;
 import com.datastax.oss.protocol.internal.response.event.TopologyChangeEvent;
 import io.netty.buffer.ByteBuf;
@@ -18,6 +19,7 @@ import io.rondo.cql.request.RowsMessage;
 import io.rondo.cql.request.Session;
 import io.rondo.protocol.api.Failure;
 import io.rondo.server.loop.EventLoop;
+import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -43,6 +45,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     /** Events are not requested, so back-pressure cannot stop them. A client this far behind is disconnected. */
     private static final int MAX_EVENT_BACKLOG_BYTES = 128 << 20;
 
+    /** Bounds the unread responses of a client without credentials. */
+    private static final int MAX_LOGIN_RESPONSE_COUNT = 32;
+
     private final Channel channel;
     private final EventLoop loop = EventLoop.getCurrent();
     private final RequestProcessor processor;
@@ -58,6 +63,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final AnnouncementDelay announcementDelay;
     private @Nullable ByteBuf output;
     private int outputCapacity = MIN_OUTPUT_CAPACITY;
+    private int loginResponseCount;
     private boolean isFlushScheduled;
     private boolean isPaused;
     private boolean isDraining;
@@ -96,6 +102,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         handshakeTimer.cancel(false);
+        session.markClosed();
         reader.close();
     }
 
@@ -152,6 +159,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         pendingRequests.remove(streamId);
         CqlException refusal = responseBacklog.findRefusal(channel, response);
         write(streamId, refusal == null ? response : processor.toError(refusal), warnings);
+    }
+
+    @Override
+    public void runAfterResponses(Runnable task) {
+        loop.execute(task);
     }
 
     void sendEvent(Event event) {
@@ -236,7 +248,25 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         }
     }
 
+    /** The Python driver takes any error at login for wrong credentials, and stops reconnecting. After a close it retries. */
+    private static boolean isTransientFailure(Message response) {
+        return response instanceof com.datastax.oss.protocol.internal.response.Error error
+                && (error.code == ProtocolConstants.ErrorCode.OVERLOADED
+                        || error.code == ProtocolConstants.ErrorCode.UNAVAILABLE);
+    }
+
+    private boolean exceedsLoginResponseLimit() {
+        return processor.requiresLogin() && ++loginResponseCount > MAX_LOGIN_RESPONSE_COUNT;
+    }
+
     private void write(int streamId, Message response, List<String> warnings) {
+        if (!handshake.isComplete() && (isTransientFailure(response) || exceedsLoginResponseLimit())) {
+            var _ = channel.close();
+            return;
+        }
+        if (response instanceof AuthSuccess) {
+            UnauthenticatedConnections.markAuthenticated(channel);
+        }
         ByteBuf buffer = output == null ? channel.alloc().ioBuffer(outputCapacity) : output;
         output = buffer;
         int start = buffer.writerIndex();

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import io.rondo.server.peer.Handshake.Status;
+import io.rondo.server.security.UnauthenticatedConnections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ public final class Acceptor extends ChannelInitializer<Channel> {
     private final @Nullable SslContext sslContext;
     private final Handshaker handshaker;
     private final ControlTransport controlTransport;
+    private final UnauthenticatedConnections unauthenticatedConnections = new UnauthenticatedConnections();
     private volatile List<EngineTransport> engineTransports = List.of();
 
     public Acceptor(@Nullable SslContext sslContext, Handshaker handshaker, ControlTransport controlTransport) {
@@ -28,10 +30,13 @@ public final class Acceptor extends ChannelInitializer<Channel> {
     @Override
     protected void initChannel(Channel channel) {
         if (sslContext != null) {
-            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()), unauthenticatedConnections);
         }
         Connection connection = new Connection(channel);
-        var _ = connection.getPeerHandshake().thenAccept(request -> answer(connection, request));
+        var _ = connection.getPeerHandshake().thenAccept(request -> {
+            UnauthenticatedConnections.markAuthenticated(channel);
+            answer(connection, request);
+        });
     }
 
     private void answer(Connection connection, Handshake request) {

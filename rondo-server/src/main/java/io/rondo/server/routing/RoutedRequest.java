@@ -25,6 +25,8 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
     private final long startMicros = EventLoop.getMonotonicMicros();
     private @Nullable EventLoop callbackLoop;
     private @Nullable LoopMetrics metrics;
+    private @Nullable ResultsInTransit resultsInTransit;
+    private long resultBytes;
     private @Nullable T result;
     private @Nullable Failure failure;
 
@@ -41,7 +43,8 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
         return token;
     }
 
-    final void sendTo(EventLoop engineLoop, LoopMetrics engineMetrics) {
+    final void sendTo(EventLoop engineLoop, LoopMetrics engineMetrics, ResultsInTransit nodeResults) {
+        resultsInTransit = nodeResults;
         metrics = engineMetrics;
         callbackLoop = Objects.requireNonNullElse(EventLoop.findCurrent(), engineLoop);
         if (!engineLoop.offer(this)) {
@@ -56,6 +59,9 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
     @Override
     public final void run() {
         if (result != null) {
+            if (resultBytes > 0) {
+                requireNonNull(resultsInTransit).remove(resultBytes);
+            }
             deliverResult(result);
         } else if (failure != null) {
             deliverFailure(failure);
@@ -66,7 +72,12 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
 
     @Override
     public final void onSuccess(T response) {
-        result = response;
+        resultBytes = ResultsInTransit.countBytes(response);
+        if (resultBytes == 0 || requireNonNull(resultsInTransit).tryAdd(resultBytes)) {
+            result = response;
+        } else {
+            failure = Failure.OVERLOADED;
+        }
         sendBack();
     }
 

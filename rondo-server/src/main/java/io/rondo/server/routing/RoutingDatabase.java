@@ -23,6 +23,8 @@ public final class RoutingDatabase implements Database {
     private final List<LoopMetrics> metrics;
     private final HomeTokenSelector homeTokenSelector = new HomeTokenSelector();
     private final ContentionGroups contentionGroups = new ContentionGroups();
+    private final ResultsInTransit resultsInTransit =
+            new ResultsInTransit(Runtime.getRuntime().maxMemory() / 16);
     private volatile @Nullable EngineGroup engines;
 
     /** @param metrics one element for each loop */
@@ -69,7 +71,7 @@ public final class RoutingDatabase implements Database {
             request.refuse(Failure.UNAVAILABLE);
         } else {
             int loopIndex = group.getLoopIndex(request.getToken());
-            request.sendTo(group.getLoop(loopIndex), metrics.get(loopIndex));
+            request.sendTo(group.getLoop(loopIndex), metrics.get(loopIndex), resultsInTransit);
         }
     }
 

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -76,6 +77,8 @@ final class TestCluster implements AutoCloseable {
     private final AtomicReference<Register.Value> roles = new AtomicReference<>(MemoryRegister.INITIAL);
     private final ExecutorService executor = Executors.newFixedThreadPool(3);
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+
+    volatile Executor hashExecutor = executor;
 
     TestCluster(int nodeCount, ClientLimits limits) throws IOException {
         this(nodeCount, limits, false);
@@ -126,7 +129,8 @@ final class TestCluster implements AutoCloseable {
 
     final class TestNode implements ClusterView, Database {
         final MemoryRegister schemaRegister = new MemoryRegister(schema);
-        final AccessControl accessControl = new AccessControl(new MemoryRegister(roles), executor, executor);
+        final AccessControl accessControl =
+                new AccessControl(new MemoryRegister(roles), executor, task -> hashExecutor.execute(task));
         final List<BiConsumer<Change, InetSocketAddress>> listeners = new CopyOnWriteArrayList<>();
         final EventLoop loop = new EventLoop("test-loop", failures::add);
         final RequestProcessor processor;

@@ -34,7 +34,7 @@ class RoutedRequestTest {
                 void start() {
                     onSuccess("result");
                 }
-            }.sendTo(loop, new LoopMetrics(Long.MAX_VALUE));
+            }.sendTo(loop, new LoopMetrics(Long.MAX_VALUE), new ResultsInTransit(1));
 
             assertThat(reportedFailure).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(Failure.TIMEOUT);
         } finally {

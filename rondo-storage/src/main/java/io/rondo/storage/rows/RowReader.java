@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -28,6 +29,12 @@ final class RowReader {
     private static final int MAX_PREFETCH_ROWS = 64;
     private static final int MAX_PREFETCH_BYTES = 16 << 10;
 
+    /** Reader threads return reads unstarted while this much waits for the event loop. See journal/read-memory.md. */
+    private static final long MAX_UNDELIVERED_BYTES = 8 << 20;
+
+    /** A span with a higher limit runs on the few scan threads, so that not every reader thread loads that much at once. */
+    private static final int MAX_LOOKUP_BYTE_LIMIT = 16 << 20;
+
     private final RowDatabase database;
     private final RowStoreHost host;
     private final int loopIndex;
@@ -36,6 +43,7 @@ final class RowReader {
     private final ChangeQueue queue;
     private final Runnable completionListener;
     private final LookupPredictor predictor = new LookupPredictor();
+    private final AtomicLong undeliveredBytes = new AtomicLong();
     private final AtomicLongArray readCounts = new AtomicLongArray(ReadSource.values().length);
 
     /** Oldest first. Finished reads stay until they are first. */
@@ -245,12 +253,14 @@ final class RowReader {
             pendingReads.removeFirst();
         }
         read.callback.accept(needsDamagedKey(index -> read.spanReads.get(index).getSpan(), pages) ? null : pages);
+        read.spanReads.forEach(SpanRead::releaseRows);
     }
 
     /** Collects the reads of one iteration of the event loop. A scan of many tokens is slow, and goes alone. */
     private void scheduleRead(PendingRead read) {
         Span span = read.incompleteReads.getFirst().getSpan();
-        if (span.getFirstToken() != span.getLastToken()) {
+        if (span.getFirstToken() != span.getLastToken()
+                || (span.byteLimit() > MAX_LOOKUP_BYTE_LIMIT && span.byteLimit() != Span.UNLIMITED)) {
             host.executeScan(() -> readDatabase(List.of(read)));
             return;
         }
@@ -272,12 +282,18 @@ final class RowReader {
 
     /** Runs on a reader thread, which owns {@code reads} until it returns them to the event loop. */
     private void readDatabase(List<PendingRead> reads) {
+        long loadedBytes = 0;
         try {
             for (PendingRead read : reads) {
+                if (undeliveredBytes.get() + loadedBytes > MAX_UNDELIVERED_BYTES) {
+                    break;
+                }
                 for (int i = 0; i < read.incompleteReads.size() && read.remainingBytes >= 0; i++) {
                     SpanRead spanRead = read.incompleteReads.get(i);
                     Page page = database.readPage(spanRead.createRequest());
-                    read.remainingBytes -= Row.countBytes(page.rows());
+                    long pageBytes = Row.countBytes(page.rows());
+                    loadedBytes += pageBytes;
+                    read.remainingBytes -= pageBytes;
                     if (read.remainingBytes >= 0) {
                         spanRead.addPage(page);
                     }
@@ -287,7 +303,10 @@ final class RowReader {
             host.onFailure(e);
             return;
         }
+        long deliveredBytes = loadedBytes;
+        undeliveredBytes.addAndGet(deliveredBytes);
         host.executeOnLoop(loopIndex, () -> {
+            undeliveredBytes.addAndGet(-deliveredBytes);
             reads.forEach(this::continueRead);
             completionListener.run();
         });

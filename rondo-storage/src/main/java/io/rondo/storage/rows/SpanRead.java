@@ -50,6 +50,11 @@ final class SpanRead {
         return span;
     }
 
+    /** Call after the read has finished: it stays reachable while an older one is pending. */
+    void releaseRows() {
+        baseRows.clear();
+    }
+
     boolean hasReadDatabase() {
         return requestCount > 0;
     }
