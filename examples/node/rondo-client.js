@@ -6,7 +6,7 @@ const { errors, policies, types } = cassandra;
 const HEDGE_DELAY_MILLIS = 20;
 const ATTEMPT_TIMEOUT_MILLIS = 2000;
 const REQUEST_ID_REUSE = 'was already used for a different statement';
-const REJECTION_CODES = ['syntaxError', 'unauthorized', 'invalid', 'configError', 'protocolError'].map(
+const REJECTION_CODES = ['syntaxError', 'unauthorized', 'invalid', 'configError', 'protocolError', 'functionFailure'].map(
   (name) => types.responseErrorCodes[name],
 );
 

@@ -6,7 +6,7 @@ import secrets
 import time
 from uuid import UUID
 
-from cassandra import DriverException, RequestValidationException
+from cassandra import DriverException, FunctionFailure, RequestValidationException
 from cassandra.cluster import EXEC_PROFILE_DEFAULT, ExecutionProfile, NoHostAvailable, ResultSet, Session
 from cassandra.connection import ConnectionException
 from cassandra.policies import ConstantSpeculativeExecutionPolicy
@@ -85,6 +85,6 @@ class RondoClient:
             try:
                 return self._session.execute(statement, custom_payload=payload, execution_profile=self._profile)
             except REQUEST_ERRORS as error:
-                if isinstance(error, RequestValidationException) or time.monotonic() >= deadline:
+                if isinstance(error, (RequestValidationException, FunctionFailure)) or time.monotonic() >= deadline:
                     raise
                 time.sleep(random.uniform(0.01, 0.1))

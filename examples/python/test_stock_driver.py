@@ -6,7 +6,7 @@ import os
 import unittest
 import uuid
 
-from cassandra import AlreadyExists, InvalidRequest
+from cassandra import AlreadyExists, FunctionFailure, InvalidRequest
 from cassandra.cluster import Cluster
 from cassandra.query import UNSET_VALUE, BatchStatement, SimpleStatement
 from cassandra.util import Duration
@@ -46,6 +46,15 @@ class StockDriverTest(unittest.TestCase):
         self.session.execute(self.session.prepare(insert.replace("%s", "?")), (2, *values))
         rows = self.session.execute(f"SELECT {columns} FROM items WHERE player = 'values'")
         self.assertEqual([tuple(row) for row in rows], [values, values])
+
+    def test_in_condition_takes_a_bound_null(self) -> None:
+        update = self.session.prepare("UPDATE items SET price = 1 WHERE player = 'in' AND slot = 1 IF price IN ?")
+        self.assertTrue(self.session.execute(update, [[None, 0]]).was_applied)
+        self.assertFalse(self.session.execute(update, [[None, 0]]).was_applied)
+
+    def test_division_by_zero_is_a_function_failure(self) -> None:
+        with self.assertRaises(FunctionFailure):
+            self.session.execute("SELECT rpc_port / 0 FROM system.local")
 
     def test_user_types_and_unset_values(self) -> None:
         insert = self.session.prepare("INSERT INTO items (player, slot, spots) VALUES ('types', 0, :spots)")

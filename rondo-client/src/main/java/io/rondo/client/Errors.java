@@ -4,6 +4,7 @@ import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.RequestThrottlingException;
 import com.datastax.oss.driver.api.core.connection.FrameTooLongException;
+import com.datastax.oss.driver.api.core.servererrors.FunctionFailureException;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.servererrors.OverloadedException;
 import com.datastax.oss.driver.api.core.servererrors.ProtocolError;
@@ -24,6 +25,7 @@ public final class Errors {
                 || error instanceof UnavailableException
                 || error instanceof OverloadedException
                 || error instanceof ServerError
+                || error instanceof FunctionFailureException
                 || error instanceof QueryValidationException
                 || error instanceof TransactionAbortedException);
     }
@@ -32,6 +34,7 @@ public final class Errors {
     public static boolean isRetryable(Throwable error) {
         return error instanceof DriverException
                 && !(error instanceof QueryValidationException
+                        || error instanceof FunctionFailureException
                         || error instanceof ProtocolError
                         || error instanceof FrameTooLongException);
     }

@@ -88,7 +88,7 @@ expression : product (operators+=('+' | '-') product)* ;
 product : factor (operators+=('*' | '/' | '%') factor)* ;
 
 // "(int) -1" is a type hint and "(stock) - 1" is a subtraction.
-factor : '(' nativeType ')' signed | '(' type ')' path | signed ;
+factor : ('(' outerTypes+=type ')')* ('(' nativeType ')' signed | '(' innerType=type ')' path) | signed ;
 signed : minus='-'? path ;
 path : atom step* ;
 step : '.' identifier | '[' (key=expression | from=expression? '..' to=expression?) ']' ;

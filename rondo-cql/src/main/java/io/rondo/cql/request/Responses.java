@@ -3,6 +3,7 @@ package io.rondo.cql.request;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.response.error.AlreadyExists;
+import com.datastax.oss.protocol.internal.response.error.FunctionFailure;
 import com.datastax.oss.protocol.internal.response.error.ReadTimeout;
 import com.datastax.oss.protocol.internal.response.error.Unavailable;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
@@ -11,6 +12,7 @@ import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.ddl.AlreadyExistsException;
 import io.rondo.cql.plan.ColumnSpec;
+import io.rondo.cql.term.FunctionFailureException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ final class Responses {
         }
         if (error instanceof UnpreparedException unprepared) {
             return new Unprepared(error.getMessage(), unprepared.getId());
+        }
+        if (error instanceof FunctionFailureException failure) {
+            return new FunctionFailure(getMessage(error), "system", failure.getFunction(), failure.getArgumentTypes());
         }
         int majority = replicationFactor / 2 + 1;
         return switch (error.getCode()) {

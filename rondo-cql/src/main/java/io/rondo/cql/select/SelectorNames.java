@@ -26,7 +26,8 @@ public final class SelectorNames {
                 };
             case Expression.Call call -> {
                 String function = call.function().name();
-                yield function.equals("count") && call.arguments().isEmpty()
+                yield function.equals("count")
+                                && call.arguments().stream().allMatch(Expression.Literal.class::isInstance)
                         ? function
                         : (CELL_FUNCTIONS.contains(function) ? "" : "system.")
                                 + function

@@ -125,14 +125,22 @@ final class ExpressionBuilder {
     }
 
     private static Expression buildFactor(CqlParser.FactorContext context, int depth) {
+        Expression result = buildInnermostHint(context, depth + context.outerTypes.size());
+        for (CqlParser.TypeContext type : context.outerTypes.reversed()) {
+            result = new Expression.TypeHint(buildType(type), result);
+        }
+        return result;
+    }
+
+    private static Expression buildInnermostHint(CqlParser.FactorContext context, int depth) {
         if (context.nativeType() != null) {
             QualifiedName name =
                     new QualifiedName(null, context.nativeType().getText().toLowerCase(Locale.ROOT));
             return new Expression.TypeHint(new TypeName(name, List.of()), build(context.signed(), depth + 1));
         }
-        return context.type() == null
+        return context.innerType == null
                 ? build(context.signed(), depth)
-                : new Expression.TypeHint(buildType(context.type()), build(context.path(), depth + 1));
+                : new Expression.TypeHint(buildType(context.innerType), build(context.path(), depth + 1));
     }
 
     private static Expression buildPath(CqlParser.PathContext context, int depth) {

@@ -106,9 +106,9 @@ public final class Describer {
                 .map(option -> quoteString(option.getKey()) + ": " + quoteString(option.getValue()))
                 .collect(Collectors.joining(", "));
         return List.of(
-                keyspace.name(),
+                quoteName(keyspace.name()),
                 "keyspace",
-                keyspace.name(),
+                quoteName(keyspace.name()),
                 "CREATE KEYSPACE " + quoteName(keyspace.name()) + " WITH replication = {" + options + "};");
     }
 
@@ -132,9 +132,9 @@ public final class Describer {
                 .mapToObj(index -> quoteName(type.fieldNames().get(index)) + " "
                         + type.fieldTypes().get(index));
         return List.of(
-                type.keyspace(),
+                quoteName(type.keyspace()),
                 "type",
-                type.name(),
+                quoteName(type.name()),
                 formatDefinition("TYPE", type.keyspace(), type.name(), fields) + ";");
     }
 
@@ -171,9 +171,9 @@ public final class Describer {
                 table.name(),
                 Stream.concat(columns, Stream.of("PRIMARY KEY (" + key + ")")));
         return List.of(
-                table.keyspace(),
+                quoteName(table.keyspace()),
                 "table",
-                table.name(),
+                quoteName(table.name()),
                 definition + (options.isEmpty() ? "" : " WITH " + String.join("\n    AND ", options)) + ";");
     }
 

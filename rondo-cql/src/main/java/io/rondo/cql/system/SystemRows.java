@@ -6,6 +6,7 @@ import static java.util.Map.entry;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.FormerColumn;
 import io.rondo.cql.schema.Keyspace;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
@@ -49,7 +50,12 @@ final class SystemRows {
             case "tables" -> getTables(keyspaces).map(SystemRows::describeTable);
             case "columns" ->
                 getTables(keyspaces)
-                        .flatMap(owner -> owner.columns().stream().map(column -> describeColumn(owner, column)));
+                        .flatMap(owner -> owner.columns().stream()
+                                .map(column -> describeColumn(owner.keyspace(), owner.name(), column)));
+            case "dropped_columns" ->
+                schema.value().history().formerColumns().stream()
+                        .filter(FormerColumn::isDropped)
+                        .map(former -> describeColumn(former.keyspace(), former.table(), former.column()));
             default -> Stream.of();
         };
     }
@@ -132,10 +138,10 @@ final class SystemRows {
                 "extensions", Map.of());
     }
 
-    private static Map<String, Object> describeColumn(Table table, Column column) {
+    private static Map<String, Object> describeColumn(String keyspace, String table, Column column) {
         return Map.of(
-                "keyspace_name", table.keyspace(),
-                "table_name", table.name(),
+                "keyspace_name", keyspace,
+                "table_name", table,
                 "column_name", column.name(),
                 "column_name_bytes", column.name().getBytes(UTF_8),
                 "clustering_order",

@@ -98,6 +98,10 @@ final class FunctionCalls {
 
     private Term compileInstantFunction(NativeType type, LongFunction<byte[]> ofUnixMillis) {
         checkArgumentCount(1);
+        if (type != NativeType.TIMEUUID && call.arguments().getFirst() instanceof Expression.Marker) {
+            throw invalid("The call of %s with a marker is ambiguous; add a type hint such as (timestamp) ?"
+                    .formatted(call.function()));
+        }
         Term argument = call.arguments().getFirst() instanceof Expression.Literal literal
                 ? compileTypedArgument(
                         literal.kind() == Expression.Literal.Kind.UUID ? NativeType.TIMEUUID : NativeType.TIMESTAMP)

@@ -2,6 +2,7 @@ package io.rondo.cql.term;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.type.CollectionType;
@@ -25,39 +26,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Compiles arithmetic, and the selection of fields, elements and slices. */
 final class Operators {
+    /** Cassandra names the markers of an operator after these, with this spelling. */
+    private static final List<String> FUNCTION_NAMES = List.of("add", "substract", "multiply", "divide", "modulo");
+
     private Operators() {}
 
-    static Term compileBinary(
-            TermCompiler compiler, Expression.Arithmetic arithmetic, String name, @Nullable DataType hint) {
+    static Term compileBinary(TermCompiler compiler, Expression.Arithmetic arithmetic, @Nullable DataType hint) {
         char operator = arithmetic.operator();
         Term left;
         Term right;
-        if (isFlexible(arithmetic.left()) && !isFlexible(arithmetic.right())) {
-            right = compiler.compileInferred(arithmetic.right(), name, hint);
-            left = compileFlexible(
-                    compiler,
-                    arithmetic.left(),
-                    name,
-                    right.type() == NativeType.DURATION ? hint : right.type(),
-                    false);
+        String function = "(system._" + FUNCTION_NAMES.get("+-*/%".indexOf(operator)) + ")";
+        String leftName = "arg0" + function;
+        String rightName = "arg1" + function;
+        if (hint instanceof NativeType type && type.isNumeric() && !compiler.compilesSelectors()) {
+            left = compileFlexible(compiler, arithmetic.left(), leftName, hint, true);
+            right = compileFlexible(compiler, arithmetic.right(), rightName, hint, true);
+        } else if (isFlexible(arithmetic.left()) && !isFlexible(arithmetic.right())) {
+            right = compiler.compileInferred(arithmetic.right(), rightName, hint);
+            DataType leftHint = right.type() == NativeType.DURATION ? hint : right.type();
+            left = compileFlexible(compiler, arithmetic.left(), leftName, leftHint, false);
         } else {
-            left = compileFlexible(compiler, arithmetic.left(), name, hint, true);
+            left = compileFlexible(compiler, arithmetic.left(), leftName, hint, true);
             DataType rightHint = Conversions.isInstant(left.type()) ? NativeType.DURATION : left.type();
             right = compileFlexible(
-                    compiler, arithmetic.right(), name, rightHint, isFlexible(arithmetic.left()) && hint != null);
+                    compiler, arithmetic.right(), rightName, rightHint, isFlexible(arithmetic.left()) && hint != null);
         }
         if (left.type() instanceof NativeType leftType && right.type() instanceof NativeType rightType) {
             if (leftType.isNumeric() && rightType.isNumeric()) {
-                NativeType type = Numbers.promote(leftType, rightType);
-                return left.combine(
-                        right,
-                        type,
-                        (first, second) -> Numbers.apply(
-                                type,
-                                Numbers.convert(leftType, first, type),
-                                operator,
-                                Numbers.convert(rightType, second, type),
-                                false));
+                return compileNumeric(left, leftType, operator, right, rightType);
             }
             if (leftType.isString() && rightType.isString() && operator == '+') {
                 return left.combine(
@@ -79,6 +75,24 @@ final class Operators {
             }
         }
         throw invalid("The operator %s is not defined for %s and %s".formatted(operator, left.type(), right.type()));
+    }
+
+    private static Term compileNumeric(
+            Term left, NativeType leftType, char operator, Term right, NativeType rightType) {
+        NativeType type = Numbers.promote(leftType, rightType);
+        return left.combine(right, type, (first, second) -> {
+            try {
+                return Numbers.apply(
+                        type,
+                        Numbers.convert(leftType, first, type),
+                        operator,
+                        Numbers.convert(rightType, second, type),
+                        false);
+            } catch (CqlException e) {
+                throw new FunctionFailureException(
+                        e.getMessage(), String.valueOf(operator), List.of(leftType.toString(), rightType.toString()));
+            }
+        });
     }
 
     static Term negate(Term operand) {

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the expressions of a statement on one table into {@link Term}s. */
@@ -100,7 +101,7 @@ public final class TermCompiler {
             case Expression.Cast cast ->
                 Conversions.cast(compileInferred(cast.operand(), name, null), resolveType(cast.type()));
             case Expression.Call call -> FunctionCalls.compile(this, call, hint);
-            case Expression.Arithmetic arithmetic -> Operators.compileBinary(this, arithmetic, name, hint);
+            case Expression.Arithmetic arithmetic -> Operators.compileBinary(this, arithmetic, hint);
             case Expression.Negation negation -> Operators.negate(compileOperand(negation.operand(), name, hint));
             case Expression.Field field ->
                 Operators.selectField(compileInferred(field.target(), name, null), field.name());
@@ -135,6 +136,10 @@ public final class TermCompiler {
         return column;
     }
 
+    boolean compilesSelectors() {
+        return aggregates != null;
+    }
+
     void recordVolatileCall() {
         volatileCallCount++;
     }
@@ -151,6 +156,17 @@ public final class TermCompiler {
     }
 
     private Term compileMarker(Expression.Marker marker, String name, DataType type) {
+        // The Go driver binds its zero time as no bytes, and reads null as the zero time.
+        return compileMarker(
+                marker,
+                name,
+                type,
+                value -> value.length == 0 && type == NativeType.TIMESTAMP ? null : type.normalize(value));
+    }
+
+    /** Compiles a marker whose values other than null and unset pass through {@code normalizer}. */
+    public Term compileMarker(
+            Expression.Marker marker, String name, DataType type, Function<byte[], byte @Nullable []> normalizer) {
         int index = marker.index();
         scope.defineVariable(index, layout.describe(Objects.requireNonNullElse(marker.name(), name), type));
         return new Term(type, index, bindings -> {
@@ -159,8 +175,7 @@ public final class TermCompiler {
                 return value;
             }
             Limits.check("size in bytes of a value", value.length, Limits.MAX_VALUE_BYTES);
-            // The Go driver binds its zero time as no bytes, and reads null as the zero time.
-            return value.length == 0 && type == NativeType.TIMESTAMP ? null : type.normalize(value);
+            return normalizer.apply(value);
         });
     }
 }

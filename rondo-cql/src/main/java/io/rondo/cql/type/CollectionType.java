@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A list, set or map. Its value is a count followed by the elements; those of a map alternate keys and values. */
 public sealed interface CollectionType extends DataType permits ListType, SetType, MapType {
@@ -26,15 +28,46 @@ public sealed interface CollectionType extends DataType permits ListType, SetTyp
     }
 
     default List<byte[]> unpack(byte[] value) {
+        return unpack(value, (_, element) -> requireElement(element));
+    }
+
+    /** Validates the elements of a value from a client, and allows null among them, as {@code IN ?} does. */
+    default List<byte @Nullable []> normalizeElements(byte[] value) {
+        return this.<byte @Nullable []>unpack(
+                value,
+                (type, element) -> element == null || isEmptyScalar(type, element) ? null : type.normalize(element));
+    }
+
+    /** The Python driver encodes None in a list as no bytes, which is a value only of a string or a blob. */
+    private static boolean isEmptyScalar(DataType type, byte[] element) {
+        return element.length == 0
+                && type instanceof NativeType scalar
+                && !scalar.isString()
+                && scalar != NativeType.BLOB;
+    }
+
+    private static byte[] requireElement(byte @Nullable [] element) {
+        if (element == null) {
+            throw invalid("null is not supported inside collections");
+        }
+        return element;
+    }
+
+    private <T extends @Nullable Object> List<T> unpack(
+            byte[] value, BiFunction<DataType, byte @Nullable [], T> converter) {
         ByteReader reader = new ByteReader(value);
-        long elementCount = reader.readFixed(Integer.BYTES) * getSubtypes().size();
-        List<byte[]> elements = new ArrayList<>();
-        while (reader.getRemaining() > 0) {
-            int length = (int) reader.readFixed(Integer.BYTES);
-            if (length < 0) {
-                throw invalid("null is not supported inside collections");
+        List<DataType> subtypes = getSubtypes();
+        List<T> elements = new ArrayList<>();
+        long elementCount;
+        try {
+            elementCount = reader.readFixed(Integer.BYTES) * subtypes.size();
+            while (reader.getRemaining() > 0) {
+                int length = (int) reader.readFixed(Integer.BYTES);
+                elements.add(converter.apply(
+                        subtypes.get(elements.size() % subtypes.size()), length < 0 ? null : reader.readRaw(length)));
             }
-            elements.add(reader.readRaw(length));
+        } catch (IndexOutOfBoundsException e) {
+            throw invalid("Not enough bytes to read a value of type %s".formatted(this));
         }
         if (elements.size() != elementCount) {
             throw invalid("Invalid value of type %s: expected %d elements, got %d"
@@ -72,15 +105,7 @@ public sealed interface CollectionType extends DataType permits ListType, SetTyp
 
     @Override
     default byte[] normalize(byte[] value) {
-        try {
-            List<byte[]> elements = unpack(value);
-            for (int index = 0; index < elements.size(); index++) {
-                elements.set(index, getElementType(index).normalize(elements.get(index)));
-            }
-            return sortAndPack(elements);
-        } catch (IndexOutOfBoundsException e) {
-            throw invalid("Not enough bytes to read a value of type %s".formatted(this));
-        }
+        return sortAndPack(unpack(value, (type, element) -> type.normalize(requireElement(element))));
     }
 
     /** The CQL name of this type, given the name of its kind. */

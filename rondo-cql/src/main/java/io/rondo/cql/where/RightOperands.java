@@ -61,7 +61,12 @@ public record RightOperands(List<Term> terms, boolean isList) {
                     list.elements().stream().map(compileOperand).toList(), false);
         }
         return new RightOperands(
-                List.of(compiler.compile(relation.right(), "in(" + name + ")", new ListType(type, false))), true);
+                List.of(compiler.compileMarker(
+                        (Expression.Marker) relation.right(),
+                        "in(" + name + ")",
+                        new ListType(type, false),
+                        list -> list)),
+                true);
     }
 
     /** The values, which may be null or unset. {@code subject} names the left side in errors. */
@@ -69,7 +74,7 @@ public record RightOperands(List<Term> terms, boolean isList) {
         List<byte @Nullable []> values = new ArrayList<>(terms.size());
         for (Term term : terms) {
             if (isList) {
-                values.addAll(((ListType) term.type()).unpack(term.evaluateNonNull(bindings, subject)));
+                values.addAll(((ListType) term.type()).normalizeElements(term.evaluateNonNull(bindings, subject)));
             } else {
                 values.add(term.evaluateOrUnset(bindings));
             }

@@ -6,6 +6,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.Operation;
+import io.rondo.cql.plan.Execution;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.syntax.DataStatement;
@@ -40,6 +41,16 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
         }
         return new ColumnUpdate(
                 target.key() == null ? Operation.Kind.SET : Operation.Kind.SET_ELEMENT, target, operand);
+    }
+
+    /** As in Cassandra, an unset list index deletes nothing, whereas an unset map key is an error. */
+    static ColumnUpdate ofDeletion(ColumnPath target) {
+        Term index = target.column().type() instanceof ListType ? target.key() : null;
+        return ofValue(
+                target,
+                bindings -> index != null && Term.isUnset(index.evaluateOrUnset(bindings))
+                        ? Operand.of(Execution.UNSET)
+                        : Operand.NULL);
     }
 
     /** Compiles an assignment. {@code a = a + x - y} becomes one update for each operator. */

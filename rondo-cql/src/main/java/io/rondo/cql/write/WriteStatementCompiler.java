@@ -3,7 +3,6 @@ package io.rondo.cql.write;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.Operation;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.row.TableLayout;
@@ -159,7 +158,7 @@ final class WriteStatementCompiler {
 
     private WhereClause compileDelete(DataStatement.Delete delete) {
         for (Expression target : delete.targets()) {
-            updates.add(ColumnUpdate.ofValue(ColumnPath.compile(compiler, target), bindings -> Operand.NULL));
+            updates.add(ColumnUpdate.ofDeletion(ColumnPath.compile(compiler, target)));
         }
         return WhereClause.compile(compiler, delete.where());
     }

@@ -64,6 +64,20 @@ CREATE TABLE system_schema.views (
     read_repair_chance double, speculative_retry text, where_clause text,
     PRIMARY KEY (keyspace_name, view_name));
 
+CREATE TABLE system_schema.dropped_columns (
+    keyspace_name text, table_name text, column_name text, dropped_time timestamp, kind text, type text,
+    PRIMARY KEY (keyspace_name, table_name, column_name));
+
+CREATE TABLE system.size_estimates (
+    keyspace_name text, table_name text, range_start text, range_end text, mean_partition_size bigint,
+    partitions_count bigint,
+    PRIMARY KEY (keyspace_name, table_name, range_start, range_end));
+
+CREATE TABLE system.table_estimates (
+    keyspace_name text, table_name text, range_type text, range_start text, range_end text, mean_partition_size bigint,
+    partitions_count bigint,
+    PRIMARY KEY (keyspace_name, table_name, range_type, range_start, range_end));
+
 CREATE TABLE system_virtual_schema.keyspaces (keyspace_name text PRIMARY KEY);
 
 CREATE TABLE system_virtual_schema.tables (

@@ -24,6 +24,9 @@ final class ClauseGenerator {
     }
 
     String generateNullableValue(TypeSample type) {
+        if (chooser.isChosen(10)) {
+            return new TermGenerator(chooser).generateTerm(type);
+        }
         return chooser.isChosen(10) ? GeneratedStatement.markValue("null") : generateValue(type);
     }
 
@@ -123,8 +126,9 @@ final class ClauseGenerator {
     }
 
     private String generateList(Supplier<String> element) {
-        return Stream.generate(element)
+        List<String> elements = Stream.generate(element)
                 .limit(chooser.isChosen(5) ? 0 : chooser.pickCount(2, 3))
-                .collect(Collectors.joining(", ", "(", ")"));
+                .toList();
+        return chooser.isChosen(30) ? GeneratedStatement.markList(elements) : "(" + String.join(", ", elements) + ")";
     }
 }

@@ -3,6 +3,7 @@ package io.rondo.cql.differential;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.cql.differential.Endpoint.Delivery;
 import io.rondo.cql.differential.Endpoint.Observation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,6 +41,39 @@ final class DifferentialCheck {
         assertThat(differences.size()).as("unexplained differences").isZero();
     }
 
+    /** What tools read: the names of objects, and the system tables that they query without checking for them. */
+    @Test
+    void describesTheSchemaAsCassandraDoes() {
+        String keyspace = "Described_" + System.currentTimeMillis();
+        String inKeyspace = " WHERE keyspace_name = '" + keyspace + "'";
+        try (Endpoint rondo = new Endpoint(getHost("rondo.host"), '"' + keyspace + '"');
+                Endpoint cassandra = new Endpoint(getHost("cassandra.host"), '"' + keyspace + '"')) {
+            List<String> statements = new ArrayList<>(List.of(
+                    "CREATE TYPE \"ItemStats\" (\"Power\" int)",
+                    "CREATE TABLE \"Items\" (k int, c int, s int STATIC, \"V\" \"ItemStats\", a bigint, b ascii, PRIMARY KEY (k, c))",
+                    "ALTER TABLE \"Items\" DROP (s, a, b)",
+                    "ALTER TABLE \"Items\" ADD a double",
+                    "ALTER TABLE \"Items\" ADD b text",
+                    "DESCRIBE TYPES",
+                    "DESCRIBE TABLES",
+                    "SELECT table_name, column_name, kind, type FROM system_schema.dropped_columns" + inKeyspace,
+                    "SELECT * FROM system_schema.dropped_columns WHERE keyspace_name = 'absent'",
+                    "SELECT * FROM system.size_estimates WHERE keyspace_name = 'absent' AND table_name = 't'",
+                    "SELECT * FROM system.table_estimates WHERE keyspace_name = 'absent' AND table_name = 't'"));
+            for (String table : List.of("columns", "types", "indexes", "triggers", "functions", "aggregates")) {
+                statements.add("SELECT * FROM system_schema." + table + inKeyspace);
+            }
+            for (String cql : statements) {
+                Observation expected = cassandra.observe(new GeneratedStatement(cql), Delivery.LITERALS, 0);
+                Observation actual = rondo.observe(new GeneratedStatement(cql), Delivery.LITERALS, 0);
+                if (!actual.matches(expected)) {
+                    reportDifference(cql, expected, actual);
+                }
+            }
+        }
+        assertThat(differences).isEmpty();
+    }
+
     private static String getHost(String property) {
         return requireNonNull(System.getProperty(property), "Set the system property " + property);
     }
@@ -51,25 +85,33 @@ final class DifferentialCheck {
         Chooser chooser = new Chooser(-seed);
         GeneratedStatement readAll = scenario.table().createReadOfAllPartitions();
         for (GeneratedStatement statement : scenario.statements()) {
-            boolean isPrepared = chooser.isChosen(30);
+            Delivery delivery = chooser.isChosen(35) ? new Delivery(true, chooser.pickCount(0, 25)) : Delivery.LITERALS;
             // Cassandra refuses to page an ordering across partitions.
             int pageSize = statement.template().contains("ORDER BY")
                             && statement.template().contains(" IN ")
                     ? 0
                     : chooser.pick(List.of(1, 2, 3, 5000));
             waitForTimestampTick(statement);
-            Observation expected = cassandra.observe(statement, isPrepared, pageSize);
+            Observation expected = cassandra.observe(statement, delivery, pageSize);
             waitForTimestampTick(statement);
             if (KnownDifferences.isInternalError(expected)) {
                 counts.merge("Cassandra fails with an internal error", 1, Integer::sum);
                 continue;
             }
-            Observation actual = rondo.observe(statement, isPrepared, pageSize);
-            String context = "seed %d: %s%n  %s (prepared: %b, page size: %d)"
-                    .formatted(seed, scenario.table().definition(), statement.withLiterals(), isPrepared, pageSize);
+            if (KnownDifferences.isRefusedOnlyByCassandra(
+                    expected,
+                    delivery.isPrepared()
+                            && delivery.unsetIndex() < statement.getLiterals().size())) {
+                counts.merge(
+                        "Cassandra cannot type a term, or checks the index of an unset list element", 1, Integer::sum);
+                continue;
+            }
+            Observation actual = rondo.observe(statement, delivery, pageSize);
+            String context = "seed %d: %s%n  %s (%s, page size: %d)"
+                    .formatted(seed, scenario.table().definition(), statement.withLiterals(), delivery, pageSize);
             if (actual.matches(expected)) {
                 counts.merge(expected.error().isEmpty() ? "equal results" : "equal errors", 1, Integer::sum);
-            } else if (statement.isSelect() && actual.matches(cassandra.observe(statement, isPrepared, 0))) {
+            } else if (statement.isSelect() && actual.matches(cassandra.observe(statement, delivery, 0))) {
                 counts.merge("Cassandra contradicts its own answer without paging", 1, Integer::sum);
             } else if (statement.isSelect()
                     && actual.error().isEmpty()
@@ -82,8 +124,8 @@ final class DifferentialCheck {
                                 () -> reportDifference(context, expected, actual));
             }
             if (!statement.isSelect()) {
-                Observation expectedState = cassandra.observe(readAll, true, 0);
-                Observation actualState = rondo.observe(readAll, true, 0);
+                Observation expectedState = cassandra.observe(readAll, new Delivery(true, -1), 0);
+                Observation actualState = rondo.observe(readAll, new Delivery(true, -1), 0);
                 if (!actualState.matches(expectedState)) {
                     reportDifference(
                             context + " leaves different rows",

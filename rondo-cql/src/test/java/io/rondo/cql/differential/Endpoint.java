@@ -2,16 +2,21 @@ package io.rondo.cql.differential;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.ProtocolVersion;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.cql.BoundStatementBuilder;
+import com.datastax.oss.driver.api.core.cql.ColumnDefinition;
 import com.datastax.oss.driver.api.core.cql.ColumnDefinitions;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.type.DataType;
+import com.datastax.oss.driver.api.core.type.ListType;
 import com.datastax.oss.driver.api.core.type.codec.TypeCodec;
 import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -73,9 +78,14 @@ final class Endpoint implements AutoCloseable {
         session.execute(cql);
     }
 
-    Observation observe(GeneratedStatement statement, boolean isPrepared, int pageSize) {
+    /** How a statement is sent. A prepared one leaves the marker at {@code unsetIndex}, if there is one, unset. */
+    record Delivery(boolean isPrepared, int unsetIndex) {
+        static final Delivery LITERALS = new Delivery(false, -1);
+    }
+
+    Observation observe(GeneratedStatement statement, Delivery delivery, int pageSize) {
         try {
-            if (!isPrepared) {
+            if (!delivery.isPrepared()) {
                 return describe(
                         "",
                         session.execute(SimpleStatement.newInstance(statement.withLiterals())
@@ -85,9 +95,16 @@ final class Endpoint implements AutoCloseable {
             BoundStatementBuilder bound = prepared.boundStatementBuilder().setPageSize(pageSize);
             List<String> literals = statement.getLiterals();
             for (int index = 0; index < literals.size(); index++) {
-                TypeCodec<Object> codec = CodecRegistry.DEFAULT.codecFor(
-                        prepared.getVariableDefinitions().get(index).getType());
-                bound = bound.set(index, codec.parse(literals.get(index)), codec);
+                ColumnDefinition variable = prepared.getVariableDefinitions().get(index);
+                if (index != delivery.unsetIndex()) {
+                    bound = bound.setBytesUnsafe(
+                            index,
+                            variable.getName().asInternal().startsWith("in(")
+                                    ? encodeList(
+                                            (ListType) variable.getType(),
+                                            GeneratedStatement.splitList(literals.get(index)))
+                                    : encode(variable.getType(), literals.get(index)));
+                }
             }
             // Of several candidates for the routing key, Cassandra takes the last; Rondo takes the first, or none for
             // IN.
@@ -103,6 +120,25 @@ final class Endpoint implements AutoCloseable {
     @Override
     public void close() {
         session.close();
+    }
+
+    private static ByteBuffer encode(DataType type, String literal) {
+        TypeCodec<Object> codec = CodecRegistry.DEFAULT.codecFor(type);
+        return codec.encode(codec.parse(literal), ProtocolVersion.V4);
+    }
+
+    /** Unlike the Java driver's own codec, and like that of the Python driver, this encodes null elements. */
+    private static ByteBuffer encodeList(ListType type, List<String> literals) {
+        ByteBuffer list = ByteBuffer.allocate(4096).putInt(literals.size());
+        for (String literal : literals) {
+            ByteBuffer element = encode(type.getElementType(), literal);
+            if (element == null) {
+                list.putInt(-1);
+            } else {
+                list.putInt(element.remaining()).put(element);
+            }
+        }
+        return list.flip();
     }
 
     private static Observation describe(String variables, ResultSet result) {

@@ -8,13 +8,26 @@ import java.util.regex.Pattern;
  */
 record GeneratedStatement(String template) {
     private static final Pattern VALUE = Pattern.compile("«(.*?)»");
+    private static final String LIST_SEPARATOR = "¦";
 
     static String markValue(String literal) {
         return "«" + literal + "»";
     }
 
+    /** Turns marked values into the single value of {@code IN ?}. */
+    static String markList(List<String> markedValues) {
+        return markValue(
+                "(" + VALUE.matcher(String.join(LIST_SEPARATOR, markedValues)).replaceAll("$1") + ")");
+    }
+
+    static List<String> splitList(String literal) {
+        return literal.equals("()")
+                ? List.of()
+                : List.of(literal.substring(1, literal.length() - 1).split(LIST_SEPARATOR, -1));
+    }
+
     String withLiterals() {
-        return VALUE.matcher(template).replaceAll("$1");
+        return VALUE.matcher(template).replaceAll("$1").replace(LIST_SEPARATOR, ", ");
     }
 
     String withMarkers() {

@@ -14,8 +14,8 @@ final class KnownDifferences {
     private static final Set<String> INTERNAL_ERRORS = Set.of("ServerError", "ReadFailureException", "ProtocolError");
     private static final Pattern EXTRA_FUNCTION =
             Pattern.compile("(todate|cast_as_\\w+), none of its type signatures|requires a (collection|map) argument");
-    private static final Pattern INVALID_VALUE =
-            Pattern.compile("A TTL must be|Invalid null value|with an empty collection");
+    private static final Pattern INVALID_VALUE = Pattern.compile(
+            "A TTL must be|Invalid null value|with an empty collection|divides by zero|Invalid unset value");
     private static final Pattern STATIC_CONTAINS_FILTER =
             Pattern.compile("( FROM .* (s\\d) CONTAINS (KEY )?(.*?)) (GROUP|ORDER|PER|LIMIT|ALLOW) ");
     private static final Pattern REGULAR_VALUE = Pattern.compile("\\b[cv]\\d");
@@ -27,6 +27,17 @@ final class KnownDifferences {
         return INTERNAL_ERRORS.contains(cassandra.error());
     }
 
+    /** Whether Cassandra refuses what Rondo accepts on purpose. Running such a write would make the tables differ. */
+    static boolean isRefusedOnlyByCassandra(Observation cassandra, boolean hasUnsetValue) {
+        if (hasUnsetValue && cassandra.message().matches("(Attempted to \\w+ an element|List index).*")) {
+            return true;
+        }
+        return cassandra
+                .message()
+                .matches(
+                        "(Ambiguous '.' operation|the '.' operation is not supported between [(\\d?]|Invalid call to function to_timestamp|Unable to make unsigned int).*");
+    }
+
     /** The name of the deliberate difference between the observations, if there is one. */
     static Optional<String> findExplanation(GeneratedStatement statement, Observation cassandra, Observation rondo) {
         String cql = statement.withLiterals();
@@ -35,6 +46,10 @@ final class KnownDifferences {
                 && rondo.error().isEmpty()
                 && EXTRA_FUNCTION.matcher(cassandra.message()).find()) {
             return Optional.of("Rondo has a function overload that Cassandra lacks");
+        }
+        if (rondo.message().matches("Invalid unset value (?!for the index).*")
+                && cassandra.error().isEmpty()) {
+            return Optional.of("Rondo refuses an unset value that Cassandra takes as empty, or does not reach");
         }
         if (cassandra.error().isEmpty() && rondo.message().contains("cannot be cast")) {
             return Optional.of("Cassandra casts by reinterpreting or truncating bytes");
@@ -70,6 +85,11 @@ final class KnownDifferences {
         if (cassandra.error().equals("SyntaxError") && rondo.error().startsWith("Invalid") && cql.contains("] IN (")) {
             return Optional.of("of two errors, each server reports another");
         }
+        if (!cassandra.error().isEmpty()
+                && !rondo.error().isEmpty()
+                && cassandra.message().contains("' failed:") != rondo.message().contains("divides by zero")) {
+            return Optional.of("of two errors, each server reports another");
+        }
         if (cassandra.isNotApplied() && INVALID_VALUE.matcher(rondo.message()).find()) {
             return Optional.of("Rondo validates values before conditions");
         }
@@ -89,7 +109,7 @@ final class KnownDifferences {
         // Cassandra refuses a restriction on a clustering column if only static columns are selected.
         GeneratedStatement probe =
                 new GeneratedStatement("SELECT " + selector + " AS found, c0" + filter.group(1) + " ALLOW FILTERING");
-        return cassandra.observe(probe, false, 0).rows().stream()
+        return cassandra.observe(probe, Endpoint.Delivery.LITERALS, 0).rows().stream()
                 .anyMatch(row ->
                         Stream.of("[found:{},", "[found:[],", "[found:NULL,").anyMatch(row::startsWith));
     }

@@ -84,7 +84,8 @@ final class SelectGenerator {
     }
 
     private String generateAggregate(ColumnSample column) {
-        List<String> forms = new ArrayList<>(List.of("count(*)", "count(%s)", "min(%s)", "max(%s)", "%s"));
+        List<String> forms =
+                new ArrayList<>(List.of("count(*)", "count(1)", "count(2)", "count(%s)", "min(%s)", "max(%s)", "%s"));
         if (column.type().kind() == TypeSample.Kind.NUMBER) {
             // Cassandra rounds the mean of decimals after each row.
             forms.addAll(List.of("sum(%s)", column.type().name().equals("decimal") ? "sum(%s)" : "avg(%s)"));
@@ -105,6 +106,9 @@ final class SelectGenerator {
                         "%s + %s",
                         type.name().equals("decimal") ? "%s * %s" : "%s * 2",
                         "-%s",
+                        "%s / 0",
+                        "%s % %s",
+                        "(%s + %s) * %s",
                         "%s - 1.5",
                         "CAST(%s AS " + chooser.pick(CAST_TARGETS) + ")"));
             case SCALAR ->

@@ -62,7 +62,6 @@ final class TermTest {
             (duration) '1m1h'                                | Cannot parse
             (timeuuid) 80000000-0000-4000-8000-000000000001  | version 1
             (frozen<list<int>>) [1, null]                    | null
-            id / 0                                           | zero
             id + m                                           | not defined
             blobAsInt(0x01)                                  | Expected 4 bytes
             max(min(id))                                     | nested

@@ -3,6 +3,7 @@ package io.rondo.cql.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.ddl.Replication;
 import io.rondo.cql.ddl.SchemaEditor;
@@ -136,9 +137,13 @@ public final class TestSession {
     }
 
     public void assertInvalid(String cql, String messagePart, byte[]... values) {
+        assertError(ErrorCode.INVALID, cql, messagePart, values);
+    }
+
+    public void assertError(int expectedCode, String cql, String messagePart, byte[]... values) {
         assertThatThrownBy(() -> run(cql, values))
                 .isInstanceOfSatisfying(
-                        CqlException.class, error -> assertThat(error.getCode()).isEqualTo(0x2200))
+                        CqlException.class, error -> assertThat(error.getCode()).isEqualTo(expectedCode))
                 .hasMessageContaining(messagePart);
     }
 

@@ -3,6 +3,7 @@ package io.rondo.cql.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.plan.Execution;
@@ -198,7 +199,8 @@ final class WriteTest {
         session.run("INSERT INTO wallets (player, note) VALUES (1, ?)", Values.ofText("\"".repeat(1 << 20)));
         session.assertInvalid("SELECT " + "toJson(".repeat(12) + "note" + ")".repeat(12) + " FROM wallets", "limit");
         session.assertInvalid("SELECT [" + "note, ".repeat(100) + "note] FROM wallets", "limit");
-        session.assertInvalid("SELECT (decimal) 1e999999999 + (decimal) 1 FROM wallets", "limited");
+        session.assertError(
+                ErrorCode.FUNCTION_FAILURE, "SELECT (decimal) 1e999999999 + (decimal) 1 FROM wallets", "limited");
         assertThatThrownBy(() -> session.run("SELECT player" + " + 1".repeat(50_000) + " FROM wallets"))
                 .isInstanceOf(CqlException.class);
     }
