@@ -68,6 +68,7 @@ import io.rondo.protocol.recovery.Resolver;
 import io.rondo.protocol.replica.Acceptor;
 import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.Learner;
+import io.rondo.protocol.replica.MemoryGuard;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.StallDetector;
 import io.rondo.protocol.replica.StorageGuard;
@@ -121,6 +122,7 @@ public final class Engine implements Database {
     private final Maintenance maintenance;
     private final Scrubber scrubber;
     private final StorageGuard storageGuard;
+    private final MemoryGuard memoryGuard;
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
 
     public Engine(Host host, Settings settings, Topology topology) {
@@ -154,6 +156,7 @@ public final class Engine implements Database {
         backupSource = new BackupSource(context, state);
         scrubber = new Scrubber(context, state);
         storageGuard = new StorageGuard(context);
+        memoryGuard = new MemoryGuard(context, state);
         Checkpointer checkpointer = new Checkpointer(context, state, catchUpSource);
         maintenance = new Maintenance(
                 context, state, barriers, completion, watermarks, catchUp, rowRepair, checkpointer, storageGuard);
@@ -193,7 +196,7 @@ public final class Engine implements Database {
         if (!(message instanceof Ping || message instanceof Pong || message instanceof Scrub)) {
             maintenance.wake();
         }
-        if (!storageGuard.shouldIgnore(message)) {
+        if (!storageGuard.shouldIgnore(message) && !memoryGuard.shouldIgnore(senderNodeId, message)) {
             dispatch(new Address(senderNodeId, senderLoopIndex), message);
         }
     }
@@ -258,6 +261,11 @@ public final class Engine implements Database {
     /** The number of transactions in memory. */
     public int getTransactionCount() {
         return state.getTxnCount();
+    }
+
+    /** The estimated heap of those transactions. */
+    public long getStateBytes() {
+        return state.getStateBytes();
     }
 
     private void dispatch(Address sender, Message message) {

@@ -13,6 +13,7 @@ package io.rondo.protocol;
  * @param maxRequests the number of unanswered writes, and of unanswered reads, above which new ones are refused
  * @param maxBatchCommands the number of commands in one transaction
  * @param maxInputBytes the size of a transaction's rows above which it reads and runs one command at a time
+ * @param maxStateBytes the heap of unevicted transactions at which the engine votes on no new one
  * @param snapshotBytesPerSecond the rate at which the engine copies rows from its peers, and that at which it sends them
  */
 public record Settings(
@@ -26,6 +27,7 @@ public record Settings(
         int maxRequests,
         int maxBatchCommands,
         int maxInputBytes,
+        long maxStateBytes,
         long snapshotBytesPerSecond) {
 
     /**
@@ -49,6 +51,7 @@ public record Settings(
                 32_768,
                 1024,
                 64 << 20,
+                512L << 20,
                 (64L << 20) / loopCount);
     }
 }

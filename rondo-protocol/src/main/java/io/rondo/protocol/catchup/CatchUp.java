@@ -8,6 +8,7 @@ import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
@@ -182,7 +183,7 @@ public final class CatchUp {
             watermarks.adopt(range, chunk.watermark());
             copyId = chunk.copyId();
             chunkIndex++;
-            long byteCount = ChunkWriter.countBytes(chunk.rows());
+            long byteCount = Write.countBytes(chunk.rows());
             context.getObserver().onEvent(Event.SNAPSHOT_BYTES, Math.toIntExact(byteCount));
             long dueMicros =
                     context.getNowMicros() + throttle.reserve(byteCount, loadMonitor.getLoad(), context.getNowMicros());

@@ -198,8 +198,8 @@ public final class CatchUpSource {
 
         /** Many receivers at once would otherwise multiply the load on this node. */
         private void sendChunk(CatchUpChunk chunk) {
-            long delayMicros = throttle.reserve(
-                    ChunkWriter.countBytes(chunk.rows()), loadMonitor.getLoad(), context.getNowMicros());
+            long delayMicros =
+                    throttle.reserve(Write.countBytes(chunk.rows()), loadMonitor.getLoad(), context.getNowMicros());
             context.getScheduler().schedule(delayMicros, () -> {
                 lastChunk = chunk;
                 context.getOutbox().send(key.receiver(), chunk);

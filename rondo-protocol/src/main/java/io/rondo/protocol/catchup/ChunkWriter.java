@@ -45,19 +45,10 @@ final class ChunkWriter {
         this.continuationCheck = continuationCheck;
     }
 
-    /** The size of the keys and values. */
-    static long countBytes(List<? extends Write> writes) {
-        long byteCount = 0;
-        for (Write write : writes) {
-            byteCount += write.key().length + write.getValueBytes();
-        }
-        return byteCount;
-    }
-
     /** Calls {@code onStored}, perhaps at once, when the next chunk may follow. A chunk without rows leaves no file open. */
     void store(CatchUpChunk chunk, Runnable onStored) {
         if (chunk.chunkIndex() == 0) {
-            usesFiles = countBytes(chunk.rows()) >= context.getSettings().chunkBytes();
+            usesFiles = Write.countBytes(chunk.rows()) >= context.getSettings().chunkBytes();
             state.startCopy(range, chunk.isSnapshot(), usesFiles);
         }
         deferOutcomes(chunk);
@@ -84,7 +75,8 @@ final class ChunkWriter {
     private void deferOutcomes(CatchUpChunk chunk) {
         deferredOutcomes.add(chunk.applied());
         for (TokenOutcome part : chunk.applied().parts()) {
-            deferredBytes += OUTCOME_OVERHEAD_BYTES + countBytes(part.effect().writes());
+            deferredBytes +=
+                    OUTCOME_OVERHEAD_BYTES + Write.countBytes(part.effect().writes());
         }
     }
 

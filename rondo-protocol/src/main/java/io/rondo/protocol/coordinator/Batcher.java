@@ -3,6 +3,7 @@ package io.rondo.protocol.coordinator;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.replica.MemoryGuard;
 import io.rondo.protocol.replica.StorageGuard;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Context;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits client commands, puts each into the {@link CommandQueue} of its first token, and knows when one may start. */
 public final class Batcher {
-    /** Bounds the replica's memory while barriers cannot pass. */
-    private static final int MAX_TXNS_IN_MEMORY = 1 << 20;
 
     /** Commands wait while a token has this many overdue transactions, whose backlog they could only lengthen. */
     private static final int MAX_OVERDUE_TXNS = 4;
@@ -27,6 +26,7 @@ public final class Batcher {
     final ByteWindow byteWindow;
     private final ReplicaState state;
     private final LoadShedder shedder;
+    private final MemoryGuard memoryGuard;
     private final Long2ObjectMap<CommandQueue> singleTokenQueues = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<CommandQueue> multiTokenQueues = new Long2ObjectOpenHashMap<>();
     private long createdQueueCount;
@@ -37,6 +37,7 @@ public final class Batcher {
         this.state = state;
         this.coordinator = coordinator;
         this.shedder = new LoadShedder(context);
+        this.memoryGuard = new MemoryGuard(context, state);
         this.byteWindow = new ByteWindow(context);
     }
 
@@ -48,7 +49,7 @@ public final class Batcher {
         int usedCount = requestCount + (queue == null ? 0 : queue.getWaitingCount() / 3);
         if (usedCount >= context.getSettings().maxRequests()
                 || (queue == null && shedder.shouldRefuse(token, singleTokenQueues.size() + multiTokenQueues.size()))
-                || state.getTxnCount() >= MAX_TXNS_IN_MEMORY
+                || coordinator.isFull(token)
                 || StorageGuard.isBacklogged(context.getHost().journal())) {
             context.fail(callback, Failure.OVERLOADED);
             return;
@@ -88,6 +89,8 @@ public final class Batcher {
         for (long token : command.getTokens()) {
             TokenState tokenState = state.findToken(token);
             if (coordinator.isBlocked(token, command.getTokens().length > 1)
+                    || coordinator.isFull(token)
+                    || memoryGuard.isFull(token)
                     || shedder.shouldHold(token, getShards(token))
                     || (tokenState != null
                             && tokenState.getRange().isCurrent()

@@ -22,6 +22,8 @@ import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -43,6 +45,8 @@ public final class Coordinator {
 
     /** The tokens on which replicas have recently refused a transaction as blocked. */
     private final LongSet blockedTokens = new LongOpenHashSet();
+    /** The ranges for which replicas have recently had no memory. */
+    private final IntSet fullRanges = new IntOpenHashSet();
 
     public Coordinator(
             Context context,
@@ -104,6 +108,18 @@ public final class Coordinator {
     void markBlocked(long token, long durationMicros) {
         if (blockedTokens.add(token)) {
             context.getScheduler().schedule(durationMicros, () -> blockedTokens.remove(token));
+        }
+    }
+
+    boolean isFull(long token) {
+        return !fullRanges.isEmpty() && fullRanges.contains(context.getRing().getRange(token));
+    }
+
+    /** Refuses commands on the range of {@code token} for {@code durationMicros}. */
+    void markFull(long token, long durationMicros) {
+        int range = context.getRing().getRange(token);
+        if (fullRanges.add(range)) {
+            context.getScheduler().schedule(durationMicros, () -> fullRanges.remove(range));
         }
     }
 

@@ -153,6 +153,8 @@ final class Proposal {
             isRefusedPermanently |= refusal.reason() != Refusal.Reason.NOT_READY;
             if (refusal.reason() == Refusal.Reason.BLOCKED && !isMajorityPossible(index)) {
                 coordinator.markBlocked(refusal.token(), refusal.value());
+            } else if (refusal.reason() == Refusal.Reason.FULL && !isMajorityPossible(index)) {
+                coordinator.markFull(refusal.token(), refusal.value());
             }
             evaluateVotes();
         }

@@ -23,6 +23,8 @@ public enum Event {
     VOTE_FENCED,
     /** A replica refused to vote on a token that waits for a stuck transaction. */
     VOTE_BLOCKED,
+    /** A replica refused to vote, because unevicted transactions fill its memory. */
+    VOTE_MEMORY_FULL,
     /** A replica let a coordinator invalidate a transaction that was proposed below the watermark. */
     ACCEPTED_BELOW_WATERMARK,
     RECOVERY_STARTED,

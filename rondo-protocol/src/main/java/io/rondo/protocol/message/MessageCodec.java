@@ -72,7 +72,9 @@ public final class MessageCodec {
 
     /** Whether a peer that speaks {@code version} can decode {@code message}. The protocol works without the others. */
     public static boolean isSupported(Message message, int version) {
-        return version >= 5 || TYPE_INDEXES.get(message.getClass()) <= TYPE_INDEXES.get(Backoff.class);
+        return version >= 5
+                || (TYPE_INDEXES.get(message.getClass()) <= TYPE_INDEXES.get(Backoff.class)
+                        && !(message instanceof Refusal refusal && refusal.reason() == Refusal.Reason.FULL));
     }
 
     public static void encode(Message message, ByteWriter buffer) {

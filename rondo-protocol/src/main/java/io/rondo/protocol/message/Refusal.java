@@ -22,7 +22,9 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason, long v
         /** The transaction is below the watermark: applied and evicted, or invalid. The fence is {@code value}. */
         NO_RECORD,
         /** The token waits for a transaction that is stuck on another range. A retry should wait {@code value} microseconds. */
-        BLOCKED
+        BLOCKED,
+        /** The replica has no memory for the range. A retry should wait {@code value} microseconds. Since version 5. */
+        FULL
     }
 
     @Override

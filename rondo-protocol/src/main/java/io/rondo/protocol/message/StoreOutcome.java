@@ -1,6 +1,7 @@
 package io.rondo.protocol.message;
 
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
@@ -19,6 +20,15 @@ public record StoreOutcome(TxnId id, long micros, long[] tokens, List<Effect> ef
     public @Nullable TokenOutcome findPart(long token) {
         int index = Arrays.binarySearch(tokens, token);
         return index < 0 ? null : new TokenOutcome(id, micros, effects.get(index), List.of());
+    }
+
+    /** The length of all written keys and values. */
+    public long countBytes() {
+        long byteCount = 0;
+        for (int index = 0; index < effects.size(); index++) {
+            byteCount += Write.countBytes(effects.get(index).writes());
+        }
+        return byteCount;
     }
 
     @Override

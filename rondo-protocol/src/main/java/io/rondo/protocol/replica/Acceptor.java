@@ -36,6 +36,7 @@ public final class Acceptor {
     private final RestartHandshake handshake;
     private final DecisionSource decisions;
     private final StallDetector stalls;
+    private final MemoryGuard memoryGuard;
 
     public Acceptor(
             Context context,
@@ -48,6 +49,7 @@ public final class Acceptor {
         this.handshake = handshake;
         this.decisions = decisions;
         this.stalls = stalls;
+        this.memoryGuard = new MemoryGuard(context, state);
     }
 
     public void onPreAccept(Address sender, PreAccept request) {
@@ -88,7 +90,10 @@ public final class Acceptor {
         if (entries.isEmpty()) {
             return;
         }
-        state.saveAcceptance(entries.getFirst().getTxn(), value, request.definition());
+        state.saveAcceptance(
+                entries.getFirst().getTxn(),
+                value,
+                value.isInvalidation() ? dropIfFull(request.definition(), entries) : request.definition());
         List<TokenDependencies> dependencies = new ArrayList<>(entries.size());
         for (Entry entry : entries) {
             TokenState token = entry.getTokenState();
@@ -108,7 +113,7 @@ public final class Acceptor {
             return;
         }
         TxnState txn = entries.getFirst().getTxn();
-        state.savePromise(txn, request.ballot(), request.definition());
+        state.savePromise(txn, request.ballot(), dropIfFull(request.definition(), entries));
         List<Promise.TokenPromise> tokens = new ArrayList<>(entries.size());
         for (Entry entry : entries) {
             TokenState token = entry.getTokenState();
@@ -118,6 +123,11 @@ public final class Acceptor {
         }
         Definition definition = request.definition() == null ? txn.getDefinition() : null;
         context.getOutbox().send(sender, new Promise(id, request.ballot(), txn.getAccepted(), definition, tokens));
+    }
+
+    /** Recovery needs a definition only from the replicas that have voted or accepted a timestamp. */
+    private @Nullable Definition dropIfFull(@Nullable Definition definition, List<Entry> entries) {
+        return memoryGuard.isFull(entries.getFirst().getTokenState().getToken()) ? null : definition;
     }
 
     /** A replica that holds a decision answers with it. While its own commit record is unsynced, the request waits. */
@@ -187,6 +197,17 @@ public final class Acceptor {
         }
         if (context.isSchemaStale(request.schemaVersion())) {
             refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.STALE_SCHEMA, 0);
+            return null;
+        }
+        if (memoryGuard.isFull(token)) {
+            context.count(Event.VOTE_MEMORY_FULL);
+            refuse(
+                    sender,
+                    id,
+                    Ballot.ZERO,
+                    token,
+                    Refusal.Reason.FULL,
+                    context.getSettings().barrierIntervalMicros());
             return null;
         }
         boolean isMultiToken = request.tokens().length > 1;

@@ -1,5 +1,6 @@
 package io.rondo.protocol.row;
 
+import java.util.List;
 import java.util.NavigableMap;
 
 /** A blind change to rows. Applying any suffix of a sequence of writes a second time changes nothing. */
@@ -10,6 +11,15 @@ public sealed interface Write {
     /** The length of the written value, or 0 for a deletion. */
     default int getValueBytes() {
         return this instanceof Put put ? put.value().length : 0;
+    }
+
+    /** The length of all keys and values. */
+    static long countBytes(List<? extends Write> writes) {
+        long byteCount = 0;
+        for (int index = 0; index < writes.size(); index++) {
+            byteCount += writes.get(index).key().length + writes.get(index).getValueBytes();
+        }
+        return byteCount;
     }
 
     /** Applies this write to {@code rows}, which are ordered by {@link Keys#ORDER}. */

@@ -184,7 +184,7 @@ final class JournalRecords {
         txn.accepted = buffer.readNullable(TxnCodec::readAcceptance);
         Definition definition = buffer.readNullable(TxnCodec::readDefinition);
         if (definition != null) {
-            txn.definition = definition;
+            tables.setDefinition(txn, definition);
             txn.isDefinitionJournaled = true;
         }
         if (decidedMicros == Acceptance.INVALID) {

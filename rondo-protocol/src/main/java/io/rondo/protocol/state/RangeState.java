@@ -43,6 +43,7 @@ public final class RangeState {
     long appliedBoundMicros;
     long highestMicros;
     final RangeClock clock = new RangeClock();
+    long lastEvictionMicros;
     int copyCount;
     int pendingCount;
     long oldestPosition = ReplicaState.NO_POSITION;
@@ -77,6 +78,11 @@ public final class RangeState {
             entries.add(entry);
         }
         return entries.reversed();
+    }
+
+    /** The monotonic time since which the range has had transactions, and its watermark has not risen. */
+    public long getLastEvictionMicros() {
+        return lastEvictionMicros;
     }
 
     /** The number of entries and applied transactions in memory. */

@@ -84,6 +84,11 @@ public final class ReplicaState {
         return tables.txns.size() + tables.appliedCount;
     }
 
+    /** The estimated heap of the unevicted transactions, now or after a replay. */
+    public long getStateBytes() {
+        return tables.getStateBytes();
+    }
+
     public Timestamp getFrontier(RangeState range, long token) {
         return range.getFrontier(token, tables.frontiers.getLastApplied(token));
     }
@@ -250,6 +255,9 @@ public final class ReplicaState {
     /** Registers {@code id} under {@code token}, in memory. The caller has checked {@link #hasNoRecord}. */
     public Entry witness(RangeState range, TxnId id, long token) {
         int pendingCount = range.pendingCount;
+        if (range.getTxnCount() == 0) {
+            range.lastEvictionMicros = context.getNowMicros();
+        }
         Entry entry = tables.getOrCreateEntry(range, id, token);
         checkState(!entry.isApplied || entry.txn.hasOutcome(), "%s is witnessed again on token %s", id, token);
         if (range.pendingCount > pendingCount && entry.nextPending == null) {
@@ -295,7 +303,7 @@ public final class ReplicaState {
     /** Journals the entries and votes of {@code txn}. */
     public void saveVotes(TxnState txn, @Nullable Definition definition) {
         if (definition != null) {
-            txn.definition = definition;
+            tables.setDefinition(txn, definition);
         }
         for (Entry entry : txn.entries) {
             tables.witnessTimestamp(txn, entry.voteMicros);
@@ -429,6 +437,7 @@ public final class ReplicaState {
             range.history.raiseFloor(
                     isCurrent ? Math.min(neededMicros, watermark.getLowestMicros()) : watermark.getHighestMicros());
             tables.evictBelow(range, watermark);
+            range.lastEvictionMicros = context.getNowMicros();
             records.appendRange(range);
         }
     }

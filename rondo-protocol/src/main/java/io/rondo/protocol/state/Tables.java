@@ -13,6 +13,7 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenOutcome;
@@ -30,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The indexes of an engine's ranges, tokens and transactions, and the changes to them that replay also makes. */
 final class Tables {
+    /** An entry with its transaction, its token and its references in a barrier. */
+    private static final int ENTRY_BYTES = 512;
+    /** The same for an {@link AppliedTxn}. */
+    private static final int APPLIED_BYTES = 256;
+
     final Ranges ranges;
     final @Nullable RangeState[] rangesByIndex;
     /** By range index, the journal position of the last erasure that a replay may repeat, or 0. */
@@ -46,11 +52,20 @@ final class Tables {
 
     /** The total size of the ranges' {@link AppliedLog}s. */
     int appliedCount;
+    /**
+     * The estimated heap of all entries. A payload counts until it is applied or evicted, because only those steps are
+     * journaled, and a replay would hold it that long.
+     */
+    private long entryBytes;
 
     Tables(Ranges ranges) {
         this.ranges = ranges;
         this.rangesByIndex = new RangeState[ranges.getCount()];
         this.erasurePositions = new long[ranges.getCount()];
+    }
+
+    long getStateBytes() {
+        return entryBytes + (long) APPLIED_BYTES * appliedCount;
     }
 
     RangeState getOrCreateRange(int index) {
@@ -91,6 +106,7 @@ final class Tables {
         range.addEntry(entry);
         range.oldestPosition = Math.min(range.oldestPosition, txn.firstPosition);
         tokenState.entryCount++;
+        entryBytes += ENTRY_BYTES;
         if (!txn.isInvalid() && !entry.isApplied) {
             entry.nextPending = tokenState.firstPending;
             tokenState.firstPending = entry;
@@ -131,6 +147,11 @@ final class Tables {
         }
     }
 
+    void setDefinition(TxnState txn, Definition definition) {
+        txn.definition = definition;
+        raisePayloadBytes(txn, definition.countBytes());
+    }
+
     void learnInvalidation(TxnState txn) {
         txn.markInvalid();
         for (Entry entry : txn.entries) {
@@ -140,13 +161,17 @@ final class Tables {
 
     void learnCommit(TxnState txn, Commit commit) {
         txn.markCommitted(commit);
+        raisePayloadBytes(txn, txn.hasOutcome() ? 0 : commit.definition().countBytes());
         witnessTimestamp(txn, commit.micros());
     }
 
     /** Returns whether an entry of {@code txn} has received its part. */
     boolean learnOutcome(TxnState txn, Outcome outcome) {
         switch (outcome) {
-            case StoreOutcome whole -> txn.markExecuted(whole);
+            case StoreOutcome whole -> {
+                txn.markExecuted(whole);
+                raisePayloadBytes(txn, whole.countBytes());
+            }
             case Apply _, OutcomeReplicated _ -> txn.markReplicated(outcome.micros());
         }
         witnessTimestamp(txn, outcome.micros());
@@ -154,7 +179,11 @@ final class Tables {
         for (Entry entry : txn.entries) {
             if (!entry.isApplied() && entry.outcome == null) {
                 entry.outcome = outcome.findPart(entry.token.token);
-                hasNewPart |= entry.outcome != null;
+                if (entry.outcome != null) {
+                    hasNewPart = true;
+                    raisePayloadBytes(
+                            txn, Write.countBytes(entry.outcome.effect().writes()));
+                }
             }
         }
         removeFinishedEntries(txn);
@@ -266,6 +295,13 @@ final class Tables {
                 Keys.getTokenEnd(ranges.getLastToken(range.index))));
     }
 
+    private void raisePayloadBytes(TxnState txn, long byteCount) {
+        if (byteCount > txn.payloadBytes && txn.entries.length > 0) {
+            entryBytes += byteCount - txn.payloadBytes;
+            txn.payloadBytes = byteCount;
+        }
+    }
+
     private void removeBelow(RangeState range, Bound bound) {
         for (Entry entry : range.getEntries()) {
             long micros = entry.isApplied ? entry.txn.decidedMicros : entry.txn.id.micros();
@@ -287,7 +323,9 @@ final class Tables {
             tokens.remove(entry.token.token);
         }
         TxnState txn = entry.txn;
+        entryBytes -= ENTRY_BYTES;
         if (txn.entries.length == 1) {
+            entryBytes -= txn.payloadBytes;
             txns.remove(txn.id);
             txn.entries = TxnState.NO_ENTRIES;
             return;

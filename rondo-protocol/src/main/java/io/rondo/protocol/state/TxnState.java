@@ -47,6 +47,9 @@ public final class TxnState {
     /** Present in the status {@code EXECUTED}. */
     private @Nullable StoreOutcome outcome;
 
+    /** What {@link Tables} counts for the definition or the outcome. */
+    long payloadBytes;
+
     boolean isDefinitionJournaled;
     long firstPosition = ReplicaState.NO_POSITION;
 

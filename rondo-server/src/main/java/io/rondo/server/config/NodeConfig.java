@@ -116,7 +116,10 @@ public record NodeConfig(
         long barrierIntervalMicros = values.findMicros("barrier_interval_ms").orElse(defaults.barrierIntervalMicros());
         long maxLagMicros = values.findMicros("max_lag_ms").orElse(defaults.maxLagMicros());
         long checkpointBytes = values.findBytes("checkpoint_bytes", 1).orElse(defaults.checkpointBytes());
-        long historyBytes = values.findBytes("history_bytes", 0).orElse(defaults.historyBytes());
+        long halfHeapBytes = Runtime.getRuntime().maxMemory() / 2;
+        // The index of the history takes up to a tenth of this on the heap.
+        long historyBytes =
+                values.findBytes("history_bytes", 0).orElse(Math.min(defaults.historyBytes(), halfHeapBytes));
         int maxRequests =
                 values.findInteger("max_requests", 1, Integer.MAX_VALUE).orElse(defaults.maxRequests());
         int maxBatchCommands =
@@ -134,6 +137,7 @@ public record NodeConfig(
                 maxRequests,
                 maxBatchCommands,
                 defaults.maxInputBytes(),
+                Math.min(defaults.maxStateBytes(), halfHeapBytes / loopCount),
                 streamingBytesPerSecond / loopCount);
     }
 

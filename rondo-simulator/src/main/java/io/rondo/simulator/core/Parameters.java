@@ -54,6 +54,8 @@ public record Parameters(
                 random.choose(List.of(1, 3, 100, 100)),
                 // Small enough for some batches in every fourth run.
                 latencyMicros % 4 == 0 ? 100 : Integer.MAX_VALUE,
+                // Reached in about every eighth run.
+                syncMicros % 8 == 0 ? 30_000 : Long.MAX_VALUE,
                 random.nextLogUniform(100_000_000, 10_000_000_000L) / roundMicros);
         return new Parameters(
                 nodeCount,

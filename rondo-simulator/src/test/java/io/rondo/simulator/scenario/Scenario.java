@@ -53,18 +53,6 @@ final class Scenario {
     static final int MAX_INPUT_BYTES = 100_000;
 
     private static final long TIMEOUT_MICROS = 120 * SECOND;
-    private static final Settings SETTINGS = new Settings(
-            3 * SECOND,
-            2 * MILLISECOND,
-            100 * MILLISECOND,
-            100 * MILLISECOND,
-            4_000,
-            20_000,
-            500,
-            10_000,
-            1_000,
-            MAX_INPUT_BYTES,
-            1L << 30);
 
     private final Environment environment;
     private final StaticRing ring;
@@ -76,6 +64,10 @@ final class Scenario {
 
     /** Starts the nodes 1 to {@code nodeCount}, with one event loop each, and waits for their handshakes. */
     Scenario(int nodeCount, NodeSet replicasOfA, NodeSet replicasOfB) {
+        this(nodeCount, replicasOfA, replicasOfB, Long.MAX_VALUE);
+    }
+
+    Scenario(int nodeCount, NodeSet replicasOfA, NodeSet replicasOfB, long maxStateBytes) {
         Ranges ranges = new Ranges(2);
         Parameters parameters = new Parameters(
                 nodeCount,
@@ -88,7 +80,7 @@ final class Scenario {
                 50 * MILLISECOND,
                 0,
                 4_000,
-                SETTINGS);
+                createSettings(maxStateBytes));
         environment = Environment.create(
                 parameters,
                 new SeededRandom(1),
@@ -331,6 +323,22 @@ final class Scenario {
         finalChecks.checkRecoveredCluster();
         finalChecks.checkProgress();
         finalChecks.checkRecoveredCluster();
+    }
+
+    private static Settings createSettings(long maxStateBytes) {
+        return new Settings(
+                3 * SECOND,
+                2 * MILLISECOND,
+                100 * MILLISECOND,
+                100 * MILLISECOND,
+                4_000,
+                20_000,
+                500,
+                10_000,
+                1_000,
+                MAX_INPUT_BYTES,
+                maxStateBytes,
+                1L << 30);
     }
 
     private Operation send(int nodeId, Operation operation) {

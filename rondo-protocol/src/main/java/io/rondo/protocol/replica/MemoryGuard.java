@@ -1,0 +1,86 @@
+package io.rondo.protocol.replica;
+
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Invalidate;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.Recover;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+
+/**
+ * Bounds the bytes of unevicted transactions. A watermark stands still while no majority is current, although a majority
+ * may still vote. Such a range is full at a third of the limit, which leaves the rest to the others. See journal/catch-up.md.
+ */
+public final class MemoryGuard {
+    /** A transaction is normally evicted within one barrier interval and one maximum lag. */
+    private static final int STALL_IN_EVICTION_PERIODS = 4;
+
+    private final Context context;
+    private final ReplicaState state;
+    private final long maxBytes;
+    private final long stallMicros;
+
+    public MemoryGuard(Context context, ReplicaState state) {
+        Settings settings = context.getSettings();
+        this.context = context;
+        this.state = state;
+        this.maxBytes = settings.maxStateBytes();
+        this.stallMicros = STALL_IN_EVICTION_PERIODS * (settings.barrierIntervalMicros() + settings.maxLagMicros());
+    }
+
+    /** Whether this engine must not vote on a new transaction on {@code token}. */
+    public boolean isFull(long token) {
+        return exceedsLimit(token, state.getStateBytes());
+    }
+
+    private boolean exceedsLimit(long token, long stateBytes) {
+        if (stateBytes < maxBytes / 3 || token == Ranges.METADATA_TOKEN) {
+            return false;
+        }
+        RangeState range = state.findRangeOfToken(token);
+        return range != null && (stateBytes >= maxBytes || isStalled(range));
+    }
+
+    private boolean isStalled(RangeState range) {
+        return range.getTxnCount() > 0 && context.getNowMicros() - range.getLastEvictionMicros() >= stallMicros;
+    }
+
+    /**
+     * Whether {@code message} would add a transaction to a full range that can do without it. What another replica has
+     * witnessed must get in, since a barrier waits for it, and that replica's own limit bounds it.
+     */
+    public boolean shouldIgnore(int senderNodeId, Message message) {
+        // The margin admits the invalidation of a refused transaction, whose client then gets a definite error.
+        long stateBytes = state.getStateBytes() - maxBytes / 4;
+        if (stateBytes < maxBytes / 3
+                || !(message instanceof Message.ForTransaction request)
+                || state.findTxn(request.id()) != null) {
+            return false;
+        }
+        for (long token : request.tokens()) {
+            RangeState range = state.findRangeOfToken(token);
+            if (range != null && exceedsLimit(token, stateBytes) && isDispensable(senderNodeId, request, range)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isDispensable(int senderNodeId, Message.ForTransaction request, RangeState range) {
+        return switch (request) {
+            case Accept _, Recover _, Invalidate _ ->
+                senderNodeId == request.id().getNodeId()
+                        && !context.getRing()
+                                .getBarrierShards(range.getIndex())
+                                .voters()
+                                .contains(senderNodeId);
+            case Commit _, Apply _ -> !range.isCurrent() && request.id().getNodeId() != context.getNodeId();
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,56 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.message.CatchUpRequest;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.simulator.workload.Operation;
+import io.rondo.simulator.workload.Statement;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A range whose watermark stands still, because node 3 is copying it and node 2 is down. */
+class MemoryLimitScenarioTest {
+    private static final long MAX_STATE_BYTES = 200_000;
+
+    private final Scenario scenario = new Scenario(4, NodeSet.of(1, 2, 3), NodeSet.of(1, 2, 3), MAX_STATE_BYTES);
+
+    @ParameterizedTest
+    @CsvSource({"1, 10", "1, 2000", "3, 2000", "4, 10", "4, 2000"})
+    void stateStaysBoundedAndOtherRangesServe(int coordinatorId, int valueBytes) {
+        Statement put = new Statement(Statement.Kind.PUT, TOKEN_A, 2, valueBytes);
+        scenario.crash(3);
+        scenario.awaitSuccess(scenario.submit(1, put));
+        scenario.runFor(3 * SECOND);
+        scenario.block(Packets.ofType(CatchUpRequest.class));
+        scenario.restart(3);
+        scenario.runFor(SECOND);
+        scenario.crash(2);
+
+        int overloadedCount = 0;
+        for (int index = 0; index < 600; index++) {
+            Operation.Answer answer = scenario.awaitAnswer(scenario.submit(coordinatorId, put));
+            overloadedCount += answer.equals(new Operation.Answer.Failed(Failure.OVERLOADED)) ? 1 : 0;
+            scenario.runFor(50 * MILLISECOND);
+        }
+
+        assertThat(overloadedCount).isPositive();
+        for (int nodeId : new int[] {1, 3}) {
+            long stateBytes = scenario.getEngine(nodeId).getStateBytes();
+            assertThat(stateBytes).as("node %d", nodeId).isLessThanOrEqualTo(MAX_STATE_BYTES);
+            scenario.restart(nodeId);
+            assertThat(scenario.getEngine(nodeId).getStateBytes())
+                    .as("after the replay")
+                    .isLessThanOrEqualTo(stateBytes);
+            scenario.runFor(SECOND);
+        }
+        scenario.awaitSuccess(scenario.read(coordinatorId, TOKEN_A));
+        scenario.awaitSuccess(scenario.append(coordinatorId, TOKEN_B));
+        scenario.finish();
+    }
+}
