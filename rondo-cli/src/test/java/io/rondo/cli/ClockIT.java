@@ -119,11 +119,11 @@ class ClockIT {
         }
     }
 
-    /** {@code dateOffset} is the date of the nodes minus that of this machine. */
+    /** {@code dateOffset} is the date of the nodes and the client minus that of this machine. */
     private static void assertWorksNormally(CqlSession session, Duration dateOffset) {
         assertThat(readRow(session, DAILY_ROW)).isNotNull();
         for (int id = 100; id < 200; id++) {
-            long nowMillis = Instant.now().toEpochMilli();
+            long nowMillis = Instant.now().plus(dateOffset).toEpochMilli();
             execute(session, "INSERT INTO game.t (id) VALUES (?) USING REQUEST_ID ?", id, Uuids.startOf(nowMillis));
         }
         assertThat(execute(session, "SELECT currentTimestamp() FROM system.local")

@@ -13,7 +13,11 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Builds the {@link ClusterReport}. */
@@ -86,10 +90,34 @@ final class ClusterReporter {
             problems.add("the cluster has " + ownerCount + " nodes, fewer than its replication factor "
                     + state.replicationFactor());
         }
+        problems.addAll(listSharedZones(state));
         if (clockLagMicros > MAX_CLOCK_LAG_MICROS) {
             problems.add("cluster time is " + TimeFormat.formatLag(clockLagMicros)
                     + "; if they are right, see 'rondo admin step-clock'");
         }
         return problems;
+    }
+
+    /** Zones with more replicas of a range than an even spread over at least three zones gives. A cluster of one zone is exempt. */
+    private static List<String> listSharedZones(ClusterState state) {
+        long zoneCount = state.nodes().stream().map(Node::getZone).distinct().count();
+        long maxPerZone =
+                zoneCount == 1 ? Long.MAX_VALUE : Math.ceilDiv(state.replicationFactor(), Math.max(3, zoneCount));
+        Map<String, List<Integer>> rangesByZone = new TreeMap<>();
+        for (int range = 0; range < state.topology().ranges().dataRangeCount(); range++) {
+            List<String> zones = state.getReplicas(range).stream()
+                    .mapToObj(nodeId -> state.getNode(nodeId).getZone())
+                    .toList();
+            for (String zone : new TreeSet<>(zones)) {
+                if (Collections.frequency(zones, zone) > maxPerZone) {
+                    rangesByZone.computeIfAbsent(zone, _ -> new ArrayList<>()).add(range);
+                }
+            }
+        }
+        return rangesByZone.entrySet().stream()
+                .map(entry -> entry.getValue().size() + " ranges have several replicas in zone '" + entry.getKey()
+                        + "', among them "
+                        + entry.getValue().stream().limit(MAX_LISTED_RANGES).toList())
+                .toList();
     }
 }

@@ -46,6 +46,7 @@ import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -78,6 +79,8 @@ public final class Membership {
     private final MoveDriver driver;
     private final RangeRecovery rangeRecovery;
     private final Set<Hint> recentHints = ConcurrentHashMap.newKeySet();
+    private final boolean hasTakenAddress;
+    private Scheduler.Timer addressUpdate = Scheduler.Timer.NONE;
     private boolean isStarted;
     private boolean isRemoved;
 
@@ -92,7 +95,7 @@ public final class Membership {
                 host, config.descriptor(), Identity.startIncarnation(new Files(host.files()), host.random()));
         registers = new Registers(context);
         estimator = new ClockEstimator(context, this::startEngines);
-        gossiper = new Gossiper(context, registers, estimator, config.seeds());
+        gossiper = new Gossiper(context, registers, estimator, config.seeds(), this::scheduleAddressUpdate);
         joiner = new Joiner(context, config.seeds(), config.replacedNodeId());
         initClient = new InitClient(context);
         founder = new Founder(context, registers);
@@ -110,8 +113,12 @@ public final class Membership {
                         "zone is '" + config.descriptor().zone() + "', but this data directory joined in zone '"
                                 + self.getZone() + "'");
             }
+            context.setRegisteredState(state);
             context.setState(state);
         }
+        ClusterState cached = context.findState();
+        Node owner = cached == null ? null : cached.findNode(config.descriptor().address());
+        hasTakenAddress = owner != null && !owner.hostId().equals(getHostId());
     }
 
     /** A decoder for the engines that decodes register commands, which start with 0xF0, and passes on all others. */
@@ -165,7 +172,12 @@ public final class Membership {
         return context.identity.hostId();
     }
 
-    /** The newest known state, or null until this node has joined. Thread-safe. */
+    /** Whether this node has started at the address that another member had when it stopped. Thread-safe. */
+    public boolean hasTakenAddress() {
+        return hasTakenAddress;
+    }
+
+    /** The newest known state with the gossiped addresses, or null until this node has joined. Thread-safe. */
     public @Nullable ClusterState getState() {
         return context.findState();
     }
@@ -238,11 +250,14 @@ public final class Membership {
 
     private void installState(ClusterState state) {
         boolean isFirst = context.findState() == null;
-        context.setState(state);
+        context.setRegisteredState(state);
         applyState(state, isFirst);
     }
 
-    private void applyState(ClusterState state, boolean isFirst) {
+    private void applyState(ClusterState registered, boolean isFirst) {
+        gossiper.onStateChange(registered);
+        ClusterState state = gossiper.getTable().applyNewAddresses(registered);
+        context.setState(state);
         if (isRemoved) {
             // While the node drains its clients, its engines still coordinate, which a stale epoch would prevent.
             if (context.isReady()) {
@@ -251,7 +266,6 @@ public final class Membership {
             return;
         }
         estimator.onStateChange(state);
-        gossiper.onStateChange(state);
         if (context.isReady()) {
             context.host.listener().onStateChange(state);
             driver.onStateChange(state);
@@ -261,6 +275,23 @@ public final class Membership {
             stop();
         } else if (isFirst) {
             gossiper.start();
+        }
+    }
+
+    private void scheduleAddressUpdate() {
+        if (!addressUpdate.isScheduled()) {
+            addressUpdate = context.scheduler.schedule(0, this::updateAddresses);
+        }
+    }
+
+    private void updateAddresses() {
+        ClusterState state = gossiper.getTable().applyNewAddresses(context.getRegisteredState());
+        if (!state.nodes().equals(context.getState().nodes())) {
+            context.setState(state);
+            gossiper.onStateChange(context.getRegisteredState());
+            if (context.isReady()) {
+                context.host.listener().onStateChange(state);
+            }
         }
     }
 

@@ -16,10 +16,12 @@ import io.rondo.server.loop.Sockets;
 import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,11 @@ final class ClientService {
     private static final long REFRESH_TIMEOUT_SECONDS = 3;
     private static final long THREAD_KEEP_ALIVE_SECONDS = 60;
 
+    /** The second exceeds the longest interval at which the Java driver reconnects. */
+    private static final List<Long> RECONNECTION_DELAYS_MILLIS = List.of(10_000L, 70_000L);
+
     private final LoopGroup loops;
+    private final boolean hasTakenAddress;
     private final @Nullable SslContext sslContext;
     private final @Nullable AccessControl accessControl;
     private final RequestProcessor processor;
@@ -49,6 +55,7 @@ final class ClientService {
             ClientLimits limits,
             @Nullable SslContext sslContext) {
         this.loops = loops;
+        this.hasTakenAddress = membership.hasTakenAddress();
         this.sslContext = sslContext;
         Executor executor = createExecutor("cql-", loops.getEngineLoops().size());
         accessControl = sslContext == null
@@ -91,6 +98,20 @@ final class ClientService {
                 .getIo()
                 .scheduleWithFixedDelay(
                         this::runSweepStep, sweepIntervalMicros, sweepIntervalMicros, TimeUnit.MICROSECONDS);
+        if (hasTakenAddress) {
+            RECONNECTION_DELAYS_MILLIS.forEach(this::scheduleReconnection);
+        }
+    }
+
+    /**
+     * A driver's pool for the previous owner of this address reconnects before the driver learns of the change, and would send that
+     * node's requests here for as long as the connection lasts. The random delay keeps the nodes from closing theirs together.
+     */
+    private void scheduleReconnection(long minDelayMillis) {
+        long delayMillis = ThreadLocalRandom.current().nextLong(minDelayMillis, 2 * minDelayMillis);
+        var _ = loops.getControlLoop()
+                .getIo()
+                .schedule(initializer::drainOpenConnections, delayMillis, TimeUnit.MILLISECONDS);
     }
 
     /** Empty if clients need not log in. Thread-safe. */

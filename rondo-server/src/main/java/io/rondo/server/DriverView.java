@@ -37,7 +37,8 @@ final class DriverView implements ClusterView {
     /** Gossip needs far less to reach every live node, and the Java driver has 1 s left when it starts to wait. */
     private static final long SCHEMA_AGREEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private record Snapshot(ClusterState state, Map<Integer, List<Long>> tokens, double joinProgress) {}
+    private record Snapshot(
+            ClusterState state, Map<Integer, List<Long>> tokens, double joinProgress, boolean isUpgradeComplete) {}
 
     private final Membership membership;
     private final EventLoop controlLoop;
@@ -59,7 +60,7 @@ final class DriverView implements ClusterView {
         this.controlLoop = controlLoop;
         this.schemaFence = schemaFence;
         localNode = state.getNode(localNodeId);
-        snapshot = new Snapshot(state, Map.of(), 1);
+        snapshot = new Snapshot(state, Map.of(), 1, false);
         setState(state);
         membership.getRegister(RegisterName.SCHEMA).addListener(_ -> schemaChangeNanos = System.nanoTime());
     }
@@ -67,9 +68,11 @@ final class DriverView implements ClusterView {
     /** Call on the control loop. */
     void setState(ClusterState state) {
         Map<Integer, List<Long>> tokens = RingTokens.compute(state);
-        snapshot = new Snapshot(state, tokens, state.getJoinProgress());
+        snapshot = new Snapshot(state, tokens, state.getJoinProgress(), state.isUpgradeComplete());
         for (int nodeId : List.copyOf(announcedAddresses.keySet())) {
-            if (!tokens.containsKey(nodeId)) {
+            // The protocol has no event for a new address.
+            if (!tokens.containsKey(nodeId)
+                    || !getClientAddress(state.getNode(nodeId)).equals(announcedAddresses.get(nodeId))) {
                 announce(Change.REMOVED, requireNonNull(announcedAddresses.remove(nodeId)));
             }
         }
@@ -147,7 +150,7 @@ final class DriverView implements ClusterView {
 
     @Override
     public boolean isUpgradeComplete() {
-        return true;
+        return snapshot.isUpgradeComplete();
     }
 
     @Override

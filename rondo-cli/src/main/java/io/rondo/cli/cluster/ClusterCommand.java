@@ -1,9 +1,11 @@
 package io.rondo.cli.cluster;
 
+import io.rondo.cli.CommandException;
 import io.rondo.cli.Table;
 import io.rondo.server.format.Json;
 import io.rondo.server.metrics.NodeStatus;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -147,6 +149,29 @@ public final class ClusterCommand extends FaultCommands {
         for (LocalNode node : selection.select(cluster)) {
             node.eraseData();
         }
+    }
+
+    @Command(
+            name = "set-address",
+            description = "Kills nodes, and gives them other addresses for their next 'restart'.")
+    void setAddresses(
+            @Mixin DirectoryOption directory,
+            @ArgGroup(multiplicity = "1") NodeSelection selection,
+            @Option(
+                            names = "--addresses",
+                            required = true,
+                            split = ",",
+                            paramLabel = "ADDRESS",
+                            description = "One loopback address for each selected node.")
+                    List<InetAddress> addresses)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = directory.openCluster();
+        List<LocalNode> nodes = selection.select(cluster);
+        List<String> hosts = addresses.stream().map(InetAddress::getHostAddress).toList();
+        if (hosts.size() != nodes.size() || !addresses.stream().allMatch(InetAddress::isLoopbackAddress)) {
+            throw new CommandException("--addresses must be " + nodes.size() + " loopback addresses: " + hosts);
+        }
+        cluster.setHosts(nodes, hosts);
     }
 
     private static String describeLiveNode(LocalCluster cluster, LocalNode node) throws IOException {

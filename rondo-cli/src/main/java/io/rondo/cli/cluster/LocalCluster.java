@@ -83,7 +83,7 @@ final class LocalCluster {
         if (!layout.nodeNumbers().contains(number)) {
             throw new CommandException("there is no node " + number + "; the nodes are " + layout.nodeNumbers());
         }
-        return new LocalNode(number, layout.getHost(number), directory.resolve("node" + number));
+        return LocalNode.open(number, layout.getHost(number), directory.resolve("node" + number));
     }
 
     AdminClient getClient() {
@@ -162,6 +162,16 @@ final class LocalCluster {
         NodeProcess.sendSignal(signal, nodes.stream().map(LocalNode::getProcess).toList());
     }
 
+    /** Kills {@code nodes}, and has each start at its element of {@code hosts} from now on. */
+    void setHosts(List<LocalNode> nodes, List<String> hosts) throws IOException, InterruptedException {
+        kill(nodes);
+        for (int index = 0; index < nodes.size(); index++) {
+            nodes.get(index).saveHost(hosts.get(index));
+        }
+        createCertificates();
+        updateFaults(UnaryOperator.identity());
+    }
+
     /** Starts {@code count} new nodes, and waits until they own their ranges. */
     List<LocalNode> add(int count) throws IOException, InterruptedException {
         LocalNode contact = findContact(List.of());
@@ -201,7 +211,8 @@ final class LocalCluster {
 
     /** Changes the fault file, and tells the running nodes. The others read it when they start or resume. */
     void updateFaults(UnaryOperator<FaultPlan> change) throws IOException {
-        Map<String, String> zones = getNodes().stream().collect(Collectors.toMap(LocalNode::host, LocalNode::getZone));
+        Map<String, String> zones =
+                getNodes().stream().collect(Collectors.toMap(LocalNode::host, LocalNode::getZone, (first, _) -> first));
         // The file lock excludes other processes, but not other threads.
         synchronized (LocalCluster.class) {
             try (FileChannel channel = FileChannel.open(

@@ -9,8 +9,10 @@ import io.rondo.membership.state.Address;
 import io.rondo.server.config.Addresses;
 import io.rondo.server.disk.DataDirectory;
 import io.rondo.server.disk.DiskMarker;
+import io.rondo.storage.DurableFiles;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +25,22 @@ import org.apache.commons.io.FileUtils;
 record LocalNode(int number, String host, Path directory) {
     private static final int ZONE_COUNT = 3;
     private static final int LOG_TAIL_LINE_COUNT = 15;
+
+    private static final String ADDRESS_FILE_NAME = "address";
+
+    /** The node is at {@code defaultHost}, unless {@link #saveHost} has given it another. */
+    static LocalNode open(int number, String defaultHost, Path directory) {
+        Path file = directory.resolve(ADDRESS_FILE_NAME);
+        try {
+            return new LocalNode(number, DurableFiles.exists(file) ? Files.readString(file) : defaultHost, directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void saveHost(String newHost) throws IOException {
+        DurableFiles.write(directory.resolve(ADDRESS_FILE_NAME), newHost.getBytes(UTF_8));
+    }
 
     String getZone() {
         return "z" + ((number - 1) % ZONE_COUNT + 1);

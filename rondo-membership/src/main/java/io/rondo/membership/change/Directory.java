@@ -46,7 +46,7 @@ public final class Directory {
     }
 
     public void onJoinRequest(Envelope envelope, JoinRequest request) {
-        ClusterState state = context.getState();
+        ClusterState state = context.getRegisteredState();
         Node known = state.findNode(request.hostId());
         if (known != null && known.descriptor().equals(request.descriptor())) {
             context.send(envelope.address(), registers.createReply(List.of()));
@@ -55,15 +55,17 @@ public final class Directory {
         Node predecessor = state.findNode(request.descriptor().address());
         gossiper.probe(predecessor == null ? request.replacedNodeId() : predecessor.id());
         if (context.isReady() && joiningHostIds.add(request.hostId())) {
-            updater.submit(editor -> rules.admit(editor, request, envelope.clusterId() != null), result -> {
-                joiningHostIds.remove(request.hostId());
-                boolean isRemoved = context.getState().departedHostIds().contains(request.hostId());
-                context.send(
-                        envelope.address(),
-                        result.isAccepted()
-                                ? registers.createReply(List.of())
-                                : new JoinRefusal(request.hostId(), isRemoved, result.message()));
-            });
+            updater.submit(
+                    editor -> rules.admit(editor, request, envelope.clusterId() != null, context.getState()),
+                    result -> {
+                        joiningHostIds.remove(request.hostId());
+                        boolean isRemoved = context.getState().departedHostIds().contains(request.hostId());
+                        context.send(
+                                envelope.address(),
+                                result.isAccepted()
+                                        ? registers.createReply(List.of())
+                                        : new JoinRefusal(request.hostId(), isRemoved, result.message()));
+                    });
         }
     }
 }

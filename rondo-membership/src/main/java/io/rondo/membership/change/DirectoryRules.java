@@ -3,6 +3,7 @@ package io.rondo.membership.change;
 import io.rondo.membership.message.ControlMessage.JoinRequest;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
@@ -17,7 +18,13 @@ import java.util.stream.IntStream;
 
 /** The changes to the node directory, and the reasons for refusing them. Each is a {@link StateUpdater.Change}. */
 record DirectoryRules(Liveness liveness) {
-    AdminResult admit(StateEditor editor, JoinRequest request, boolean isMember) {
+    /** @param gossiped the newest state with the gossiped addresses */
+    AdminResult admit(StateEditor editor, JoinRequest request, boolean isMember, ClusterState gossiped) {
+        if (request.descriptor().release() < NodeDescriptor.CURRENT_RELEASE
+                && editor.getNodes().stream()
+                        .allMatch(node -> node.descriptor().release() >= NodeDescriptor.CURRENT_RELEASE)) {
+            return AdminResult.refuse("it runs release 0.4.0, and the cluster has been upgraded");
+        }
         Address address = request.descriptor().address();
         Node self = null;
         Set<Node> replacedNodes = new LinkedHashSet<>();
@@ -29,7 +36,7 @@ record DirectoryRules(Liveness liveness) {
             }
         }
         if (self != null) {
-            return updateDescriptor(editor, self, request.descriptor(), replacedNodes);
+            return updateDescriptor(editor, self, request.descriptor(), replacedNodes, gossiped);
         }
         if (isMember || editor.getBase().departedHostIds().contains(request.hostId())) {
             return AdminResult.refuse("this node has been removed from the cluster");
@@ -41,6 +48,12 @@ record DirectoryRules(Liveness liveness) {
             return AdminResult.refuse("the cluster has used all of its node IDs");
         }
         for (Node replaced : replacedNodes) {
+            if (replaced.state() != NodeState.REMOVING
+                    && !replaced.getZone().equals(request.descriptor().zone())) {
+                return AdminResult.refuse(
+                        "it is in zone '" + request.descriptor().zone() + "', and would replace " + replaced
+                                + " of zone '" + replaced.getZone() + "'; correct its zone or its address");
+            }
             if (liveness.isUp(replaced.id())) {
                 return AdminResult.refuse("it would replace " + replaced + ", which has not been declared down");
             }
@@ -95,16 +108,21 @@ record DirectoryRules(Liveness liveness) {
         };
     }
 
-    private static AdminResult updateDescriptor(
-            StateEditor editor, Node node, NodeDescriptor descriptor, Set<Node> conflictingNodes) {
-        if (!node.getAddress().equals(descriptor.address())) {
-            for (Node other : conflictingNodes) {
-                if (other.getAddress().equals(descriptor.address())) {
+    /** A node that has lost its address to {@code node} stays a member, and registers its own new address when it runs. */
+    private AdminResult updateDescriptor(
+            StateEditor editor, Node node, NodeDescriptor descriptor, Set<Node> previousOwners, ClusterState gossiped) {
+        Address address = descriptor.address();
+        if (!node.getAddress().equals(address)) {
+            for (Node other : previousOwners) {
+                if (liveness.isUp(other.id())
+                        && gossiped.getNode(other.id()).getAddress().equals(address)) {
                     return AdminResult.refuse("its new address belongs to " + other);
                 }
             }
+            previousOwners.forEach(other ->
+                    editor.putNode(other.withDescriptor(other.descriptor().withAddress(address.toVacated()))));
         }
-        editor.putNode(new Node(node.id(), node.hostId(), descriptor, node.state()));
+        editor.putNode(node.withDescriptor(descriptor));
         return AdminResult.accept(node + " is registered");
     }
 

@@ -14,6 +14,9 @@ public final class Joiner {
     private static final long RETRY_INTERVAL_MICROS = 250_000;
     private static final long WARNING_INTERVAL_MICROS = 10_000_000;
 
+    /** A node of release 0.4.0 omits the releases from the states that it writes, and a delayed request can restore an old address. */
+    private static final long CHECK_INTERVAL_MICROS = 5_000_000;
+
     private final Context context;
     private final List<Address> seeds;
     private final int replacedNodeId;
@@ -33,21 +36,23 @@ public final class Joiner {
     }
 
     public void requestJoin() {
-        List<Address> contacts = seeds;
-        ClusterState state = context.findState();
-        if (state != null) {
-            if (state.getNode(context.getNodeId()).descriptor().equals(context.descriptor)) {
-                return;
-            }
-            contacts = Stream.concat(seeds.stream(), state.nodes().stream().map(Node::getAddress))
-                    .toList();
-            // The only node of a cluster can register its new address with nobody else.
-            contacts = state.nodes().size() == 1 ? List.of(context.descriptor.address()) : contacts;
+        ClusterState state = context.findState() == null ? null : context.getRegisteredState();
+        if (state != null && state.getNode(context.getNodeId()).descriptor().equals(context.descriptor)) {
+            nextWarningMicros = context.getNowMicros() + CHECK_INTERVAL_MICROS + WARNING_INTERVAL_MICROS;
+            context.scheduler.schedule(CHECK_INTERVAL_MICROS, this::requestJoin);
+            return;
         }
-        if (!contacts.isEmpty()) {
-            context.send(
-                    contacts.get(Math.floorMod(attemptCount++, contacts.size())),
-                    new JoinRequest(context.identity.hostId(), context.descriptor, replacedNodeId));
+        JoinRequest request = new JoinRequest(context.identity.hostId(), context.descriptor, replacedNodeId);
+        if (context.isReady()) {
+            context.send(context.descriptor.address(), request);
+        }
+        // Peers of release 0.4.0 ignore a gossiped address, so the node's own engines may be unreachable.
+        List<Address> contacts = state == null
+                ? seeds
+                : Stream.concat(seeds.stream(), state.nodes().stream().map(Node::getAddress))
+                        .toList();
+        if (!contacts.isEmpty() && !context.isAddressRegistered()) {
+            context.send(contacts.get(Math.floorMod(attemptCount++, contacts.size())), request);
         }
         if (context.getNowMicros() >= nextWarningMicros) {
             nextWarningMicros = context.getNowMicros() + WARNING_INTERVAL_MICROS;

@@ -147,7 +147,7 @@ public final class MoveDriver {
                 "the statuses have epoch %s, but the state has epoch %s",
                 progress.getEpoch(),
                 state.getEpoch());
-        StateEditor editor = new StateEditor(state, context.clock.getClusterMicros());
+        StateEditor editor = new StateEditor(context.getRegisteredState(), context.clock.getClusterMicros());
         new MoveRules(editor, progress, liveness, maxLearnersPerNode).advance(this::isJointStalled);
         if (arePendingNodesDue()) {
             editor.requestPlan();

@@ -135,7 +135,7 @@ public final class RangeRecovery {
         };
         if (rules.isMetadataLost()) {
             StateEditor editor = new StateEditor(
-                    rules.state(),
+                    context.getRegisteredState(),
                     context.clock.getClusterMicros(),
                     rules.state().getEpoch() + SKIPPED_EPOCH_COUNT);
             AdminResult result = forceRanges(editor, finished, losses);

@@ -64,7 +64,7 @@ final class StateUpdater {
     }
 
     private void writeBatch() {
-        StateEditor editor = new StateEditor(context.getState(), context.clock.getClusterMicros());
+        StateEditor editor = new StateEditor(context.getRegisteredState(), context.clock.getClusterMicros());
         List<AdminResult> results =
                 queue.stream().map(request -> request.change.apply(editor)).toList();
         if (!editor.isChanged()) {

@@ -74,13 +74,12 @@ final class FirstEstimate {
         }
         // A starting node's exchanges are slow, so one of its own clocks is more precise if it is consistent with the
         // sample.
-        long wallOriginMicros = context.clock.getWallOriginMicros();
-        if (peer.clampOrigin(wallOriginMicros) == wallOriginMicros) {
-            return new Choice(wallOriginMicros, false);
-        }
-        return new Choice(
-                resumedOriginMicros == null ? peer.getLowestOriginMicros() : peer.clampOrigin(resumedOriginMicros),
-                false);
+        long originMicros = Stream.concat(
+                        Stream.ofNullable(resumedOriginMicros), Stream.of(context.clock.getWallOriginMicros()))
+                .filter(origin -> peer.clampOrigin(origin) == origin)
+                .findFirst()
+                .orElse(peer.getLowestOriginMicros());
+        return new Choice(originMicros, false);
     }
 
     /** The latest resumed time of this node and its starting peers. None of them is ahead of the time that has really passed. */

@@ -48,12 +48,18 @@ public final class Gossiper {
     private List<Long> requestedVersions = List.of();
     private long fetchDeadlineMicros;
 
-    public Gossiper(Context context, Registers registers, ClockEstimator estimator, List<Address> seeds) {
+    /** @param onAddressChange runs when {@link StatusTable#applyNewAddresses} may give another result */
+    public Gossiper(
+            Context context,
+            Registers registers,
+            ClockEstimator estimator,
+            List<Address> seeds,
+            Runnable onAddressChange) {
         this.seeds = seeds;
         this.context = context;
         this.registers = registers;
         this.estimator = estimator;
-        this.table = new StatusTable(context, this::announceStatus, () -> neighbors = null);
+        this.table = new StatusTable(context, this::announceStatus, () -> neighbors = null, onAddressChange);
     }
 
     public StatusTable getTable() {
@@ -71,8 +77,9 @@ public final class Gossiper {
         context.scheduler.defer(this::pingNeighbors);
     }
 
-    public void onStateChange(ClusterState state) {
-        table.retainNodes(state);
+    public void onStateChange(ClusterState registered) {
+        table.retainNodes(registered);
+        table.publishAddressIfNew(registered);
         neighbors = null;
     }
 
@@ -136,23 +143,34 @@ public final class Gossiper {
         if (!table.isUp(randomNode.id()) && !targets.contains(randomNode)) {
             targets.add(randomNode);
         }
-        context.sendToAll(targets, createPing());
+        targets.forEach(node -> sendPing(node.getAddress()));
         if (!table.isUp(randomNode.id())) {
-            pingUnlistedSeed();
+            pingUnreachedSeed();
         }
         estimator.update();
         context.scheduler.schedule(
                 context.clock.isTrusted() ? PING_INTERVAL_MICROS : STARTUP_PING_INTERVAL_MICROS, this::pingNeighbors);
     }
 
-    /** Every node that the cached state lists may have left while this node was down, and a seed then has the newer state. */
-    private void pingUnlistedSeed() {
-        List<Address> unlisted = seeds.stream()
-                .filter(seed -> context.getState().findNode(seed) == null)
+    /** Every node that the cached state lists may have left or moved while this node was down, and a seed then knows more. */
+    private void pingUnreachedSeed() {
+        List<Address> unreached = seeds.stream()
+                .filter(seed -> {
+                    Node node = context.getState().findNode(seed);
+                    return node == null || !table.isUp(node.id());
+                })
                 .toList();
-        if (!unlisted.isEmpty()) {
-            context.send(unlisted.get(context.host.random().nextInt(unlisted.size())), createPing());
+        if (!unreached.isEmpty()) {
+            sendPing(unreached.get(context.host.random().nextInt(unreached.size())));
         }
+    }
+
+    /** A new address goes with each ping until it is registered, because no peer can ask this node for it. */
+    private void sendPing(Address address) {
+        if (!context.isAddressRegistered()) {
+            context.send(address, new Announcement(registers.getVersions(), List.of(table.getOwnStatus())));
+        }
+        context.send(address, createPing());
     }
 
     private Ping createPing() {

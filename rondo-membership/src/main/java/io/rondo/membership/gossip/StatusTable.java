@@ -4,9 +4,12 @@ import io.rondo.membership.message.NodeStatus;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Liveness;
+import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeDescriptor;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -25,14 +28,17 @@ public final class StatusTable implements Liveness {
     private final Context context;
     private final Consumer<NodeStatus> onChange;
     private final Runnable onLivenessChange;
+    private final Runnable onAddressChange;
     private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
     private final long startMicros;
     private long digest;
+    private boolean hasNewAddress;
 
-    StatusTable(Context context, Consumer<NodeStatus> onChange, Runnable onLivenessChange) {
+    StatusTable(Context context, Consumer<NodeStatus> onChange, Runnable onLivenessChange, Runnable onAddressChange) {
         this.context = context;
         this.onChange = onChange;
         this.onLivenessChange = onLivenessChange;
+        this.onAddressChange = onAddressChange;
         this.startMicros = context.getNowMicros();
     }
 
@@ -56,9 +62,27 @@ public final class StatusTable implements Liveness {
         return entry == null ? NodeHealth.UNKNOWN : new NodeHealth(entry.isUp, entry.status.schemaVersion());
     }
 
+    /** Replaces the addresses in {@code registered} by the newer ones that nodes have gossiped. */
+    public ClusterState applyNewAddresses(ClusterState registered) {
+        return registered.withNodes(
+                registered.nodes().stream().map(this::applyNewAddress).toList());
+    }
+
+    private Node applyNewAddress(Node node) {
+        Entry entry = entries.get(node.id());
+        NodeDescriptor descriptor = entry == null ? null : entry.status.newDescriptor();
+        return descriptor == null
+                ? node
+                : node.withDescriptor(descriptor.withRelease(node.descriptor().release()));
+    }
+
     /** Equal at two nodes if their tables are. */
     long getDigest() {
         return digest;
+    }
+
+    NodeStatus getOwnStatus() {
+        return Objects.requireNonNull(entries.get(context.getNodeId())).status;
     }
 
     List<NodeStatus> getStatuses() {
@@ -69,13 +93,14 @@ public final class StatusTable implements Liveness {
         Entry own = entries.get(context.getNodeId());
         long sequence =
                 own == null ? (long) context.identity.incarnation() << INCARNATION_SHIFT : own.status.sequence() + 1;
-        storeStatus(new NodeStatus(context.getNodeId(), sequence, false, schemaVersion));
+        storeStatus(new NodeStatus(
+                context.getNodeId(), sequence, false, schemaVersion, hasNewAddress ? context.descriptor : null));
     }
 
     void suspect(int nodeId) {
         Entry entry = entries.get(nodeId);
         if (entry != null) {
-            merge(new NodeStatus(nodeId, entry.status.sequence(), true, entry.status.schemaVersion()));
+            merge(entry.status.withSuspicion(entry.status.sequence(), true));
         }
     }
 
@@ -85,9 +110,18 @@ public final class StatusTable implements Liveness {
             return;
         }
         if (entry != null && status.nodeId() == context.getNodeId()) {
-            storeStatus(new NodeStatus(status.nodeId(), status.sequence() + 1, false, entry.status.schemaVersion()));
+            storeStatus(entry.status.withSuspicion(status.sequence() + 1, false));
         } else {
             storeStatus(status);
+        }
+    }
+
+    /** Gossips this node's address from now on if {@code registered} lists another: registering it needs the peers to know it. */
+    void publishAddressIfNew(ClusterState registered) {
+        Node self = registered.findNode(context.getNodeId());
+        if (!hasNewAddress && self != null && !self.getAddress().equals(context.descriptor.address())) {
+            hasNewAddress = true;
+            publishOwnStatus(getHealth(self.id()).schemaVersion());
         }
     }
 
@@ -108,6 +142,9 @@ public final class StatusTable implements Liveness {
         entries.put(status.nodeId(), new Entry(status, wasUp || !status.isSuspected(), downSinceMicros));
         digest ^= hashStatus(status) ^ (previous == null ? 0 : hashStatus(previous.status));
         onChange.accept(status);
+        if (!Objects.equals(status.newDescriptor(), previous == null ? null : previous.status.newDescriptor())) {
+            onAddressChange.run();
+        }
         if (wasUp && status.isSuspected()) {
             context.scheduler.schedule(REFUTATION_TIMEOUT_MICROS, () -> markDown(status));
         } else if (!wasUp && !status.isSuspected()) {

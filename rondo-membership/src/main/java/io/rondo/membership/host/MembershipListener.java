@@ -11,7 +11,10 @@ public interface MembershipListener {
      */
     void onReady(ClusterState state, int nodeId, int incarnation);
 
-    /** A newer state is durable, so the host passes its topology to every engine. Only called after {@link #onReady}. */
+    /**
+     * A newer state is durable, or a node has gossiped a new address, so the host passes {@code state} to every engine. Only called
+     * after {@link #onReady}.
+     */
     void onStateChange(ClusterState state);
 
     /** Another node came up or went down. Every node starts as down. */

@@ -19,9 +19,12 @@ import io.rondo.membership.message.ControlMessage.SurveyRequest;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.Encoding;
+import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.ring.RangeStatus;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -66,9 +69,12 @@ public final class ControlCodec {
                     (buffer, announcement) -> {
                         writeVersions(buffer, announcement.versions());
                         Wire.writeList(buffer, announcement.statuses(), ControlCodec::writeNodeStatus);
+                        announcement
+                                .statuses()
+                                .forEach(status ->
+                                        Wire.writeNullable(buffer, status.newDescriptor(), Encoding::writeDescriptor));
                     },
-                    buffer -> new Announcement(
-                            readVersions(buffer), Wire.readList(buffer, ControlCodec::readNodeStatus))),
+                    buffer -> new Announcement(readVersions(buffer), readNodeStatuses(buffer))),
             new Format<>(
                     RevisionRequest.class,
                     (buffer, request) -> writeVersions(buffer, request.versions()),
@@ -82,10 +88,11 @@ public final class ControlCodec {
                     (buffer, request) -> {
                         Encoding.writeUuid(buffer, request.hostId());
                         Encoding.writeDescriptor(buffer, request.descriptor());
-                        buffer.writeInt(request.replacedNodeId());
+                        Wire.writeVarint(
+                                buffer.writeInt(request.replacedNodeId()),
+                                request.descriptor().release());
                     },
-                    buffer -> new JoinRequest(
-                            Encoding.readUuid(buffer), Encoding.readDescriptor(buffer), buffer.readInt())),
+                    ControlCodec::readJoinRequest),
             new Format<>(
                     JoinRefusal.class,
                     (buffer, refusal) -> {
@@ -137,12 +144,13 @@ public final class ControlCodec {
                         buffer.writeLong(reply.requestId()).writeInt(reply.hostIndex());
                         Encoding.writeUuid(buffer, reply.hostId());
                         Encoding.writeDescriptor(buffer, reply.descriptor());
+                        Wire.writeVarint(buffer, reply.descriptor().release());
                     },
                     buffer -> new IdentityReply(
                             buffer.readLong(),
                             buffer.readInt(),
                             Encoding.readUuid(buffer),
-                            Encoding.readDescriptor(buffer))),
+                            Encoding.readDescriptor(buffer).withRelease(readRelease(buffer)))),
             new Format<>(
                     SurveyRequest.class,
                     (buffer, request) -> buffer.writeLong(request.requestId()),
@@ -189,6 +197,17 @@ public final class ControlCodec {
                         FORMATS.get(buffer.readByte()).reader().apply(buffer)));
     }
 
+    private static JoinRequest readJoinRequest(ByteBuf buffer) {
+        UUID hostId = Encoding.readUuid(buffer);
+        NodeDescriptor descriptor = Encoding.readDescriptor(buffer);
+        int replacedNodeId = buffer.readInt();
+        return new JoinRequest(hostId, descriptor.withRelease(readRelease(buffer)), replacedNodeId);
+    }
+
+    private static int readRelease(ByteBuf buffer) {
+        return buffer.isReadable() ? Wire.readIntVarint(buffer) : NodeDescriptor.LEGACY_RELEASE;
+    }
+
     private static void writeVersions(ByteBuf buffer, List<Long> versions) {
         Wire.writeList(buffer, versions, Wire::writeVarint);
     }
@@ -212,9 +231,26 @@ public final class ControlCodec {
         Wire.writeVarint(buffer, status.schemaVersion());
     }
 
+    private static List<NodeStatus> readNodeStatuses(ByteBuf buffer) {
+        List<NodeStatus> statuses = new ArrayList<>(Wire.readList(buffer, ControlCodec::readNodeStatus));
+        if (buffer.isReadable()) {
+            statuses.replaceAll(status -> new NodeStatus(
+                    status.nodeId(),
+                    status.sequence(),
+                    status.isSuspected(),
+                    status.schemaVersion(),
+                    Wire.readNullable(buffer, Encoding::readDescriptor)));
+        }
+        return statuses;
+    }
+
     private static NodeStatus readNodeStatus(ByteBuf buffer) {
         return new NodeStatus(
-                Wire.readIntVarint(buffer), Wire.readVarint(buffer), buffer.readBoolean(), Wire.readVarint(buffer));
+                Wire.readIntVarint(buffer),
+                Wire.readVarint(buffer),
+                buffer.readBoolean(),
+                Wire.readVarint(buffer),
+                null);
     }
 
     private static void writeRangeStatus(ByteBuf buffer, RangeStatus status) {

@@ -55,7 +55,8 @@ public final class RingTokens {
             for (int index = 0; index < nodes.size(); index++) {
                 Node node = nodes.get(index);
                 // Drivers identify a node by its address, so a replaced node must not appear beside its replacement.
-                boolean isListed = Objects.equals(newestNodeIds.get(node.getAddress()), node.id());
+                boolean isListed = !node.getAddress().isVacated()
+                        && Objects.equals(newestNodeIds.get(node.getAddress()), node.id());
                 if (isListed && !(areZonesIndependent && next.contains(node.id()))) {
                     long rank = Math.floorMod((long) index + HashCommon.mix(range), nodes.size());
                     // A newer node precedes the stale token of the node from which it took the range.

@@ -28,6 +28,7 @@ public final class Context {
     public final Scheduler scheduler;
 
     private volatile @Nullable ClusterState state;
+    private @Nullable ClusterState registeredState;
     private int nodeId;
     private boolean isReady;
 
@@ -40,7 +41,7 @@ public final class Context {
         this.scheduler = new Scheduler(clock);
     }
 
-    /** Null until the node has joined. Thread-safe. */
+    /** The newest state with the gossiped addresses, or null until the node has joined. Thread-safe. */
     public @Nullable ClusterState findState() {
         return state;
     }
@@ -49,11 +50,25 @@ public final class Context {
         return requireNonNull(state, "the node has not joined");
     }
 
-    public void setState(ClusterState newState) {
+    /** The value of the cluster register, from which the next epoch is derived. */
+    public ClusterState getRegisteredState() {
+        return requireNonNull(registeredState, "the node has not joined");
+    }
+
+    public boolean isAddressRegistered() {
+        Node self = registeredState == null ? null : registeredState.findNode(nodeId);
+        return self != null && self.getAddress().equals(descriptor.address());
+    }
+
+    public void setRegisteredState(ClusterState newState) {
         if (nodeId == 0) {
             Node self = newState.findNode(identity.hostId());
             nodeId = self == null ? 0 : self.id();
         }
+        registeredState = newState;
+    }
+
+    public void setState(ClusterState newState) {
         state = newState;
     }
 

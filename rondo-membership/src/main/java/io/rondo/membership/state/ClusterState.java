@@ -45,6 +45,15 @@ public record ClusterState(
                 && Move.countRemaining(topology.placements(), plan.goals()) == 0;
     }
 
+    /** Whether no member runs the previous release. It stays true, because that release can then no longer join. */
+    public boolean isUpgradeComplete() {
+        return nodes.stream().allMatch(node -> node.descriptor().release() >= NodeDescriptor.CURRENT_RELEASE);
+    }
+
+    public ClusterState withNodes(List<Node> newNodes) {
+        return new ClusterState(clusterId, replicationFactor, nextNodeId, newNodes, departedHostIds, topology, plan);
+    }
+
     /** The finished share of the plan's moves while any node is joining, and otherwise 1. */
     public double getJoinProgress() {
         if (nodes.stream().noneMatch(node -> node.state() == NodeState.JOINING)) {

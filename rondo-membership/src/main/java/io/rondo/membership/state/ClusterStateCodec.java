@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The bytes of the cluster register. Equal neighbouring ranges are stored as one run. A change to one range or node
@@ -37,6 +38,10 @@ public final class ClusterStateCodec {
             Wire.writeVarint(buffer, state.plan().moveCount());
             Wire.writeVarint(buffer, state.plan().createdMicros());
             Wire.writeList(buffer, state.topology().losses(), ClusterStateCodec::writeLoss);
+            Wire.writeList(
+                    buffer,
+                    state.nodes(),
+                    (output, node) -> Wire.writeVarint(output, node.descriptor().release()));
         });
     }
 
@@ -57,11 +62,20 @@ public final class ClusterStateCodec {
                     clusterId,
                     parameters.replicationFactor(),
                     nextNodeId,
-                    nodes,
+                    buffer.isReadable() ? readReleases(buffer, nodes) : nodes,
                     departedHostIds,
                     new Topology(Math.toIntExact(value.version()), ranges, placements, losses),
                     plan);
         });
+    }
+
+    /** Release 0.4.0 ignores this list, and omits it from the states that it writes. */
+    private static List<Node> readReleases(ByteBuf buffer, List<Node> nodes) {
+        List<Integer> releases = Wire.readList(buffer, Wire::readIntVarint);
+        return IntStream.range(0, nodes.size())
+                .mapToObj(index -> nodes.get(index)
+                        .withDescriptor(nodes.get(index).descriptor().withRelease(releases.get(index))))
+                .toList();
     }
 
     private static void writeNode(ByteBuf buffer, Node node) {

@@ -74,6 +74,7 @@ public final class Encoding {
         return new Address(readString(buffer), buffer.readUnsignedShort());
     }
 
+    /** Omits the release, which each format appends at its end. */
     public static void writeDescriptor(ByteBuf buffer, NodeDescriptor descriptor) {
         writeAddress(buffer, descriptor.address());
         buffer.writeShort(descriptor.clientPort()).writeShort(descriptor.adminPort());
@@ -82,6 +83,10 @@ public final class Encoding {
 
     public static NodeDescriptor readDescriptor(ByteBuf buffer) {
         return new NodeDescriptor(
-                readAddress(buffer), buffer.readUnsignedShort(), buffer.readUnsignedShort(), readString(buffer));
+                readAddress(buffer),
+                buffer.readUnsignedShort(),
+                buffer.readUnsignedShort(),
+                readString(buffer),
+                NodeDescriptor.LEGACY_RELEASE);
     }
 }

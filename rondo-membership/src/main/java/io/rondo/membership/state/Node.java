@@ -17,6 +17,10 @@ public record Node(int id, UUID hostId, NodeDescriptor descriptor, NodeState sta
         return descriptor.zone();
     }
 
+    public Node withDescriptor(NodeDescriptor newDescriptor) {
+        return new Node(id, hostId, newDescriptor, state);
+    }
+
     public Node withState(NodeState newState) {
         return new Node(id, hostId, descriptor, newState);
     }

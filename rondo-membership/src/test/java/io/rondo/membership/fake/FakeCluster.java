@@ -75,7 +75,7 @@ public final class FakeCluster {
     }
 
     public void moveNode(FakeNode node, Address address) {
-        nodesByAddress.remove(node.getAddress());
+        nodesByAddress.remove(node.getAddress(), node);
         node.descriptor = new NodeDescriptor(address, 9042, 9180, node.descriptor.zone());
         nodesByAddress.put(address, node);
     }

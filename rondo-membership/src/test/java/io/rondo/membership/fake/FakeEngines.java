@@ -29,7 +29,7 @@ final class FakeEngines {
     }
 
     void setTopology(Topology newTopology) {
-        assertThat(newTopology.epoch()).isGreaterThan(topology.epoch());
+        assertThat(newTopology.epoch()).isGreaterThanOrEqualTo(topology.epoch());
         topology = newTopology;
     }
 

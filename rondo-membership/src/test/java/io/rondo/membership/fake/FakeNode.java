@@ -8,8 +8,10 @@ import io.rondo.membership.host.FileStore;
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.host.MembershipListener;
 import io.rondo.membership.host.SystemClock;
+import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.ClusterStateCodec;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
 import java.util.ArrayList;
@@ -177,14 +179,19 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
         nodeId = newNodeId;
         incarnation = newIncarnation;
         engines = new FakeEngines(cluster, nodeId, state.topology());
-        cluster.checker.recordState(state);
+        recordRegisteredState();
     }
 
     @Override
     public void onStateChange(ClusterState state) {
         installedEpoch = state.getEpoch();
         engines.setTopology(state.topology());
-        cluster.checker.recordState(state);
+        recordRegisteredState();
+    }
+
+    private void recordRegisteredState() {
+        cluster.checker.recordState(ClusterStateCodec.decode(
+                membership.getRegister(RegisterName.CLUSTER).getCached()));
     }
 
     @Override

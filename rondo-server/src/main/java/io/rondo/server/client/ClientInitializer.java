@@ -69,8 +69,13 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
 
     /** Refuses new connections and requests. The future completes when every connection has answered and closed. */
     public synchronized CompletableFuture<?> drain() {
-        connections.forEach(ClientConnection::drain);
+        drainOpenConnections();
         return awaitDisconnection();
+    }
+
+    /** Closes each connection once its requests are answered. */
+    public synchronized void drainOpenConnections() {
+        connections.forEach(ClientConnection::drain);
     }
 
     private synchronized void removeConnection(ClientConnection connection) {

@@ -46,14 +46,7 @@ public final class PeerDirectory {
             }
         }
         nodes.sort(Comparator.comparingInt(Node::id));
-        state = new ClusterState(
-                next.clusterId(),
-                next.replicationFactor(),
-                next.nextNodeId(),
-                List.copyOf(nodes),
-                next.departedHostIds(),
-                next.topology(),
-                next.plan());
+        state = next.withNodes(List.copyOf(nodes));
         return hasNewDeparture;
     }
 }

@@ -1,0 +1,108 @@
+package io.rondo.membership;
+
+import static io.rondo.membership.fake.FakeCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.membership.fake.FakeCluster;
+import io.rondo.membership.fake.FakeNode;
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.membership.state.NodeState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AddressChangeTest {
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 3", "6, 2", "60, 0", "60, 60"})
+    void nodesFindEachOtherWithoutDatabaseAndThenRegister(int nodeCount, int newAddressCount) {
+        FakeCluster cluster = FakeCluster.start(nodeCount);
+        cluster.nodes.forEach(FakeNode::losePower);
+        List<Address> addresses = new ArrayList<>(cluster.getAddresses());
+        Collections.rotate(addresses, 1);
+        for (int index = 0; index < nodeCount; index++) {
+            cluster.moveNode(
+                    cluster.nodes.get(index),
+                    index < newAddressCount ? new Address("new" + index, 7000) : addresses.get(index));
+        }
+        cluster.isolatedNodes.addAll(cluster.nodes);
+        cluster.lossProbability = 0.05;
+        cluster.nodes.forEach(FakeNode::start);
+
+        cluster.waitUntil(
+                15 * SECOND,
+                () -> cluster.nodes.stream()
+                        .allMatch(node -> node.isReady()
+                                && cluster.nodes.stream()
+                                        .allMatch(peer -> node.membership
+                                                .getState()
+                                                .getNode(peer.nodeId)
+                                                .getAddress()
+                                                .equals(peer.getAddress()))));
+
+        cluster.isolatedNodes.clear();
+        waitUntilRegistered(cluster);
+        assertThat(cluster.getNewestState().nextNodeId()).isEqualTo(nodeCount + 1);
+    }
+
+    @Test
+    void nodeWhoseAddressIsTakenReturnsElsewhere() {
+        FakeCluster cluster = FakeCluster.start(6);
+        FakeNode displaced = cluster.getNode(6);
+        Address address = displaced.getAddress();
+        displaced.kill();
+        cluster.moveNode(displaced, new Address("elsewhere", 7000));
+        cluster.moveNode(cluster.getNode(4), address);
+        cluster.getNode(4).start();
+        waitUntilRegistered(cluster);
+        assertThat(cluster.getNewestState().findNode(address).id()).isEqualTo(cluster.getNode(4).nodeId);
+
+        displaced.start();
+
+        waitUntilRegistered(cluster);
+        assertThat(cluster.getNewestState().nextNodeId()).isEqualTo(7);
+    }
+
+    @Test
+    void emptyNodeOfAnotherZoneDoesNotReplaceStoppedNode() {
+        FakeCluster cluster = FakeCluster.start(3);
+        FakeNode node = cluster.getNode(3);
+        node.wipe();
+        node.descriptor = new NodeDescriptor(node.getAddress(), 9042, 9180, "z1");
+        node.start();
+
+        cluster.events.runFor(30 * SECOND);
+
+        assertThat(cluster.getNewestState().nodes()).hasSize(3).allMatch(member -> member.state() == NodeState.ACTIVE);
+        assertThat(node.isReady()).isFalse();
+        assertThat(node.warnings.getLast()).contains("zone 'z3'", "zone 'z1'");
+    }
+
+    @Test
+    void reportsRangesWhoseReplicasShareZone() {
+        FakeCluster cluster = FakeCluster.start(4);
+        assertThat(cluster.getNode(1).membership.createReport().problems()).isEmpty();
+
+        cluster.request(cluster.getNode(1), (membership, callback) -> membership.decommission(3, callback));
+        cluster.waitUntilStable();
+
+        assertThat(cluster.getNode(1).membership.createReport().problems())
+                .singleElement()
+                .asString()
+                .contains("128 ranges have several replicas in zone 'z1'");
+    }
+
+    private static void waitUntilRegistered(FakeCluster cluster) {
+        cluster.waitUntil(
+                60 * SECOND,
+                () -> cluster.getRunningNodes().stream()
+                        .allMatch(node -> cluster.getNewestState()
+                                .getNode(node.nodeId)
+                                .descriptor()
+                                .equals(node.descriptor)));
+        cluster.waitUntilStable();
+    }
+}

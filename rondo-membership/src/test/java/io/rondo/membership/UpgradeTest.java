@@ -1,0 +1,49 @@
+package io.rondo.membership;
+
+import static io.rondo.membership.fake.FakeCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.membership.fake.Answer;
+import io.rondo.membership.fake.FakeCluster;
+import io.rondo.membership.fake.FakeNode;
+import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.protocol.api.Register;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class UpgradeTest {
+    private final FakeCluster cluster = FakeCluster.start(3);
+
+    @Test
+    void upgradeIsCompleteOnceEveryNodeHasRegisteredItsRelease() {
+        assertThat(cluster.checker.states.firstEntry().getValue().isUpgradeComplete())
+                .isTrue();
+        cluster.getNode(3).kill();
+        // Release 0.4.0 writes the state without its last list: a count and three releases.
+        Register register = cluster.getNode(1).membership.getRegister(RegisterName.CLUSTER);
+        byte[] bytes = register.getCached().bytes();
+        register.compareAndSet(1, Arrays.copyOf(bytes, bytes.length - 4), new Answer<>());
+        cluster.events.runFor(30 * SECOND);
+        assertThat(cluster.getNewestState().isUpgradeComplete()).isFalse();
+
+        cluster.getNode(3).start();
+
+        cluster.waitUntil(10 * SECOND, () -> cluster.getNewestState().isUpgradeComplete());
+    }
+
+    @Test
+    void previousReleaseCannotJoinAfterUpgrade() {
+        FakeNode node = cluster.addNodes(1, 3).getFirst();
+        cluster.isolatedNodes.add(node);
+        node.wipe();
+        node.descriptor = node.descriptor.withRelease(NodeDescriptor.LEGACY_RELEASE);
+        cluster.isolatedNodes.clear();
+        node.start();
+
+        cluster.events.runFor(30 * SECOND);
+
+        assertThat(node.isReady()).isFalse();
+        assertThat(node.warnings.getLast()).contains("release 0.4.0");
+    }
+}
