@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides linearizability of rows that are absent, then present, then absent for good. Each row has one insert, and at
  * most one delete, which is sent after the insert was acknowledged. A row with a time to live may vanish without a
- * delete; how soon depends on the clocks, and is not checked.
+ * delete; {@link ExpiryChecker} checks when.
  */
 final class DeletionChecker {
     private DeletionChecker() {}

@@ -24,7 +24,7 @@ public final class HistoryChecker {
         requestsByModel.forEach((model, requests) -> {
             List<Operation> operations =
                     requests.stream().flatMap(Operation::listOperations).toList();
-            checkData(model, operations, findings);
+            checkData(history, model, operations, findings);
             ProgressChecker.checkModel(history, model, operations, findings);
         });
         history.requests().forEach(request -> AnswerChecker.checkAnswers(request, findings));
@@ -52,10 +52,14 @@ public final class HistoryChecker {
                 findings.getExamples());
     }
 
-    private static void checkData(Model model, List<Operation> operations, Findings findings) {
+    private static void checkData(History history, Model model, List<Operation> operations, Findings findings) {
         switch (model) {
             case REGISTER -> RegisterChecker.checkRegisters(operations, findings);
-            case DELETION, EXPIRY -> DeletionChecker.checkRows(operations, findings);
+            case DELETION -> DeletionChecker.checkRows(operations, findings);
+            case EXPIRY -> {
+                DeletionChecker.checkRows(operations, findings);
+                ExpiryChecker.checkLifetimes(history, operations, findings);
+            }
             case TRANSACTION -> SerializabilityChecker.checkTransactions(operations, findings);
             case BALANCE -> BalanceChecker.checkBalances(operations, findings);
         }

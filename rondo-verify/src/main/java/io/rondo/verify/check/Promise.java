@@ -5,6 +5,7 @@ public enum Promise {
     LINEARIZABILITY("P1, P2: each row is linearizable, with plain and conditional writes mixed"),
     ONE_WINNER("P2: at most one write succeeds for each expected value"),
     DELETION("P1: inserted rows stay until deleted, and deleted or expired rows never return"),
+    EXPIRY("P4: a row lives for its time to live, and no longer"),
     SERIALIZABILITY("transactions over several partitions are strictly serializable"),
     EXACTLY_ONCE("each amount is the sum of the applied requests, however often they were sent"),
     CONSERVATION("every snapshot holds all coins and items, and no negative amount"),

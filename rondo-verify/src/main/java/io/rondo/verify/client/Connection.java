@@ -50,6 +50,10 @@ public final class Connection implements AutoCloseable {
         return members.get().keySet();
     }
 
+    public boolean isConnectedToAllMembers() {
+        return getMembers().stream().allMatch(node -> findConnectedNode(node).isPresent());
+    }
+
     /** A random member that the driver is connected to, or {@link Attempt#ANY_NODE} if there is none. */
     int chooseNode(RandomGenerator random) {
         List<Integer> connected = getMembers().stream()

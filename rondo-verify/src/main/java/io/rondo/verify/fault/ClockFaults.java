@@ -19,6 +19,12 @@ public final class ClockFaults {
     /** Longer than the time for which a restart excuses failed requests. */
     private static final int HOLD_AFTER_RESTART_MILLIS = 5000;
 
+    /** Release 0.4.0 followed two zones after 30 s. */
+    private static final int LONG_HOLD_MILLIS = 35_000;
+
+    private static final long THREE_DAYS_MILLIS = Duration.ofDays(3).toMillis();
+    private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
+
     private ClockFaults() {}
 
     /** Sets the clock of one node or one zone ahead or behind, by up to a year, and lets it jump back. */
@@ -87,6 +93,66 @@ public final class ClockFaults {
                 injector.chooseNodes(Integer.MAX_VALUE, random),
                 chooseOffsetMillis(List.of(Duration.ofMillis(MAX_INDEPENDENT_OFFSET_MILLIS)), random),
                 injector.reserveNodes(1, _ -> true, random));
+    }
+
+    /** Sets the clocks of two or all zones a year ahead for long, then a year behind. */
+    public static void offsetMostClocks(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = injector.getCluster();
+        Set<Integer> nodes = chooseMostZones(injector, random);
+        injector.recordFault(
+                "skew by a year",
+                Fault.Effect.NONE,
+                nodes,
+                () -> cluster.runCommand("skew", "--node", nodes, "--ms=" + YEAR_MILLIS),
+                () -> {
+                    Thread.sleep(LONG_HOLD_MILLIS);
+                    cluster.runCommand("skew", "--node", nodes, "--ms=" + -YEAR_MILLIS);
+                    Thread.sleep(FaultInjector.chooseHoldMillis(random));
+                },
+                () -> cluster.runCommand("skew", "--all", "--ms=0"));
+    }
+
+    /** Restarts every node while the clocks of two or all zones are three days ahead, and again while they are behind. */
+    public static void restartAllWithMostClocksWrong(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
+        for (long offsetMillis : List.of(THREE_DAYS_MILLIS, -THREE_DAYS_MILLIS)) {
+            restartDuringSkew(
+                    injector,
+                    chooseMostZones(injector, random),
+                    offsetMillis,
+                    injector.reserveNodes(Integer.MAX_VALUE, _ -> true, random));
+        }
+    }
+
+    /** Restarts only two zones after a full stop. The clocks of zone 1 are three days ahead, and a second apart. */
+    public static void restartTwoZonesWithDividedZone(FaultInjector injector, RandomGenerator random)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = injector.getCluster();
+        Set<Integer> absent = injector.reserveNodes(Integer.MAX_VALUE, node -> LocalCluster.getZone(node) == 3, random);
+        injector.recordFault(
+                "kill, and skew zone 1",
+                Fault.Effect.DOWN,
+                absent,
+                () -> cluster.runCommand("kill", "--node", absent),
+                () -> {
+                    cluster.runCommand("skew", "--zone", "z1", "--ms=" + THREE_DAYS_MILLIS);
+                    restartDuringSkew(
+                            injector,
+                            Set.of(1),
+                            THREE_DAYS_MILLIS + 1000,
+                            injector.reserveNodes(Integer.MAX_VALUE, _ -> true, random));
+                    cluster.runCommand("skew", "--all", "--ms=0");
+                },
+                () -> cluster.runCommand("restart", "--node", absent));
+        injector.releaseNodes(absent);
+    }
+
+    private static Set<Integer> chooseMostZones(FaultInjector injector, RandomGenerator random) {
+        int rightZone = random.nextBoolean() ? 0 : ProcessFaults.chooseZone(random);
+        return injector.getCluster().getMembers().keySet().stream()
+                .filter(node -> LocalCluster.getZone(node) != rightZone)
+                .collect(Collectors.toSet());
     }
 
     private static void restartDuringSkew(

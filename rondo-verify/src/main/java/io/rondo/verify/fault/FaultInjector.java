@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -29,13 +30,15 @@ public final class FaultInjector {
     private final LocalCluster cluster;
     private final ClusterMonitor monitor;
     private final Timeline timeline;
+    private final BooleanSupplier isDriverConnected;
     private final List<Fault> faults = new CopyOnWriteArrayList<>();
     private final List<String> incidents = new CopyOnWriteArrayList<>();
     private final Set<Integer> reservedNodes = new HashSet<>();
     private final Set<Integer> joiningOrLeavingNodes = ConcurrentHashMap.newKeySet();
     private final Set<Integer> corruptedNodes = ConcurrentHashMap.newKeySet();
 
-    public FaultInjector(LocalCluster cluster, Timeline timeline) {
+    public FaultInjector(LocalCluster cluster, Timeline timeline, BooleanSupplier isDriverConnected) {
+        this.isDriverConnected = isDriverConnected;
         this.cluster = cluster;
         this.monitor = new ClusterMonitor(cluster);
         this.timeline = timeline;
@@ -86,6 +89,14 @@ public final class FaultInjector {
 
     LocalCluster getCluster() {
         return cluster;
+    }
+
+    void waitUntilDriverIsConnected() throws IOException, InterruptedException {
+        monitor.retryUntilDone(() -> {
+            if (!isDriverConnected.getAsBoolean()) {
+                throw new IOException("the driver is not connected to all of " + cluster.getMembers());
+            }
+        });
     }
 
     static int chooseHoldMillis(RandomGenerator random) {

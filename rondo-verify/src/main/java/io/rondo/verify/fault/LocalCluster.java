@@ -27,6 +27,9 @@ public final class LocalCluster implements AutoCloseable {
     public static final int CQL_PORT = 9042;
     static final int ZONE_COUNT = 3;
 
+    private static final int FIRST_SPARE_OFFSET = 100;
+    private static final int SPARE_HOST_COUNT = 100;
+
     /** Light nodes, with few ranges so that a short run has many requests on each, and scrubs each several times. */
     private static final List<String> START_OPTIONS =
             List.of("--profile=small", "--loops=2", "--ranges=64", "--set=scrub_interval_ms=100");
@@ -42,6 +45,7 @@ public final class LocalCluster implements AutoCloseable {
     private final AtomicInteger lastNode = new AtomicInteger();
     private final Object faultFileLock = new Object();
     private volatile CommandRunner runner;
+    private int allocatedHostCount;
 
     /** A node runs the release of the runner that has started it. The runners differ only for {@link UpgradeFaults}. */
     public LocalCluster(
@@ -117,7 +121,22 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     String getHost(int node) throws UnknownHostException {
-        return addOffset(baseAddress, node - 1).getHostAddress();
+        InetSocketAddress address = members.get(node);
+        return (address == null ? addOffset(baseAddress, node - 1) : address.getAddress()).getHostAddress();
+    }
+
+    /** Kills {@code node}, and has it start at {@code host} from now on. */
+    void setHost(int node, String host) throws IOException {
+        runCommand("set-address", "--node", node, "--addresses", host);
+        members.put(node, new InetSocketAddress(InetAddress.ofLiteral(host), CQL_PORT));
+    }
+
+    /** An address of this run that no member has. */
+    synchronized String allocateHost() throws UnknownHostException {
+        InetAddress address = addOffset(baseAddress, FIRST_SPARE_OFFSET + allocatedHostCount++ % SPARE_HOST_COUNT);
+        return members.containsValue(new InetSocketAddress(address, CQL_PORT))
+                ? allocateHost()
+                : address.getHostAddress();
     }
 
     /** The zone of every node that was ever a member. */

@@ -27,6 +27,9 @@ public record Request(
     /** The version of a row that does not exist. */
     public static final long ABSENT = 0;
 
+    /** The key in {@code expected} of the time to live of an insert, in seconds. */
+    public static final String TTL_KEY = "ttl";
+
     public enum Phase {
         /** Before the first fault. */
         SETUP,

@@ -37,9 +37,10 @@ public record Run(Scenario scenario, long seed, Duration duration, int stepsPerS
         cluster.startNodes(scenario.nodeCount(), scenario.startOptions());
         SplittableRandom random = createRandom();
         Timeline timeline = new Timeline();
-        FaultInjector injector = new FaultInjector(cluster, timeline);
+
         try (Connection connection = new Connection(cluster::getMembers, LocalCluster.DATACENTER);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            FaultInjector injector = new FaultInjector(cluster, timeline, connection::isConnectedToAllMembers);
             Recorder recorder = new Recorder(connection, timeline, scenario.workloads(), random.split());
             runLoad(recorder, timeline, Request.Phase.SETUP, WARM_UP);
 

@@ -9,6 +9,9 @@ import io.rondo.verify.fault.ProcessFaults;
 import io.rondo.verify.fault.RingFaults;
 import io.rondo.verify.fault.UpgradeFaults;
 import io.rondo.verify.workload.WorkloadType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -28,6 +31,9 @@ public record Scenario(
         boolean changesRing,
         List<String> startOptions) {
 
+    /** Longer than the time for which a fault excuses failed requests. */
+    private static final Duration COMBINED_FAULT_GAP = Duration.ofSeconds(5);
+
     private static final List<WorkloadType> GENERAL = List.of(
             WorkloadType.REGISTER,
             WorkloadType.REGISTER,
@@ -38,6 +44,9 @@ public record Scenario(
             WorkloadType.DROP);
     private static final List<WorkloadType> WITH_EXPIRY = Stream.concat(
                     GENERAL.stream(), Stream.of(WorkloadType.EXPIRY, WorkloadType.EXPIRY))
+            .toList();
+    private static final List<WorkloadType> WITH_LONG_EXPIRY = Stream.concat(
+                    WITH_EXPIRY.stream(), Stream.of(WorkloadType.LONG_EXPIRY))
             .toList();
     private static final List<WorkloadType> TRADES = List.of(WorkloadType.TRADE, WorkloadType.TRANSACTION);
     private static final List<WorkloadType> DROPS =
@@ -61,6 +70,15 @@ public record Scenario(
             ClockFaults::restartWithWrongClock,
             ClockFaults::restartAllWithWrongZone,
             ClockFaults::restartDuringSlew);
+    private static final FaultAction MOST_CLOCKS = combineFaults(
+            ClockFaults::offsetMostClocks,
+            ClockFaults::restartAllWithMostClocksWrong,
+            ClockFaults::restartTwoZonesWithDividedZone);
+    private static final FaultAction ADDRESSES = combineFaults(
+            AddressFaults::moveNodes,
+            AddressFaults::shuffleAllNodes,
+            AddressFaults::moveAllNodes,
+            AddressFaults::startEmptyNodeInWrongZone);
     private static final List<FaultAction> DISKS =
             List.of(DiskFaults::wipeDisk, DiskFaults::rollBackDisk, DiskFaults::corruptDisk);
     private static final List<FaultAction> OLD_DISKS = List.of(
@@ -82,6 +100,8 @@ public record Scenario(
             createFixed("network", 3, GENERAL, List.of(NETWORK)),
             createFixed("skew", 4, WITH_EXPIRY, List.of(CLOCKS)),
             createFixed("skew-restart", 6, WITH_EXPIRY, List.of(CLOCKS_WITH_RESTARTS)),
+            createFixed("clock", 4, WITH_LONG_EXPIRY, List.of(List.of(MOST_CLOCKS))),
+            new Scenario("address", 6, GENERAL, List.of(List.of(ADDRESSES)), true, List.of()),
             new Scenario("disk", 3, GENERAL, List.of(DISKS), true, List.of()),
             new Scenario("old-disk", 3, GENERAL, List.of(OLD_DISKS), true, List.of()),
             new Scenario("corrupt", 3, GENERAL, List.of(List.of(DiskFaults::corruptDisk)), true, List.of()),
@@ -122,6 +142,18 @@ public record Scenario(
     private static Scenario createFixed(
             String name, int nodeCount, List<WorkloadType> workloads, List<List<FaultAction>> faultSequences) {
         return new Scenario(name, nodeCount, workloads, faultSequences, false, List.of());
+    }
+
+    /** One fault that consists of all {@code actions} in random order, so that even a short run has each. */
+    private static FaultAction combineFaults(FaultAction... actions) {
+        return (injector, random) -> {
+            List<FaultAction> order = new ArrayList<>(List.of(actions));
+            Collections.shuffle(order, random);
+            for (FaultAction action : order) {
+                action.injectFault(injector, random);
+                Thread.sleep(COMBINED_FAULT_GAP);
+            }
+        };
     }
 
     @SafeVarargs

@@ -2,27 +2,32 @@ package io.rondo.verify.workload;
 
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import io.rondo.verify.history.Model;
+import io.rondo.verify.history.Request;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** Inserts rows that live for one second, and reads them through different coordinators around the time of expiry. */
+/** Inserts rows with a time to live, and reads the recent ones through different coordinators. */
 final class ExpiryWorkload implements Workload {
     private static final String TABLE = "leases";
     private static final int CALLS_PER_INSERT = 8;
     private static final int RECENT_PARTITION_COUNT = 16;
 
     private final Keyspace keyspace;
+    private final long ttlSeconds;
     private final PreparedStatement select;
     private final PreparedStatement insert;
     private final List<Long> partitions = new ArrayList<>();
 
-    ExpiryWorkload(Keyspace keyspace) {
+    ExpiryWorkload(Keyspace keyspace, Duration ttl) {
+        this.ttlSeconds = ttl.toSeconds();
         this.keyspace = keyspace;
         keyspace.createTable(TABLE, Slot.COLUMNS);
         select = keyspace.prepareStatement("SELECT id, slot, version FROM $.leases WHERE id = ?");
-        insert = keyspace.prepareStatement("INSERT INTO $.leases (id, slot, version) VALUES (?, 0, ?) USING TTL 1");
+        insert = keyspace.prepareStatement(
+                "INSERT INTO $.leases (id, slot, version) VALUES (?, 0, ?) USING TTL " + ttlSeconds);
     }
 
     @Override
@@ -49,7 +54,7 @@ final class ExpiryWorkload implements Workload {
                 "insert",
                 TABLE,
                 List.of(partition),
-                Map.of(),
+                Map.of(Request.TTL_KEY, ttlSeconds),
                 Slot.mapToVersion(Slot.listSlots(partition, 0, 1), version),
                 insert.bind(partition, version),
                 _ -> Answer.createWrite(true, Map.of()));

@@ -1,11 +1,15 @@
 package io.rondo.verify.workload;
 
+import java.time.Duration;
+
 /** The workloads that a scenario can combine. */
 public enum WorkloadType {
     REGISTER,
     CLAIM,
     DELETION,
     EXPIRY,
+    /** Rows that must outlive the run. */
+    LONG_EXPIRY,
     TRANSACTION,
     TRADE,
     DROP;
@@ -16,7 +20,8 @@ public enum WorkloadType {
             case REGISTER -> new RegisterWorkload(keyspace);
             case CLAIM -> new ClaimWorkload(keyspace);
             case DELETION -> new DeletionWorkload(keyspace);
-            case EXPIRY -> new ExpiryWorkload(keyspace);
+            case EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofSeconds(1));
+            case LONG_EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofDays(1));
             case TRANSACTION -> new TransactionWorkload(keyspace);
             case TRADE -> new TradeWorkload(keyspace);
             case DROP -> new DropWorkload(keyspace);
