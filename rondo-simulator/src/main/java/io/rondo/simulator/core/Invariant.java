@@ -37,6 +37,8 @@ public enum Invariant {
     STRICT_SERIALIZABILITY,
     /** The timestamps in the result of a read bound those of later requests. */
     READ_TIMESTAMPS,
+    /** Cluster time advances no faster than real time and does not go back, whatever the wall clocks show. */
+    CLUSTER_TIME,
     /** A command executes in at most one transaction, and in none if its client received a definite failure. */
     AT_MOST_ONCE,
     /** A request with an ID is applied at most once, and to all its partitions or none, however often it is sent. */

@@ -176,6 +176,7 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     }
 
     private long poll() {
+        ClusterTimeChecker.checkClock(machine, membership.getClock(), environment.getNowMicros());
         return membership.poll();
     }
 

@@ -43,6 +43,10 @@ public final class MembershipRing implements ControlPlane {
         this.environment = environment;
     }
 
+    public static int getZone(Machine machine) {
+        return machine.getNumber() % ZONE_COUNT;
+    }
+
     static Machine getMachine(Cluster cluster, Address address) {
         return cluster.getMachines().get(address.port() - 1);
     }
@@ -72,8 +76,7 @@ public final class MembershipRing implements ControlPlane {
     @Override
     public void onProcessStart(NodeProcess process) {
         Machine machine = process.getMachine();
-        NodeDescriptor descriptor =
-                new NodeDescriptor(getAddress(machine), 1, 1, "zone" + machine.getNumber() % ZONE_COUNT);
+        NodeDescriptor descriptor = new NodeDescriptor(getAddress(machine), 1, 1, "zone" + getZone(machine));
         List<Address> seeds = process.getCluster().getMachines().stream()
                 .map(MembershipRing::getAddress)
                 .toList();

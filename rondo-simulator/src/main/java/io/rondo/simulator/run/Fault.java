@@ -34,6 +34,8 @@ public enum Fault {
     CLOCK_SKEW,
     /** A clock jumps by up to a year. */
     CLOCK_JUMP,
+    /** The clocks of two or all zones jump together by up to a year, in half of the cases during a full stop. */
+    SHARED_CLOCK_JUMP,
     CRASH,
     /** Any number of nodes crash together. */
     MULTIPLE_CRASH

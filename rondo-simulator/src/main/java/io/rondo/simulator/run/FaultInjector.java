@@ -10,6 +10,7 @@ import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.cluster.Step;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.SeededRandom;
+import io.rondo.simulator.ring.MembershipRing;
 import io.rondo.simulator.workload.TestRows;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -202,6 +203,7 @@ public final class FaultInjector {
             }
             case CLOCK_SKEW -> skewClock(machine, 300 * roundMicros);
             case CLOCK_JUMP -> skewClock(machine, YEAR_MICROS);
+            case SHARED_CLOCK_JUMP -> skewMostZones();
             case CRASH -> crash(machine);
             case MULTIPLE_CRASH -> {
                 double share = random.choose(List.of(0.5, 1.0));
@@ -247,6 +249,17 @@ public final class FaultInjector {
 
     private void skewClock(Machine machine, long maxOffsetMicros) {
         machine.setClockOffsetMicros(random.nextInt(-1, 2) * random.nextLogUniform(roundMicros, maxOffsetMicros));
+    }
+
+    private void skewMostZones() {
+        int rightZone = random.nextBoolean() ? -1 : MembershipRing.getZone(random.choose(cluster.getMachines()));
+        long offsetMicros = random.nextInt(-1, 2) * random.nextLogUniform(1_000_000, YEAR_MICROS);
+        cluster.getMachines().stream()
+                .filter(machine -> MembershipRing.getZone(machine) != rightZone)
+                .forEach(machine -> machine.setClockOffsetMicros(offsetMicros));
+        if (random.nextBoolean()) {
+            cluster.getMachines().forEach(this::crash);
+        }
     }
 
     private Predicate<Packet> selectShare(double maxShare) {

@@ -1,0 +1,28 @@
+package io.rondo.simulator.ring;
+
+import io.rondo.membership.clock.ClusterClock;
+import io.rondo.simulator.cluster.Machine;
+import io.rondo.simulator.core.Invariant;
+import io.rondo.simulator.core.Trace;
+
+/** Checks that no wall clock has moved a node's cluster time. The cluster is founded with right clocks. */
+final class ClusterTimeChecker {
+    /** Twice the rate of slewing. */
+    private static final int SLEW_DIVISOR = 500;
+
+    /** The longest exchange from which a starting node takes its time. */
+    private static final long TOLERANCE_MICROS = 2_000_000;
+
+    private ClusterTimeChecker() {}
+
+    /** Outages need not count, so the lower bound is the time of the founding. */
+    static void checkClock(Machine machine, ClusterClock clock, long elapsedMicros) {
+        long countedMicros = clock.getClusterMicros() - Trace.START_WALL_MICROS;
+        long toleranceMicros = TOLERANCE_MICROS + elapsedMicros / SLEW_DIVISOR;
+        if (clock.isTrusted()
+                && (countedMicros > elapsedMicros + toleranceMicros || countedMicros < -toleranceMicros)) {
+            throw Invariant.CLUSTER_TIME.createViolation(
+                    "the cluster time of %s has advanced by %d us in %d us", machine, countedMicros, elapsedMicros);
+        }
+    }
+}
