@@ -1,5 +1,6 @@
 package io.rondo.verify.run;
 
+import io.rondo.verify.fault.AddressFaults;
 import io.rondo.verify.fault.ClockFaults;
 import io.rondo.verify.fault.DiskFaults;
 import io.rondo.verify.fault.FaultAction;
