@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's time, advanced by the local monotonic clock. Servers refuse request IDs that are too old or too far in
@@ -21,15 +22,26 @@ import java.util.concurrent.TimeUnit;
 final class ClusterClock {
     private static final SimpleStatement TIME_QUERY = SimpleStatement.newInstance("SELECT now() FROM system.local");
 
+    private static final long MIN_JUMP_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+    /** The cluster's time minus the monotonic clock: the newest, and the one in use before its last jump. */
+    private record Offsets(long newestMillis, long beforeJumpMillis) {}
+
     private final CqlSession session;
-    private volatile long offsetMillis;
+    private volatile @Nullable Offsets offsets;
 
     ClusterClock(CqlSession session) {
         this.session = session;
     }
 
+    /** After the clocks of all nodes have jumped, the application's wall clock decides whether they were right before or after. */
     long getTimeMillis() {
-        return getMonotonicMillis() + offsetMillis;
+        Offsets current = requireNonNull(offsets);
+        long monotonicMillis = getMonotonicMillis();
+        long wallOffsetMillis = System.currentTimeMillis() - monotonicMillis;
+        boolean isJumpWrong = Math.abs(current.beforeJumpMillis - wallOffsetMillis)
+                < Math.abs(current.newestMillis - wallOffsetMillis);
+        return monotonicMillis + (isJumpWrong ? current.beforeJumpMillis : current.newestMillis);
     }
 
     /** Adopts the median time of one node in each zone. Completes with false, changing nothing, if none answers. */
@@ -41,16 +53,29 @@ final class ClusterClock {
                 .toList();
         return CompletableFuture.allOf(samples.toArray(CompletableFuture[]::new))
                 .thenApply(ignored -> {
-                    List<Long> offsets = samples.stream()
+                    List<Long> sorted = samples.stream()
                             .flatMap(sample -> sample.join().stream())
                             .sorted()
                             .toList();
-                    if (offsets.isEmpty()) {
+                    if (sorted.isEmpty()) {
                         return false;
                     }
-                    offsetMillis = offsets.get((offsets.size() - 1) / 2);
+                    setOffset(sorted.get((sorted.size() - 1) / 2));
                     return true;
                 });
+    }
+
+    private synchronized void setOffset(long offsetMillis) {
+        Offsets previous = offsets;
+        if (previous != null && Math.abs(offsetMillis - previous.newestMillis) >= MIN_JUMP_MILLIS) {
+            offsets = new Offsets(offsetMillis, getTimeMillis() - getMonotonicMillis());
+        } else {
+            offsets = new Offsets(
+                    offsetMillis,
+                    previous == null || previous.beforeJumpMillis == previous.newestMillis
+                            ? offsetMillis
+                            : previous.beforeJumpMillis);
+        }
     }
 
     private CompletableFuture<Optional<Long>> sampleOffsetMillis(Node node) {

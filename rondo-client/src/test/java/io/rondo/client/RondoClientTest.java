@@ -21,6 +21,7 @@ import io.rondo.client.FakeCluster.Cell;
 import io.rondo.client.FakeCluster.Request;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -198,6 +199,21 @@ class RondoClientTest {
         assertThat(offsetMillis).isBetween(yearMillis - 60_000, yearMillis + 60_000);
         assertThat(requestId.version()).isEqualTo(7);
         assertThat(requestId.variant()).isEqualTo(2);
+    }
+
+    @Test
+    void followsCorrectionOfAllClocksButNotTheirError() {
+        createWrite(WITHOUT_HEDGING, request -> {});
+        long yearMillis = Duration.ofDays(365).toMillis();
+        ClusterClock clock = new ClusterClock(session);
+        Arrays.fill(cluster.clockOffsetsMillis, yearMillis);
+        clock.synchronize().toCompletableFuture().join();
+
+        for (long offsetMillis : new long[] {0, yearMillis, yearMillis, -yearMillis, 0}) {
+            Arrays.fill(cluster.clockOffsetsMillis, offsetMillis);
+            clock.synchronize().toCompletableFuture().join();
+            assertThat(clock.getTimeMillis() - System.currentTimeMillis()).isBetween(-60_000L, 60_000L);
+        }
     }
 
     @Test
