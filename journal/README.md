@@ -35,6 +35,7 @@ versions are measured against it.
 - [What stands between an event loop and RocksDB](row-store.md)
 - [Schema changes, DROP and TRUNCATE](schema-changes.md)
 - [Runs on separate machines](separate-machines.md)
+- [Bounding the memory of reads](read-memory.md)
 - [The simulator](simulator.md)
 - [A joiner's load](slow-start.md)
 - [Prepared statements that outlive their table definition](stale-prepared-statements.md)
