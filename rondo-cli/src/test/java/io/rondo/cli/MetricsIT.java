@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import io.rondo.server.config.Addresses;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
+import java.net.Socket;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.Files;
@@ -47,6 +49,26 @@ class MetricsIT {
             assertThat(cluster.readLog(1))
                     .containsPattern("SlowRequests: kind=WRITE token=-?\\d+ latency_ms=\\d+ outcome=OK")
                     .doesNotContain("secret");
+        }
+    }
+
+    @Test
+    void loopbackNodeRefusesTheHostNameOfAWebPage(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.start("--nodes 1");
+
+            assertThat(requestStatus(cluster, "page.example:9180")).startsWith("HTTP/1.1 403");
+            for (String host : List.of("localhost:9180", "[::1]:9180", cluster.getHost(1))) {
+                assertThat(requestStatus(cluster, host)).startsWith("HTTP/1.1 200");
+            }
+        }
+    }
+
+    private static String requestStatus(TestCluster cluster, String hostHeader) throws IOException {
+        try (Socket socket = new Socket(cluster.getHost(1), Addresses.ADMIN_PORT)) {
+            String request = "GET /admin/status HTTP/1.1\r\nConnection: close\r\nHost: " + hostHeader + "\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
     }
 

@@ -3,6 +3,7 @@ package io.rondo.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
@@ -14,6 +15,7 @@ import io.rondo.server.config.Addresses;
 import io.rondo.server.security.TlsContexts;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
@@ -75,6 +77,25 @@ class SecurityIT {
         }
         for (int number = 1; number <= 3; number++) {
             assertThat(cluster.readLog(number)).doesNotContain("horse");
+        }
+    }
+
+    @Test
+    void hotTokensNeedCertificate() throws IOException {
+        try (CqlSession session =
+                createTlsSessionBuilder().withAuthCredentials("root", PASSWORD).build()) {
+            session.execute("CREATE KEYSPACE hot WITH replication = {'class': 'NetworkTopologyStrategy'}");
+            session.execute("CREATE TABLE hot.players (id int PRIMARY KEY)");
+            await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> {
+                for (int index = 0; index < 100; index++) {
+                    session.execute("SELECT * FROM hot.players WHERE id = 1");
+                }
+                assertThat(readMetrics(TlsContexts.loadClientContext(adminDirectory)))
+                        .contains("{token=");
+            });
+            assertThat(readMetrics(createAnonymousContext()))
+                    .contains("rondo_lagging_ranges")
+                    .doesNotContain("{token=");
         }
     }
 
@@ -159,11 +180,21 @@ class SecurityIT {
         }
     }
 
-    private static int getAnonymously(String path) throws Exception {
+    private static int getAnonymously(String path) throws IOException {
+        return openConnection(path, createAnonymousContext()).getResponseCode();
+    }
+
+    private static String readMetrics(SSLContext context) throws IOException {
+        try (InputStream body = openConnection("/metrics", context).getInputStream()) {
+            return new String(body.readAllBytes(), UTF_8);
+        }
+    }
+
+    private static HttpsURLConnection openConnection(String path, SSLContext context) throws IOException {
         URI uri = URI.create("https://" + cluster.getAdminAddress(1) + path);
         HttpsURLConnection connection = (HttpsURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-        connection.setSSLSocketFactory(createAnonymousContext().getSocketFactory());
-        return connection.getResponseCode();
+        connection.setSSLSocketFactory(context.getSocketFactory());
+        return connection;
     }
 
     private static CqlSessionBuilder createTlsSessionBuilder() throws IOException {

@@ -27,12 +27,23 @@ public final class RequestIds {
 
     /** Returns {@code statement} with {@code requestId} added to its custom payload. */
     public static Statement<?> attachId(Statement<?> statement, UUID requestId) {
+        return statement.setCustomPayload(createPayload(statement, requestId));
+    }
+
+    /** Also adds the token, so that the server refuses a statement whose status cannot be queried there. */
+    static Statement<?> attachTransactionId(Statement<?> statement, TransactionId id) {
+        Map<String, ByteBuffer> payload = createPayload(statement, id.requestId());
+        payload.put("request-token", ByteBuffer.allocate(Long.BYTES).putLong(0, id.token()));
+        return statement.setCustomPayload(payload);
+    }
+
+    private static Map<String, ByteBuffer> createPayload(Statement<?> statement, UUID requestId) {
         Map<String, ByteBuffer> payload = new HashMap<>(statement.getCustomPayload());
         payload.put(
                 PAYLOAD_KEY,
                 ByteBuffer.allocate(16)
                         .putLong(0, requestId.getMostSignificantBits())
                         .putLong(8, requestId.getLeastSignificantBits()));
-        return statement.setCustomPayload(payload);
+        return payload;
     }
 }

@@ -99,8 +99,8 @@ public final class RondoClient implements AutoCloseable {
 
     /** The asynchronous form of {@link #write}. */
     public CompletionStage<WriteResult> writeAsync(Write write) {
-        HedgedRequest request = new HedgedRequest(
-                context, RequestIds.attachId(write.statement(), write.id().requestId()));
+        HedgedRequest request =
+                new HedgedRequest(context, RequestIds.attachTransactionId(write.statement(), write.id()));
         return request.start()
                 .handle((result, error) -> error == null
                         ? createResult(write, result)

@@ -21,6 +21,7 @@ import io.rondo.client.UnknownOutcomeException;
 import io.rondo.client.Write;
 import io.rondo.client.WriteResult;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,6 +78,16 @@ class RondoClientIT {
     void closeClient() {
         client.close();
         session.close();
+    }
+
+    @Test
+    void writeWithTheRoutingKeyOfAnotherPartitionIsRefused() {
+        var statement = session.prepare("INSERT INTO game.drops (id, stock) VALUES (?, 1)")
+                .bind(drop)
+                .setRoutingKey(ByteBuffer.allocate(Integer.BYTES).putInt(0, -1));
+
+        assertThatThrownBy(() -> client.write(client.newWrite(statement))).hasMessageContaining("routing key");
+        assertThat(client.read(select.bind(drop))).isEmpty();
     }
 
     @Test

@@ -26,6 +26,9 @@ public interface Execution {
     /** The unvalidated custom payload {@code request-id}. */
     byte @Nullable [] getRequestId();
 
+    /** Throws unless {@code tokens} include the one at which the client will query the status, if it has named one. */
+    default void checkStatusToken(long[] tokens) {}
+
     /** The version of the schema from which the plan was made. */
     default long getSchemaVersion() {
         return Command.ANY_SCHEMA_VERSION;

@@ -15,11 +15,13 @@ import io.rondo.cql.plan.Result;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.system.SystemTables;
+import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -260,6 +262,17 @@ final class Request implements Execution {
                             .formatted(RequestFrame.REQUEST_ID_KEY, requestId.length, UUID_BYTES));
         }
         return requestId;
+    }
+
+    @Override
+    public void checkStatusToken(long[] tokens) {
+        byte[] encoded = frame.requestToken();
+        if (encoded != null
+                && (encoded.length != Long.BYTES || !LongArrayList.wrap(tokens).contains(Values.toLong(encoded)))) {
+            throw CqlException.invalid(
+                    "The custom payload '" + RequestFrame.REQUEST_TOKEN_KEY
+                            + "' is not the token of a partition of the request, so its status would be wrong; correct the routing key");
+        }
     }
 
     @Override

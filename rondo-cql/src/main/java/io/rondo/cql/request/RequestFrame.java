@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param byteCount the length of the frame after decompression
  * @param requestId the unvalidated custom payload {@link #REQUEST_ID_KEY}
+ * @param requestToken the unvalidated custom payload {@link #REQUEST_TOKEN_KEY}
  */
-public record RequestFrame(int streamId, int byteCount, byte @Nullable [] requestId, Message message) {
+public record RequestFrame(
+        int streamId, int byteCount, byte @Nullable [] requestId, byte @Nullable [] requestToken, Message message) {
     public static final String REQUEST_ID_KEY = "request-id";
+    public static final String REQUEST_TOKEN_KEY = "request-token";
 }

@@ -44,6 +44,7 @@ final class Submitter {
 
     void submit(Execution execution, long[] tokens, WriteProgram program, Function<CommandResult, Result> formatter) {
         RequestId requestId = bindRequestId(execution);
+        execution.checkStatusToken(tokens);
         if (requestId == null && hasArithmetic) {
             throw invalid(
                     "Arithmetic on a column requires USING REQUEST_ID, because a driver may send the request twice");

@@ -25,6 +25,8 @@ final class TermGenerator {
             case "date" -> generateInstantCall("to_date");
             case "timestamp" -> chooser.isChosen(50) ? generateInstantCall("to_timestamp") : value + " + 1h";
             case "timeuuid" -> generateInstantCall("min_timeuuid");
+            // Cassandra converts an integer to a decimal through a double.
+            case "decimal" -> value;
             case "blob" -> "int_as_blob(" + markValue(chooser.pick(INTEGERS)) + ")";
             default -> type.kind() == TypeSample.Kind.NUMBER ? generateArithmetic() : value;
         };

@@ -77,10 +77,13 @@ public final class AdminApi {
     }
 
     /** @throws IllegalArgumentException if {@code body} has an invalid value */
-    HttpAnswer handle(HttpMethod method, String path, byte[] body) throws IOException {
+    HttpAnswer handle(HttpMethod method, String path, byte[] body, boolean isAuthenticated) throws IOException {
         return switch (method + " " + path) {
             case "GET /metrics" ->
-                new HttpAnswer(HttpResponseStatus.OK, NodeMetrics.CONTENT_TYPE, metrics.scrape(localNode.getStatus()));
+                new HttpAnswer(
+                        HttpResponseStatus.OK,
+                        NodeMetrics.CONTENT_TYPE,
+                        metrics.scrape(localNode.getStatus(), isAuthenticated));
             case "GET /health" -> reportHealth();
             case "GET /admin/status" -> reportIfMember(membership.createReport(), ClusterStatus::fromReport);
             case "GET /admin/ring" ->

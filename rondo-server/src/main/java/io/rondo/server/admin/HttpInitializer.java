@@ -26,8 +26,10 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.NetUtil;
 import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -73,9 +75,9 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
                         new RequestHandler());
     }
 
-    private HttpAnswer answerRequest(HttpMethod method, String path, byte[] body) {
+    private HttpAnswer answerRequest(HttpMethod method, String path, byte[] body, boolean isAuthenticated) {
         try {
-            return api.handle(method, path, body);
+            return api.handle(method, path, body, isAuthenticated);
         } catch (IllegalArgumentException | JsonProcessingException e) {
             return HttpAnswer.ofRefusal(HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
         } catch (IOException | RuntimeException e) {
@@ -100,6 +102,16 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
         return HttpHeaderValues.APPLICATION_JSON.contentEqualsIgnoreCase(HttpUtil.getMimeType(request));
     }
 
+    /** A web page is of the same origin once its own host name resolves to loopback. */
+    private boolean hasForeignHost(Channel channel, FullHttpRequest request) {
+        String host = request.headers().get(HttpHeaderNames.HOST, "localhost").replaceFirst(":\\d+$", "");
+        return sslContext == null
+                && ((InetSocketAddress) channel.localAddress()).getAddress().isLoopbackAddress()
+                && !(host.equalsIgnoreCase("localhost")
+                        || NetUtil.isValidIpV4Address(host)
+                        || NetUtil.isValidIpV6Address(host));
+    }
+
     private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         private boolean isAnswering;
 
@@ -118,6 +130,11 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
                 send(channel, HttpAnswer.ofRefusal(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request"));
             } else if (!AdminApi.isPublic(path) && !isAuthenticated(channel)) {
                 send(channel, CERTIFICATE_REQUIRED);
+            } else if (hasForeignHost(channel, request)) {
+                send(
+                        channel,
+                        HttpAnswer.ofRefusal(
+                                HttpResponseStatus.FORBIDDEN, "the Host header must be an IP address or localhost"));
             } else if (method.equals(HttpMethod.POST) && !isJson(request)) {
                 send(
                         channel,
@@ -127,7 +144,8 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
                 send(channel, TOO_MANY_REQUESTS);
             } else {
                 byte[] body = ByteBufUtil.getBytes(request.content());
-                Thread.startVirtualThread(() -> send(channel, answerRequest(method, path, body)));
+                boolean isAuthenticated = isAuthenticated(channel);
+                Thread.startVirtualThread(() -> send(channel, answerRequest(method, path, body, isAuthenticated)));
             }
         }
 

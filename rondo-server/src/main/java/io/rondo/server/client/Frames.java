@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import net.jpountz.lz4.LZ4Factory;
-import org.jspecify.annotations.Nullable;
 
 /** Decodes request frames and encodes response frames, with optional LZ4 compression of their bodies. */
 final class Frames {
@@ -142,7 +141,14 @@ final class Frames {
         int streamId = frame.readShort();
         int opcode = frame.readByte();
         frame.skipBytes(Integer.BYTES);
-        byte[] requestId = (flags & FrameFlag.CUSTOM_PAYLOAD) == 0 ? null : readRequestId(frame);
+        byte[] requestId = null;
+        byte[] requestToken = null;
+        for (int count = (flags & FrameFlag.CUSTOM_PAYLOAD) == 0 ? 0 : frame.readUnsignedShort(); count > 0; count--) {
+            String key = ByteBufPrimitives.INSTANCE.readString(frame);
+            byte[] value = ByteBufPrimitives.readValue(frame);
+            requestId = key.equals(RequestFrame.REQUEST_ID_KEY) ? value : requestId;
+            requestToken = key.equals(RequestFrame.REQUEST_TOKEN_KEY) ? value : requestToken;
+        }
         Message message = switch (opcode) {
             case Opcode.EXECUTE -> StatementMessage.readExecute(frame);
             case Opcode.QUERY -> StatementMessage.readQuery(frame);
@@ -155,18 +161,7 @@ final class Frames {
                 yield decoder.decode(frame, ByteBufPrimitives.INSTANCE);
             }
         };
-        return new RequestFrame(streamId, byteCount, requestId, message);
-    }
-
-    /** Reads a custom payload, of which only the request ID has a meaning. */
-    private static byte @Nullable [] readRequestId(ByteBuf frame) {
-        byte[] requestId = null;
-        for (int count = frame.readUnsignedShort(); count > 0; count--) {
-            String key = ByteBufPrimitives.INSTANCE.readString(frame);
-            byte[] value = ByteBufPrimitives.readValue(frame);
-            requestId = key.equals(RequestFrame.REQUEST_ID_KEY) ? value : requestId;
-        }
-        return requestId;
+        return new RequestFrame(streamId, byteCount, requestId, requestToken, message);
     }
 
     private static Map<Integer, Message.Codec> indexByOpcode(Message.Codec... codecs) {

@@ -52,11 +52,12 @@ public final class NodeMetrics {
         JvmGarbageCollectorMetrics.builder().register(jvmRegistry);
     }
 
-    /** All metrics in the Prometheus text format. */
-    public String scrape(NodeStatus status) throws IOException {
+    /** All metrics in the Prometheus text format. A token reveals a short partition key, so hot tokens are optional. */
+    public String scrape(NodeStatus status, boolean includesHotTokens) throws IOException {
         List<MetricSnapshot> snapshots = Stream.of(
                         jvmRegistry.scrape().stream(),
                         collectEngineMetrics(),
+                        includesHotTokens ? Stream.of(collectHotTokens()) : Stream.<MetricSnapshot>empty(),
                         collectStorageMetrics(),
                         collectNodeMetrics(status),
                         collectClusterMetrics())
@@ -98,8 +99,7 @@ public final class NodeMetrics {
                 createGauge(
                         "rondo_max_dependency_set_size",
                         "The largest dependency set since the start.",
-                        Collections.max(mapLoops(LoopMetrics::getMaxDependencyCount))),
-                collectHotTokens());
+                        Collections.max(mapLoops(LoopMetrics::getMaxDependencyCount))));
     }
 
     private MetricSnapshot collectHotTokens() {
