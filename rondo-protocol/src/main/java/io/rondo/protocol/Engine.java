@@ -167,6 +167,7 @@ public final class Engine implements Database {
         state.replayJournal();
         reconcileRanges();
         state.getRanges().forEach(learner::advanceRange);
+        context.getScheduler().finishStep();
     }
 
     /** Installs a newer topology, which the host has made durable. */
@@ -174,6 +175,7 @@ public final class Engine implements Database {
         if (topology.epoch() <= context.getRing().getEpoch()) {
             return;
         }
+        context.getScheduler().finishStep();
         for (RangeState range : state.getRanges()) {
             Placement placement = topology.getPlacement(range.getIndex());
             if (!placement.equals(context.getRing().getPlacement(range.getIndex()))) {
@@ -186,7 +188,7 @@ public final class Engine implements Database {
         reader.onTopologyChange();
         List<Parked> waiting = List.copyOf(parked);
         parked.clear();
-        waiting.forEach(element -> dispatch(element.sender(), element.message()));
+        waiting.forEach(element -> runStep(element.sender(), element.message()));
     }
 
     public void receive(int senderNodeId, int senderLoopIndex, Message message) {
@@ -196,8 +198,8 @@ public final class Engine implements Database {
         if (!(message instanceof Ping || message instanceof Pong || message instanceof Scrub)) {
             maintenance.wake();
         }
-        if (!storageGuard.shouldIgnore(message) && !memoryGuard.shouldIgnore(senderNodeId, message)) {
-            dispatch(new Address(senderNodeId, senderLoopIndex), message);
+if (!storageGuard.shouldIgnore(message) && !memoryGuard.shouldIgnore(senderNodeId, message)) {
+runStep(new Address(senderNodeId, senderLoopIndex), message);
         }
     }
 
@@ -213,6 +215,7 @@ public final class Engine implements Database {
      */
     public long poll() {
         context.getResumeGuard().startPoll();
+        context.getScheduler().finishStep();
         context.getOutbox().releaseSynced();
         do {
             context.getScheduler().runDueTasks();
@@ -266,6 +269,13 @@ public final class Engine implements Database {
     /** The estimated heap of those transactions. */
     public long getStateBytes() {
         return state.getStateBytes();
+}
+
+    /** The callback of a storage read may have left a step unfinished. */
+    private void runStep(Address sender, Message message) {
+        context.getScheduler().finishStep();
+        dispatch(sender, message);
+        context.getScheduler().finishStep();
     }
 
     private void dispatch(Address sender, Message message) {
@@ -275,16 +285,21 @@ public final class Engine implements Database {
                 parked.remove();
             }
             parked.add(new Parked(sender, message));
-        } else if (message instanceof Message.Reply reply) {
-            dispatchReply(sender, reply);
-        } else {
-            dispatchRequest(sender, message);
+            return;
+        }
+        switch (message) {
+            case Message.Reply reply -> dispatchReply(sender, reply);
+            case Probe probe -> reader.onProbe(sender, probe);
+            case Message.ForTransaction forTransaction -> dispatchToTransaction(sender, forTransaction);
+            case ForwardedRead forwarded -> reader.onForwardedRead(sender, forwarded);
+            case Fetch fetch -> onFetch(sender, fetch);
+            case Ping ping -> context.getOutbox().runAfterPendingSync(() -> answerPing(sender, ping));
+            case Message.ForRange forRange -> dispatchToRange(sender, forRange);
         }
     }
 
-    private void dispatchRequest(Address sender, Message message) {
+    private void dispatchToTransaction(Address sender, Message.ForTransaction message) {
         switch (message) {
-            case Probe probe -> reader.onProbe(sender, probe);
             case PreAccept preAccept -> {
                 acceptor.onPreAccept(sender, preAccept);
                 rowSource.onPreAccept(sender, preAccept);
@@ -307,20 +322,19 @@ public final class Engine implements Database {
             case Recover recover -> acceptor.onRecover(sender, recover);
             case ReadRows readRows -> rowSource.onReadRows(sender, readRows, Program.ALL_COMMANDS);
             case ReadCommandRows read -> rowSource.onReadRows(sender, read.request(), read.commandIndex());
-            case ForwardedRead forwarded -> reader.onForwardedRead(sender, forwarded);
             case OutcomeQuery query -> outcomeSearch.onQuery(sender, query);
-            case Fetch fetch -> onFetch(sender, fetch);
-            case Ping ping -> context.getOutbox().runAfterPendingSync(() -> answerPing(sender, ping));
-            case CatchUpRequest request -> catchUpSource.onRequest(sender, request);
-            case Message.ForRange forRange -> dispatchToRange(sender, forRange);
-            default -> throw new IllegalArgumentException("unexpected request " + message);
         }
     }
 
     private void dispatchToRange(Address sender, Message.ForRange message) {
         RangeState range = state.findRange(message.range());
         if (range == null) {
-            context.getOutbox().send(sender, new NewerEpoch(context.getRing().getEpoch()));
+            context.getOutbox()
+                    .send(
+                            sender,
+                            message instanceof CatchUpRequest request
+                                    ? new CatchUpRefusal(request.sessionId())
+                                    : new NewerEpoch(context.getRing().getEpoch()));
             return;
         }
         switch (message) {
@@ -334,7 +348,7 @@ public final class Engine implements Database {
                 handshake.onNotice(sender, range, notice.notice());
                 watermarks.reportTo(sender.nodeId(), range, false);
             }
-            default -> throw new IllegalArgumentException("unexpected request " + message);
+            case CatchUpRequest request -> catchUpSource.onRequest(sender, request);
         }
     }
 
@@ -366,7 +380,6 @@ public final class Engine implements Database {
             }
             case Backoff backoff -> context.getPeers().onBackoff(sender.nodeId(), backoff);
             case NewerEpoch newer -> context.requestEpoch(sender.nodeId(), newer.topologyEpoch());
-            default -> throw new IllegalArgumentException("unexpected reply " + message);
         }
     }
 

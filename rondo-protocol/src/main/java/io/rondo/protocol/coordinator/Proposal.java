@@ -288,9 +288,15 @@ final class Proposal {
             path = event == Event.COMMIT_SLOW ? Event.COMMAND_SLOW : Event.COMMAND_FAST;
         }
         context.deliverDecision(decision);
-        // If the execution has already finished, its Apply carries the decision.
-        if (decision instanceof Commit && coordinator.executor.isExecuting(id)) {
-            context.broadcast(decision);
+        if (decision instanceof Commit commit) {
+            context.getScheduler().runNext(() -> announceIfExecuting(commit));
+        }
+    }
+
+    /** If the execution has already finished, its outcome carries the decision. */
+    private void announceIfExecuting(Commit commit) {
+        if (coordinator.executor.isExecuting(id)) {
+            context.broadcast(commit);
         }
     }
 

@@ -4,7 +4,7 @@ import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.txn.TxnId;
 
 /** An immutable message between two engines. The nested interfaces say how it is routed and sent. */
-public interface Message {
+public sealed interface Message permits Message.ForTokens, Message.ForRange, Message.Reply, Ping {
     void writeTo(ByteWriter buffer);
 
     /** The topology epoch that the receiver must know before it handles this message. */
@@ -13,12 +13,13 @@ public interface Message {
     }
 
     /** Goes to each event loop that owns one of the tokens. */
-    interface ForTokens extends Message {
+    sealed interface ForTokens extends Message permits ForTransaction, Fetch, ForwardedRead, Probe {
         long[] tokens();
     }
 
     /** Concerns one transaction on some of its tokens. */
-    interface ForTransaction extends ForTokens {
+    sealed interface ForTransaction extends ForTokens
+            permits Accept, Commit, Invalidate, Outcome, OutcomeQuery, PreAccept, ReadCommandRows, ReadRows, Recover {
         TxnId id();
 
         @Override
@@ -28,16 +29,37 @@ public interface Message {
     }
 
     /** Goes to the event loop that owns the range. */
-    interface ForRange extends Message {
+    sealed interface ForRange extends Message
+            permits Barrier, BarrierResult, CatchUpRequest, Progress, RepairRequest, RestartNotice, Scrub {
         int range();
     }
 
     /** Expects a prompt reply, so that silence makes the sender suspect the receiver. */
-    interface Request extends Message {}
+    interface Request {}
 
     /** Goes to the event loop that asked, and shows it that the peer is alive. */
-    interface Reply extends Message {}
+    sealed interface Reply extends Message
+            permits Accepted,
+                    Backoff,
+                    BarrierReply,
+                    CatchUpChunk,
+                    CatchUpRefusal,
+                    CommandRows,
+                    ForwardedResult,
+                    NewerEpoch,
+                    NoOutcome,
+                    NoticeStored,
+                    OutcomeStored,
+                    Pong,
+                    ProbeReply,
+                    Promise,
+                    ReadRefusal,
+                    Refusal,
+                    RepairReply,
+                    Rows,
+                    RowsTooLarge,
+                    Vote {}
 
     /** Reports state that must survive a crash, and so leaves only after the journal has synced. */
-    interface Durable extends Message {}
+    interface Durable {}
 }

@@ -6,15 +6,24 @@ import io.rondo.protocol.ring.Ranges;
 public record MessageRouter(Ranges ranges, int loopCount) {
     /** A bit set of loop indexes. */
     public long selectLoops(Message message) {
-        if (message instanceof Message.ForTokens forTokens) {
-            long loops = 0;
-            for (long token : forTokens.tokens()) {
-                loops |= 1L << Ranges.getLoopIndex(ranges.getRange(token), loopCount);
-            }
-            return loops;
+        return switch (message) {
+            case Probe probe -> selectOwner(ranges.getRange(probe.firstToken()));
+            case Message.ForTokens forTokens -> selectOwners(forTokens.tokens());
+            case Message.ForRange forRange -> selectOwner(forRange.range());
+            case Ping ping -> selectOwner(ping.range());
+            case Message.Reply _ -> 1;
+        };
+    }
+
+    private long selectOwners(long[] tokens) {
+        long loops = 0;
+        for (long token : tokens) {
+            loops |= selectOwner(ranges.getRange(token));
         }
-        return message instanceof Message.ForRange forRange
-                ? 1L << Ranges.getLoopIndex(forRange.range(), loopCount)
-                : 1;
+        return loops;
+    }
+
+    private long selectOwner(int range) {
+        return 1L << Ranges.getLoopIndex(range, loopCount);
     }
 }

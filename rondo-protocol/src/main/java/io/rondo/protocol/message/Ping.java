@@ -4,7 +4,7 @@ import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 
 /** Measures whether and how fast the event loop that would own {@code range} answers. */
-public record Ping(int range, long sentMicros) implements Message.ForRange {
+public record Ping(int range, long sentMicros) implements Message {
 
     @Override
     public void writeTo(ByteWriter buffer) {

@@ -7,6 +7,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
@@ -144,9 +145,9 @@ public final class Context {
         }
     }
 
-    /** Handles {@code message} in this engine before returning. */
+    /** Has this engine handle {@code message} at the end of the current step. No handler runs inside another. */
     public void deliverLocally(Message message) {
-        inbox.accept(address, message);
+        scheduler.runNext(() -> inbox.accept(address, message));
     }
 
     /** Reports a {@link Commit} or {@link Invalidate} that this engine has derived, and handles it. */

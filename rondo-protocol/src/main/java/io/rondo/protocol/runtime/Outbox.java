@@ -79,6 +79,7 @@ public final class Outbox {
         boolean hasReleased = false;
         while (!held.isEmpty() && held.element().position() <= syncedPosition) {
             held.remove().task().run();
+            scheduler.finishStep();
             hasReleased = true;
         }
         return hasReleased;

@@ -49,6 +49,7 @@ public final class Scheduler {
             new PriorityQueue<>((first, second) -> Long.compare(first.deadlineMicros, second.deadlineMicros));
     private final List<Timer> newTimers = new ArrayList<>();
     private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> followUps = new ArrayDeque<>();
     private long earliestNewDeadlineMicros = Long.MAX_VALUE;
 
     public Scheduler(Clock clock) {
@@ -65,6 +66,18 @@ public final class Scheduler {
     /** Runs {@code task} after the inputs of this loop iteration. That batches work and keeps the stack flat. */
     public void defer(Runnable task) {
         deferred.add(task);
+    }
+
+    /** Runs {@code task} when the current message handler or task has returned, and before any other. */
+    public void runNext(Runnable task) {
+        followUps.add(task);
+    }
+
+    /** Ends the current step by running what {@link #runNext} has queued. */
+    public void finishStep() {
+        while (!followUps.isEmpty()) {
+            followUps.remove().run();
+        }
     }
 
     /** Runs the deferred tasks and then the due timers, so that no timeout fires for an answer that has arrived. */
@@ -103,8 +116,10 @@ public final class Scheduler {
     }
 
     private void runDeferredTasks() {
+        finishStep();
         while (!deferred.isEmpty()) {
             deferred.remove().run();
+            finishStep();
         }
     }
 }
