@@ -98,7 +98,7 @@ class ArchitectureTest {
     void onlyProofOfReplicationConstructsAReplicatedOutcome() {
         noClasses()
                 .that()
-                .haveNameNotMatching(".*\\.(Evaluation|OutcomeReplicator|TxnState|AppliedOutcomes|OutcomeCodec)")
+                .haveNameNotMatching(".*\\.(Evaluation|Apply|OutcomeReplicator|TxnState|AppliedOutcomes|OutcomeCodec)")
                 .should()
                 .callConstructorWhere(DescribedPredicate.<JavaAccess<?>>describe(
                         "claims replication",

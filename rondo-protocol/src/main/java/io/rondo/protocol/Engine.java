@@ -22,6 +22,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Backoff;
 import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.BarrierReply;
@@ -80,6 +81,7 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.scrub.Scrubber;
+import io.rondo.protocol.state.CachePrefetcher;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import java.util.ArrayDeque;
@@ -123,11 +125,13 @@ public final class Engine implements Database {
     private final Scrubber scrubber;
     private final StorageGuard storageGuard;
     private final MemoryGuard memoryGuard;
+    private final CachePrefetcher prefetcher;
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
 
     public Engine(Host host, Settings settings, Topology topology) {
         context = new Context(host, settings, topology, this::dispatch);
         state = new ReplicaState(context);
+        prefetcher = state.createPrefetcher();
         watermarks = new Watermarks(context, state);
         handshake = new RestartHandshake(context, state, watermarks);
         decisions = new DecisionSource(context, state);
@@ -191,7 +195,18 @@ public final class Engine implements Database {
         waiting.forEach(element -> runStep(element.sender(), element.message()));
     }
 
+    /** A hint that {@code message} is about to be {@linkplain #receive received}. Hints for a whole batch of messages save the most. */
+    public void prefetch(Message message) {
+        switch (message) {
+            case Probe probe -> prefetcher.addToken(probe.firstToken(), false);
+            case PreAccept preAccept -> prefetcher.addToken(preAccept.tokens()[0], false);
+            case Apply apply -> prefetcher.addToken(apply.part().token(), true);
+            default -> {}
+        }
+    }
+
     public void receive(int senderNodeId, int senderLoopIndex, Message message) {
+        prefetcher.loadBatch();
         if (message instanceof Message.Reply) {
             context.getPeers().onReply(senderNodeId);
         }
@@ -214,6 +229,8 @@ runStep(new Address(senderNodeId, senderLoopIndex), message);
      * @return the monotonic time of the next timer, when the host must poll again
      */
     public long poll() {
+        prefetcher.loadBatch();
+        context.getClock().expireReading();
         context.getResumeGuard().startPoll();
         context.getScheduler().finishStep();
         context.getOutbox().releaseSynced();
@@ -223,17 +240,20 @@ runStep(new Address(senderNodeId, senderLoopIndex), message);
         context.getOutbox().requestSync();
         long deadlineMicros = context.getScheduler().getNextDeadlineMicros();
         context.getResumeGuard().finishPoll(deadlineMicros);
+        context.getClock().expireReading();
         return deadlineMicros;
     }
 
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
         maintenance.wake();
+        prefetcher.addToken(command.getTokens()[0], true);
         batcher.submit(command, callback);
     }
 
     @Override
     public void read(List<Span> spans, Callback<ReadResult> callback) {
+        prefetcher.addToken(spans.getFirst().getFirstToken(), true);
         readBatcher.read(spans, callback);
     }
 

@@ -81,6 +81,16 @@ public final class ByteWriter {
         return this;
     }
 
+    public ByteWriter writeByteArrays(List<byte[]> arrays) {
+        int count = arrays.size();
+        writeVarint(count);
+        for (int index = 0; index < count; index++) {
+            writeBytes(arrays.get(index));
+        }
+        return this;
+    }
+
+    /** Costs two virtual calls for each element, so the messages of the fast path have their own loops. */
     public <T> ByteWriter writeList(List<T> list, BiConsumer<ByteWriter, T> elementWriter) {
         writeVarint(list.size());
         for (int index = 0; index < list.size(); index++) {

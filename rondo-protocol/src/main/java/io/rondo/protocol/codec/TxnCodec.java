@@ -2,6 +2,7 @@ package io.rondo.protocol.codec;
 
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
@@ -14,6 +15,7 @@ import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenDependencies;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -64,7 +66,7 @@ public final class TxnCodec {
         for (boolean isMember : definition.isMember()) {
             buffer.writeBoolean(isMember);
         }
-        buffer.writeList(definition.commands(), ByteWriter::writeBytes);
+        buffer.writeByteArrays(definition.commands());
     }
 
     public static Definition readDefinition(ByteReader buffer) {
@@ -79,7 +81,12 @@ public final class TxnCodec {
 
     public static void writeDependencies(ByteWriter buffer, Dependencies dependencies) {
         writeTimestamp(buffer, dependencies.frontier());
-        buffer.writeList(dependencies.pending(), TxnCodec::writeId);
+        List<TxnId> pending = dependencies.pending();
+        int count = pending.size();
+        buffer.writeVarint(count);
+        for (int index = 0; index < count; index++) {
+            writeId(buffer, pending.get(index));
+        }
     }
 
     public static Dependencies readDependencies(ByteReader buffer) {
@@ -96,7 +103,12 @@ public final class TxnCodec {
 
     public static void writeEffect(ByteWriter buffer, Effect effect) {
         writeTimestamp(buffer.writeLong(effect.token()), effect.predecessor());
-        buffer.writeList(effect.writes(), RowCodec::writeWrite);
+        List<Write> writes = effect.writes();
+        int count = writes.size();
+        buffer.writeVarint(count);
+        for (int index = 0; index < count; index++) {
+            RowCodec.writeWrite(buffer, writes.get(index));
+        }
     }
 
     public static Effect readEffect(ByteReader buffer) {

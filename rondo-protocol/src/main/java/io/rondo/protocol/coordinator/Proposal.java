@@ -15,6 +15,7 @@ import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.recovery.AcceptRound;
+import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
 import io.rondo.protocol.runtime.Context;
@@ -89,6 +90,7 @@ final class Proposal {
     private int timeoutCount;
     private boolean isRefusedPermanently;
     private boolean hasTimedOut;
+    private boolean isChoiceScheduled;
 
     Proposal(Coordinator coordinator, Definition definition, List<Request> batch, Listener listener) {
         this.coordinator = coordinator;
@@ -128,8 +130,12 @@ final class Proposal {
             context.getOutbox().runAfterSync(this::countOwnVotes);
         }
         long[] readerNodeIds = coordinator.executor.prepare(id, program, shards);
+        NodeSet voters = NodeSet.EMPTY;
+        for (Shards element : shards) {
+            voters = voters.union(element.voters());
+        }
         context.getOutbox()
-                .sendToEach(getMissingVoters(), new PreAccept(definition, readerNodeIds, getSchemaVersion()));
+                .sendToEach(voters, needsOwnVote(), new PreAccept(definition, readerNodeIds, getSchemaVersion()));
         scheduleTimeout();
     }
 
@@ -190,15 +196,16 @@ final class Proposal {
 
     private IntSet getMissingVoters() {
         IntSet nodeIds = voted.getMissingNodes();
-        boolean needsOwnVote = false;
-        for (int index = 0; index < shards.length; index++) {
-            needsOwnVote |=
-                    !definition.isMember()[index] && shards[index].voters().contains(context.getNodeId());
-        }
-        if (!needsOwnVote) {
+        if (!needsOwnVote()) {
             nodeIds.remove(context.getNodeId());
         }
         return nodeIds;
+    }
+
+    /** Whether this node replicates a token on which this engine has not voted. */
+    private boolean needsOwnVote() {
+        return !holdsOnEveryToken(
+                index -> definition.isMember()[index] || shards[index].getBit(context.getNodeId()) == 0);
     }
 
     private void resendPreAccept() {
@@ -234,12 +241,18 @@ final class Proposal {
         }
         if (holdsOnEveryToken(index -> shards[index].hasFastQuorum(votedYes.getMask(index), 0))) {
             decide(createFastCommit(), Event.COMMIT_UNANIMOUS);
-        } else if (phase == Phase.VOTING) {
-            choosePath();
+        } else if (phase == Phase.VOTING && !isChoiceScheduled) {
+            // The other votes often arrive in the same loop iteration, which saves the commit record and its sync.
+            isChoiceScheduled = true;
+            context.getScheduler().defer(this::choosePath);
         }
     }
 
     private void choosePath() {
+        isChoiceScheduled = false;
+        if (phase != Phase.VOTING) {
+            return;
+        }
         if (holdsOnEveryToken(index -> shards[index].hasFastQuorum(getYesMask(index), 0))) {
             return; // Only the own vote's sync is missing, and it comes before that of a commit record.
         }
@@ -323,13 +336,13 @@ final class Proposal {
             return;
         }
         if (hasLiveMajority && !holdsOnEveryToken(index -> !context.getPeers().isCongested(shards[index]))) {
-            evaluateVotes();
+            choosePath();
             return;
         }
         if (acceptRound != null && isUndecided()) {
             acceptRound.resend();
         }
-        evaluateVotes();
+        choosePath();
         if (phase == Phase.VOTING) {
             resendPreAccept();
         } else if (phase != Phase.FINISHED

@@ -3,6 +3,7 @@ package io.rondo.protocol.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.ReadCommandRows;
@@ -357,7 +358,8 @@ final class Execution {
         context.deliverLocally(outcome);
         // A coordinator without the rows cannot get them any more, and the outcome may be evicted before it asks.
         if (role != Role.REPLICA || !decision.definition().isMember()[0]) {
-            context.broadcast(outcome);
+            context.broadcast(
+                    role == Role.COORDINATOR && outcome instanceof Apply apply ? apply.withoutResults() : outcome);
         }
     }
 }

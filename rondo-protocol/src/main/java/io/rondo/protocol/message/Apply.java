@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * the classes that hold proof of replication construct one.
  */
 public record Apply(TokenOutcome part) implements Outcome {
+    /** Replicas need the results only to pass them to a coordinator that lacks them. */
+    public Apply withoutResults() {
+        return new Apply(new TokenOutcome(part.id(), part.micros(), part.effect(), List.of()));
+    }
+
     @Override
     public TxnId id() {
         return part.id();

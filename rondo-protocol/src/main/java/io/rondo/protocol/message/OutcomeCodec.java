@@ -27,14 +27,10 @@ public final class OutcomeCodec {
     }
 
     public static void writePart(ByteWriter buffer, TokenOutcome part) {
-        writeFields(
-                buffer,
-                part.id(),
-                part.micros(),
-                new long[] {part.token()},
-                List.of(part.effect()),
-                part.results(),
-                true);
+        TxnCodec.writeId(buffer, part.id());
+        buffer.writeLong(part.micros()).writeVarint(1).writeLong(part.token());
+        TxnCodec.writeEffect(buffer.writeVarint(1), part.effect());
+        buffer.writeByteArrays(part.results()).writeBoolean(true);
     }
 
     public static TokenOutcome readPart(ByteReader buffer) {

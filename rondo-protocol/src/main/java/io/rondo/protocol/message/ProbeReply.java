@@ -14,7 +14,10 @@ public record ProbeReply(long readId, List<TokenDependencies> dependencies, Boun
     @Override
     public void writeTo(ByteWriter buffer) {
         buffer.writeLong(readId);
-        buffer.writeList(dependencies, TxnCodec::writeTokenDependencies);
+        buffer.writeVarint(dependencies.size());
+        for (int index = 0; index < dependencies.size(); index++) {
+            TxnCodec.writeTokenDependencies(buffer, dependencies.get(index));
+        }
         TxnCodec.writeBound(buffer, watermark);
         buffer.writeLong(completeMicros);
     }

@@ -26,7 +26,10 @@ public record Vote(TxnId id, List<TokenVote> votes) implements Message.Reply, Me
     @Override
     public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
-        buffer.writeList(votes, (output, element) -> element.writeTo(output));
+        buffer.writeVarint(votes.size());
+        for (int index = 0; index < votes.size(); index++) {
+            votes.get(index).writeTo(buffer);
+        }
     }
 
     static Vote readFrom(ByteReader buffer) {

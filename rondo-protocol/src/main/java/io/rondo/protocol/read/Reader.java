@@ -260,7 +260,10 @@ public final class Reader {
             }
             observedMicros = Math.max(observedMicros, reply.completeMicros());
             for (int index = 0; index < reply.dependencies().size(); index++) {
-                dependencies.add(reply.dependencies().get(index));
+                TokenDependencies element = reply.dependencies().get(index);
+                if (!waits.isSatisfied(replica, element.token(), element.dependencies(), null)) {
+                    dependencies.add(element);
+                }
             }
             repliedMask |= shards.getBit(nodeId);
             hasQuorum = shards.hasMajority(repliedMask);

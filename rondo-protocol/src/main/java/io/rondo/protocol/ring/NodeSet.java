@@ -1,11 +1,14 @@
 package io.rondo.protocol.ring;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable, ordered set of node IDs, which are positive and never reused. */
 public final class NodeSet {
+    public static final NodeSet EMPTY = of();
+
     private final int[] nodeIds;
 
     private NodeSet(int[] nodeIds) {
@@ -13,7 +16,9 @@ public final class NodeSet {
     }
 
     public static NodeSet of(int... nodeIds) {
-        return new NodeSet(IntStream.of(nodeIds).distinct().sorted().toArray());
+        int[] distinct = new IntOpenHashSet(nodeIds).toIntArray();
+        Arrays.sort(distinct);
+        return new NodeSet(distinct);
     }
 
     public int size() {
@@ -43,9 +48,21 @@ public final class NodeSet {
     }
 
     public NodeSet union(NodeSet other) {
-        return equals(other)
+        if (other.containsAll(this)) {
+            return other;
+        }
+        return containsAll(other)
                 ? this
                 : of(IntStream.concat(stream(), other.stream()).toArray());
+    }
+
+    private boolean containsAll(NodeSet other) {
+        for (int nodeId : other.nodeIds) {
+            if (!contains(nodeId)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     @Override

@@ -16,13 +16,15 @@ public final class Ring {
 
     private final int[] placementEpochs;
     private Topology topology;
+    /** Whether any range is in its cleanup phase. Saves each transaction the cache miss on its placement. */
+    private boolean hasCleanup;
 
     public Ring(Topology topology) {
         this.topology = topology;
         this.ranges = topology.ranges();
         this.currentShards = new Shards[ranges.getCount()];
         this.placementEpochs = new int[ranges.getCount()];
-        Arrays.setAll(placementEpochs, range -> topology.getPlacement(range).epoch());
+        setTopology(topology);
     }
 
     public void setTopology(Topology topology) {
@@ -30,6 +32,7 @@ public final class Ring {
         Arrays.setAll(placementEpochs, range -> topology.getPlacement(range).epoch());
         Arrays.fill(currentShards, null);
         distinctShards.clear();
+        hasCleanup = topology.placements().stream().anyMatch(placement -> placement.phase() == Placement.Phase.CLEANUP);
     }
 
     public int getEpoch() {
@@ -93,7 +96,9 @@ public final class Ring {
 
     /** The shards whose majorities intersect every transaction of {@code range} that can still commit. */
     public Shards getBarrierShards(int range) {
-        return getPlacement(range).phase() == Placement.Phase.CLEANUP ? getShards(range, 0) : getShards(range);
+        return hasCleanup && getPlacement(range).phase() == Placement.Phase.CLEANUP
+                ? getShards(range, 0)
+                : getShards(range);
     }
 
     /** The epoch in which {@code range} was last forced onto one replica, or 0. */

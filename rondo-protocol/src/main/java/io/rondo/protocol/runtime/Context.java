@@ -14,9 +14,6 @@ import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.txn.TxnId;
-import it.unimi.dsi.fastutil.ints.IntArraySet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.BiConsumer;
 
 /** The host and the shared services of one engine. */
@@ -24,6 +21,7 @@ public final class Context {
     private final Host host;
     private final Settings settings;
     private final Ring ring;
+    private final CachedClock clock;
     private final Scheduler scheduler;
     private final Peers peers;
     private final Outbox outbox;
@@ -39,9 +37,10 @@ public final class Context {
         this.host = host;
         this.settings = settings;
         this.ring = new Ring(topology);
-        this.scheduler = new Scheduler(host.clock());
+        this.clock = new CachedClock(host.clock());
+        this.scheduler = new Scheduler(clock);
         this.address = new Address(host.nodeId(), host.loopIndex());
-        this.peers = new Peers(address, host.incarnation(), host.clock(), host.network(), settings);
+        this.peers = new Peers(address, host.incarnation(), clock, host.network(), settings);
         this.outbox = new Outbox(host, settings, scheduler, peers);
         this.resumeGuard = new ResumeGuard(this, settings.requestTimeoutMicros());
         this.inbox = inbox;
@@ -57,6 +56,10 @@ public final class Context {
 
     public Ring getRing() {
         return ring;
+    }
+
+    public CachedClock getClock() {
+        return clock;
     }
 
     public Scheduler getScheduler() {
@@ -96,7 +99,7 @@ public final class Context {
     }
 
     public long getNowMicros() {
-        return host.clock().getMonotonicMicros();
+        return clock.getMonotonicMicros();
     }
 
     public long getClusterMicros() {
@@ -162,17 +165,15 @@ public final class Context {
 
     /** Sends a decision or an outcome to the other engines that replicate or coordinate the transaction. */
     public void broadcast(Message.ForTransaction message) {
-        IntSet nodeIds = message.tokens().length == 1 ? new IntArraySet(4) : new IntOpenHashSet();
+        NodeSet nodeIds = NodeSet.EMPTY;
+        boolean hasOtherLocalLoop = false;
         for (long token : message.tokens()) {
             int range = ring.getRange(token);
             NodeSet voters = ring.getBarrierShards(range).voters();
-            for (int index = 0; index < voters.size(); index++) {
-                if (voters.get(index) != host.nodeId() || !ownsRange(range)) {
-                    nodeIds.add(voters.get(index));
-                }
-            }
+            nodeIds = nodeIds.union(voters);
+            hasOtherLocalLoop |= !ownsRange(range) && voters.contains(host.nodeId());
         }
-        outbox.sendToEach(nodeIds, message);
+        outbox.sendToEach(nodeIds, hasOtherLocalLoop, message);
         Address coordinator = Address.ofCoordinator(message.id());
         if (!coordinator.equals(address)) {
             outbox.send(coordinator, message);

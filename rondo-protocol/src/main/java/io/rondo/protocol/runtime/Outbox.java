@@ -5,6 +5,7 @@ import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
@@ -13,6 +14,7 @@ import java.util.ArrayDeque;
 public final class Outbox {
     private record Held(long position, Runnable task) {}
 
+    private final int ownNodeId;
     private final Network network;
     private final Journal journal;
     private final Scheduler scheduler;
@@ -24,6 +26,7 @@ public final class Outbox {
     private long requiredPosition;
 
     Outbox(Host host, Settings settings, Scheduler scheduler, Peers peers) {
+        this.ownNodeId = host.nodeId();
         this.network = host.network();
         this.journal = host.journal();
         this.scheduler = scheduler;
@@ -43,6 +46,15 @@ public final class Outbox {
     public void sendToEach(IntSet nodeIds, Message message) {
         for (var iterator = nodeIds.iterator(); iterator.hasNext(); ) {
             send(iterator.nextInt(), message);
+        }
+    }
+
+    /** Sends {@code message} to {@code nodeIds}, but to this node only if {@code includesSelf}. */
+    public void sendToEach(NodeSet nodeIds, boolean includesSelf, Message message) {
+        for (int index = 0; index < nodeIds.size(); index++) {
+            if (includesSelf || nodeIds.get(index) != ownNodeId) {
+                send(nodeIds.get(index), message);
+            }
         }
     }
 

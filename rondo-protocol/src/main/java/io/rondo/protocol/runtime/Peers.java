@@ -9,8 +9,8 @@ import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.TxnId;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The failure detector and the source of adaptive timeouts. It learns from requests and replies, and pings only peers
@@ -68,7 +68,7 @@ public final class Peers {
     private final Network network;
     private final long minTimeoutMicros;
     private final long maxTimeoutMicros;
-    private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
+    private @Nullable Peer[] peersByNodeId = {};
 
     Peers(Address self, int ownIncarnation, Clock clock, Network network, Settings settings) {
         this.self = self;
@@ -199,7 +199,7 @@ public final class Peers {
         boolean isReplica = shards.getBit(self.nodeId()) != 0;
         for (int index = 0; index < shards.voters().size(); index++) {
             int nodeId = shards.voters().get(index);
-            Peer peer = peers.get(nodeId);
+            Peer peer = findPeer(nodeId);
             if (peer != null && peer.window.isFull(nowMicros, isReplica)) {
                 if (isReplica || peer.window.mayPing(nowMicros)) {
                     pingIfDue(nodeId, peer, nowMicros);
@@ -243,7 +243,7 @@ public final class Peers {
 
     /** Whether {@code nodeId} answers much later than both a majority of {@code shards} and its distance explain. */
     public boolean isLagging(int nodeId, Shards shards) {
-        Peer peer = peers.get(nodeId);
+        Peer peer = findPeer(nodeId);
         return peer != null
                 && peer.roundTripMicros > OUTLIER_FACTOR * peer.baseRoundTripMicros
                 && hasMajorityWithin(shards, peer.timeoutMicros / OUTLIER_FACTOR);
@@ -253,7 +253,7 @@ public final class Peers {
     public long getMinRoundTripMicros(Shards shards) {
         long roundTripMicros = Long.MAX_VALUE;
         for (int index = 0; index < shards.voters().size(); index++) {
-            Peer peer = peers.get(shards.voters().get(index));
+            Peer peer = findPeer(shards.voters().get(index));
             if (peer != null && peer.minRoundTripMicros > 0) {
                 roundTripMicros = Math.min(roundTripMicros, peer.minRoundTripMicros);
             }
@@ -332,7 +332,7 @@ public final class Peers {
     }
 
     private boolean isSilent(int nodeId, long minSilenceMicros) {
-        Peer peer = peers.get(nodeId);
+        Peer peer = findPeer(nodeId);
         if (peer == null || peer.unansweredSinceMicros == NEVER) {
             return false;
         }
@@ -354,13 +354,20 @@ public final class Peers {
         }
     }
 
+    private @Nullable Peer findPeer(int nodeId) {
+        return nodeId < peersByNodeId.length ? peersByNodeId[nodeId] : null;
+    }
+
     private Peer getPeer(int nodeId) {
-        Peer peer = peers.get(nodeId);
-        if (peer == null) {
-            peer = new Peer(new RequestWindow(maxTimeoutMicros));
-            peer.timeoutMicros = Math.min(5 * minTimeoutMicros, maxTimeoutMicros);
-            peers.put(nodeId, peer);
-        }
+        Peer peer = findPeer(nodeId);
+        return peer != null ? peer : addPeer(nodeId);
+    }
+
+    private Peer addPeer(int nodeId) {
+        Peer peer = new Peer(new RequestWindow(maxTimeoutMicros));
+        peer.timeoutMicros = Math.min(5 * minTimeoutMicros, maxTimeoutMicros);
+        peersByNodeId = Arrays.copyOf(peersByNodeId, Math.max(peersByNodeId.length, nodeId + 1));
+        peersByNodeId[nodeId] = peer;
         return peer;
     }
 }

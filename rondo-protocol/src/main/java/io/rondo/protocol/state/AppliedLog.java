@@ -36,7 +36,6 @@ final class AppliedLog {
 
     private long[] fields = LongArrays.EMPTY_ARRAY;
     private int endOffset;
-    private long highestProposedMicros;
 
     /** Open addressing. A slot holds the offset of a record plus 1, or 0. */
     private int[] slots = IntArrays.EMPTY_ARRAY;
@@ -54,7 +53,11 @@ final class AppliedLog {
         }
         writeRecord(endOffset, txn);
         endOffset += FIELD_COUNT;
-        highestProposedMicros = Math.max(highestProposedMicros, txn.id().micros());
+    }
+
+    /** For {@link CachePrefetcher}: loads the memory of the next record. */
+    long loadEnd() {
+        return endOffset == fields.length ? 0 : fields[endOffset + TOKEN] + fields[endOffset + VOTE_POSITION];
     }
 
     /** Adds {@code txn}, or replaces its record. */
@@ -124,10 +127,7 @@ final class AppliedLog {
     }
 
     private int findOffset(TxnId id, long token) {
-        return id.micros() > highestProposedMicros ? ABSENT : searchIndex(id, token);
-    }
 
-    private int searchIndex(TxnId id, long token) {
         if (slots.length <= 2 * size()) {
             slots = new int[HashCommon.nextPowerOfTwo(3 * size() + 1)];
             indexedEndOffset = 0;

@@ -25,6 +25,12 @@ final class FrontierTable {
         return isEmpty(offset) ? Timestamp.ZERO : readTimestamp(offset);
     }
 
+    /** For {@link CachePrefetcher}. */
+    long loadSlot(long token) {
+        int offset = getHomeOffset(token);
+        return fields[offset + TOKEN] + fields[offset + SEQUENCE];
+    }
+
     void raiseLastApplied(long token, Timestamp timestamp) {
         int offset = findOffset(token);
         if (isEmpty(offset)) {

@@ -23,6 +23,7 @@ import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and replays journal records. Each is a type byte followed by fields. A replay may start in the middle of a
@@ -46,6 +47,9 @@ final class JournalRecords {
     /** The row store has ingested a file, which no replay can restore. */
     private static final int INGESTION = 8;
 
+    /** The short form of a first {@code TRANSACTION} record with one token: the vote and the definition. */
+    private static final int VOTE = 16;
+
     private final Journal journal;
     private final RowStore rowStore;
     private final Observer observer;
@@ -61,27 +65,36 @@ final class JournalRecords {
     }
 
     void appendTransaction(TxnState txn) {
-        Commit commit = txn.commit;
-        long position = append(buffer -> {
-            TxnCodec.writeId(buffer.writeByte(TRANSACTION), txn.id);
-            buffer.writeVarint(txn.entries.length);
-            for (Entry entry : txn.entries) {
-                buffer.writeLong(entry.token.token).writeLong(entry.voteMicros);
-            }
-            buffer.writeLong(txn.witnessedMicros).writeLong(commit != null ? commit.micros() : txn.decidedMicros);
-            TxnCodec.writeBallot(buffer, txn.promised);
-            buffer.writeNullable(txn.accepted, TxnCodec::writeAcceptance);
-            buffer.writeNullable(txn.isDefinitionJournaled ? null : txn.definition, TxnCodec::writeDefinition);
-            buffer.writeList(commit == null ? List.of() : commit.dependencies(), TxnCodec::writeDependencies);
-            buffer.writeList(txn.getStoredOutcomes(), (output, outcome) -> outcome.writeTo(output));
-        });
+        Definition definition = txn.isDefinitionJournaled ? null : txn.definition;
+        if (definition != null && definition.tokens().length == 1 && txn.hasOnlyVotes()) {
+            TxnCodec.writeDefinition(
+                    recordBuffer.writeByte(VOTE).writeVarint(txn.entries[0].voteMicros - txn.id.micros()), definition);
+        } else {
+            writeTransaction(recordBuffer.writeByte(TRANSACTION), txn, definition);
+        }
         txn.isDefinitionJournaled = txn.definition != null;
-        tables.setFirstPosition(txn, Math.min(txn.firstPosition, position));
+        tables.setFirstPosition(txn, Math.min(txn.firstPosition, appendRecordBuffer()));
+    }
+
+    private static void writeTransaction(ByteWriter buffer, TxnState txn, @Nullable Definition definition) {
+        Commit commit = txn.commit;
+        TxnCodec.writeId(buffer, txn.id);
+        buffer.writeVarint(txn.entries.length);
+        for (Entry entry : txn.entries) {
+            buffer.writeLong(entry.token.token).writeLong(entry.voteMicros);
+        }
+        buffer.writeLong(txn.witnessedMicros).writeLong(commit != null ? commit.micros() : txn.decidedMicros);
+        TxnCodec.writeBallot(buffer, txn.promised);
+        buffer.writeNullable(txn.accepted, TxnCodec::writeAcceptance);
+        buffer.writeNullable(definition, TxnCodec::writeDefinition);
+        buffer.writeList(commit == null ? List.of() : commit.dependencies(), TxnCodec::writeDependencies);
+        buffer.writeList(txn.getStoredOutcomes(), (output, outcome) -> outcome.writeTo(output));
     }
 
     /** Appends {@code part} and writes its rows. */
     long appendApplied(TokenOutcome part) {
-        long position = append(buffer -> OutcomeCodec.writePart(buffer.writeByte(APPLIED), part));
+        OutcomeCodec.writePart(recordBuffer.writeByte(APPLIED), part);
+        long position = appendRecordBuffer();
         writeRows(position, part.effect().writes());
         return position;
     }
@@ -146,6 +159,7 @@ final class JournalRecords {
             ByteReader buffer = replayBuffer.clear().copyFrom(record).toReader();
             int type = buffer.readByte();
             switch (type) {
+                case VOTE -> replayVote(position, buffer.readVarlong(), TxnCodec.readDefinition(buffer));
                 case TRANSACTION -> replayTransaction(position, buffer);
                 case APPLIED, RELOCATED -> replayApplied(position, buffer, type == APPLIED);
                 case RANGE -> replayRange(buffer);
@@ -161,9 +175,23 @@ final class JournalRecords {
 
     private long append(Consumer<ByteWriter> encoder) {
         encoder.accept(recordBuffer);
+        return appendRecordBuffer();
+    }
+
+    private long appendRecordBuffer() {
         long position = journal.append(recordCopier);
         recordBuffer.clear();
         return position;
+    }
+
+    private void replayVote(long position, long microsAboveProposal, Definition definition) {
+        long token = definition.tokens()[0];
+        Entry entry = tables.getOrCreateEntry(getRangeOfToken(token), definition.id(), token);
+        entry.voteMicros = definition.id().micros() + microsAboveProposal;
+        tables.setDefinition(entry.txn, definition);
+        entry.txn.isDefinitionJournaled = true;
+        tables.setFirstPosition(entry.txn, Math.min(entry.txn.firstPosition, position));
+        tables.witnessTimestamp(entry.txn, entry.voteMicros);
     }
 
     private void replayTransaction(long position, ByteReader buffer) {
@@ -227,7 +255,7 @@ final class JournalRecords {
         range.setComplete(Bound.of(buffer.readLong()));
         range.drainedEpoch = buffer.readInt();
         range.hasRows = buffer.readBoolean();
-        range.appliedBoundMicros = buffer.readLong();
+        range.appliedBoundMicros = Math.max(range.appliedBoundMicros, buffer.readLong());
         range.history.raiseFloor(buffer.readLong());
         Bound watermark = Bound.of(buffer.readLong());
         range.notices.clear();

@@ -35,6 +35,10 @@ public final class RangeState {
     /** Immutable, so that nearly all ranges share the empty list. */
     List<LongConsumer> applyListeners = List.of();
 
+    /** Null until the range has had a lead. */
+    @Nullable
+    RangeClock clock;
+
     long fenceMicros;
     int fenceEpoch;
     long exceptedMicros;
@@ -42,8 +46,7 @@ public final class RangeState {
     boolean hasRows;
     long appliedBoundMicros;
     long highestMicros;
-    final RangeClock clock = new RangeClock();
-    long lastEvictionMicros;
+long lastEvictionMicros;
     int copyCount;
     int pendingCount;
     long oldestPosition = ReplicaState.NO_POSITION;
@@ -92,11 +95,11 @@ public final class RangeState {
 
     /** Whether {@code id} is applied to {@code token} and not evicted. */
     public boolean hasApplied(TxnId id, long token) {
-        return applied.contains(id, token);
+        return id.micros() < appliedBoundMicros && applied.contains(id, token);
     }
 
     public @Nullable AppliedTxn findApplied(TxnId id, long token) {
-        return applied.find(id, token);
+        return id.micros() < appliedBoundMicros ? applied.find(id, token) : null;
     }
 
     /** The unevicted applied transactions that satisfy {@code filter}, in timestamp order. */
@@ -140,6 +143,11 @@ public final class RangeState {
                 .mapToLong(TxnRef::token)
                 .filter(token -> firstToken <= token && token <= lastToken)
                 .distinct();
+    }
+
+    /** For {@link CachePrefetcher}: loads a field of each cache line. */
+    long loadFields() {
+        return fenceMicros + watermarkMicros + (lastEntry == null ? 0 : 1);
     }
 
     void addEntry(Entry entry) {
@@ -195,7 +203,7 @@ public final class RangeState {
     }
 
     public Bound getComplete() {
-        return complete;
+        return hasExceptions ? complete : Bound.of(completeMicros);
     }
 
     public long getCompleteMicros(long token) {
@@ -212,7 +220,7 @@ public final class RangeState {
     }
 
     public Bound getWatermark() {
-        return watermark;
+        return hasExceptions ? watermark : Bound.of(watermarkMicros);
     }
 
     public long getWatermarkMicros(long token) {

@@ -53,6 +53,10 @@ public final class ReplicaState {
         records.replay();
     }
 
+    public CachePrefetcher createPrefetcher() {
+        return new CachePrefetcher(tables, context.getHost().rowStore());
+    }
+
     // Queries
 
     /** The ranges that this engine holds. The caller must not modify the list. */
@@ -283,8 +287,15 @@ public final class ReplicaState {
 
     /** The time of {@code range}: see {@link RangeClock}. */
     public long getCurrentMicros(RangeState range) {
-        return range.clock.computeCurrentMicros(
-                context.getHost().clock(), Math.max(range.fenceMicros, range.highestMicros));
+        long latestMicros = Math.max(range.fenceMicros, range.highestMicros);
+        if (range.clock == null) {
+            long clusterMicros = context.getClusterMicros();
+            if (latestMicros <= clusterMicros + RangeClock.MIN_LEAD_MICROS) {
+                return clusterMicros;
+            }
+            range.clock = new RangeClock();
+        }
+        return range.clock.computeCurrentMicros(context.getHost().clock(), latestMicros);
     }
 
     /**

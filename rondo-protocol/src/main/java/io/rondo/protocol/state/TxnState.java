@@ -114,6 +114,11 @@ public final class TxnState {
         return status == TxnStatus.COMMITTED ? commit : null;
     }
 
+    /** Whether the engine knows no promise, acceptance or decision. */
+    boolean hasOnlyVotes() {
+        return status == TxnStatus.UNDECIDED && promised.isZero() && accepted == null;
+    }
+
     public boolean hasUnsyncedCommit() {
         return status == TxnStatus.SYNCING_COMMIT;
     }

@@ -12,10 +12,12 @@ import java.util.TreeMap;
  * @param exceptions microseconds by token, none equal to {@code micros}; never modified
  */
 public record Bound(long micros, SortedMap<Long, Long> exceptions) {
+    private static final SortedMap<Long, Long> NO_EXCEPTIONS = Collections.emptySortedMap();
+
     public static final Bound ZERO = of(0);
 
     public static Bound of(long micros) {
-        return new Bound(micros, Collections.emptySortedMap());
+        return new Bound(micros, NO_EXCEPTIONS);
     }
 
     public static Bound of(long micros, Map<Long, Long> microsByToken) {
@@ -41,8 +43,9 @@ public record Bound(long micros, SortedMap<Long, Long> exceptions) {
         return of(Math.max(first.micros, second.micros), microsByToken);
     }
 
+    @SuppressWarnings("ReferenceEquality") // Saves two virtual calls in every request.
     public boolean hasExceptions() {
-        return !exceptions.isEmpty();
+        return exceptions != NO_EXCEPTIONS && !exceptions.isEmpty();
     }
 
     public long getMicros(long token) {

@@ -21,6 +21,8 @@ import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -32,6 +34,8 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     private final List<BenchmarkNode> nodes;
     private final Engine engine;
     private final long[] versions = new long[PlayerCommand.PLAYER_COUNT];
+    private final IntArrayList senderNodeIds = new IntArrayList();
+    private final List<Message> messages = new ArrayList<>();
     private final ByteBuf records = Unpooled.directBuffer();
     /** The sender and encoding of each message that is in flight to this node. */
     private ByteWriter inbox = new ByteWriter();
@@ -86,9 +90,16 @@ final class BenchmarkNode implements Network, Journal, RowStore {
         ByteWriter arrived = inbox;
         inbox = spareInbox.clear();
         spareInbox = arrived;
-        for (ByteReader messages = arrived.toReader(); messages.isReadable(); ) {
-            engine.receive(messages.readByte(), 0, MessageCodec.decode(messages));
+        for (ByteReader input = arrived.toReader(); input.isReadable(); ) {
+            senderNodeIds.add(input.readByte());
+            messages.add(MessageCodec.decode(input));
+            engine.prefetch(messages.getLast());
         }
+        for (int index = 0; index < messages.size(); index++) {
+            engine.receive(senderNodeIds.getInt(index), 0, messages.get(index));
+        }
+        senderNodeIds.clear();
+        messages.clear();
         var _ = engine.poll();
     }
 
