@@ -213,8 +213,8 @@ public final class Engine implements Database {
         if (!(message instanceof Ping || message instanceof Pong || message instanceof Scrub)) {
             maintenance.wake();
         }
-if (!storageGuard.shouldIgnore(message) && !memoryGuard.shouldIgnore(senderNodeId, message)) {
-runStep(new Address(senderNodeId, senderLoopIndex), message);
+        if (!storageGuard.shouldIgnore(message) && !memoryGuard.shouldIgnore(senderNodeId, message)) {
+            runStep(new Address(senderNodeId, senderLoopIndex), message);
         }
     }
 
@@ -289,7 +289,7 @@ runStep(new Address(senderNodeId, senderLoopIndex), message);
     /** The estimated heap of those transactions. */
     public long getStateBytes() {
         return state.getStateBytes();
-}
+    }
 
     /** The callback of a storage read may have left a step unfinished. */
     private void runStep(Address sender, Message message) {

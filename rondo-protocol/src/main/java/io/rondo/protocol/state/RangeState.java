@@ -46,7 +46,7 @@ public final class RangeState {
     boolean hasRows;
     long appliedBoundMicros;
     long highestMicros;
-long lastEvictionMicros;
+    long lastEvictionMicros;
     int copyCount;
     int pendingCount;
     long oldestPosition = ReplicaState.NO_POSITION;

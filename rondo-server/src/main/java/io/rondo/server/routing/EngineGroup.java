@@ -144,6 +144,9 @@ public final class EngineGroup implements EngineTransport.Receiver {
             int index = Long.numberOfTrailingZeros(selectedLoops);
             Engine engine = engines.get(index);
             ObservingJournal journal = observations.getJournal(index);
+            if (EventLoop.findCurrent() == loops.get(index)) {
+                engine.prefetch(message);
+            }
             // A full queue loses the message, like a full socket.
             var _ = loops.get(index).offer(() -> {
                 if (journal.admitMessage(senderNodeId, senderProgress)) {

@@ -193,6 +193,7 @@ public final class EngineLoop implements Replica, Network {
             environment.trace().log(this, "receives from " + sender, message);
         }
         cluster.getClaims().reportStep(claim -> claim.onReceive(this, sender.getNodeId(), message));
+        engine.prefetch(message);
         engine.receive(sender.getNodeId(), sender.loopIndex, message);
         cluster.getClaims().reportStep(claim -> claim.onHandled(this, sender.getNodeId(), message));
     }

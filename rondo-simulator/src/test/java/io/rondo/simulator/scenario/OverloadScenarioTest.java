@@ -11,8 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.ForwardedRead;
-import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Rows;
@@ -134,14 +134,17 @@ class OverloadScenarioTest {
 
     @Test
     void batchOfShortCommandsWithLargeRowsIsSplit() {
-        Interception outcomes = scenario.observe(ofType(Outcome.class));
+        Interception outcomes = scenario.observe(ofType(Apply.class));
         List<Operation> writes = IntStream.rangeClosed(1, 12)
                 .mapToObj(rowIndex -> scenario.submit(1, new Statement(Statement.Kind.PUT, TOKEN_A, rowIndex, 4 << 20)))
                 .toList();
         writes.forEach(scenario::awaitSuccess);
         scenario.runFor(SECOND);
         assertThat(outcomes.getPayloads().stream()
-                        .mapToInt(outcome -> ((Outcome) outcome).results().size())
+                        .mapToLong(outcome -> ((Apply) outcome)
+                                .part().effect().writes().stream()
+                                        .filter(write -> write.getValueBytes() >= 4 << 20)
+                                        .count())
                         .max())
                 .hasValue(8);
     }
