@@ -143,11 +143,17 @@ public final class CqlWorkload {
                 (node, next) -> startDeposit(addDeposit(player, chooseAgeMillis(durationMicros)), node, next);
             case 3, 4 -> (node, next) -> leases.insert(node, player, next);
             case 5 -> leases::makePermanent;
-            case 6, 7 -> (node, next) -> leases.read(node, choosePlayers(player), next);
-            case 8 -> (node, next) -> leases.read(node, List.of(), next);
+            case 6, 7 -> readTwice(choosePlayers(player));
+            case 8 -> readTwice(List.of());
             case 9, 10 -> random.choose(deposits)::send;
             default -> random.choose(deposits)::queryStatus;
         };
+    }
+
+    /** The second read follows at once through any node, and must not find a row that the first has seen expire. */
+    private Attempt readTwice(List<Integer> players) {
+        Attempt read = (node, next) -> leases.read(node, players, next);
+        return (node, next) -> read.accept(node, _ -> send(read, next));
     }
 
     /** Half of the first attempts race with a second one or with a status query. */
