@@ -3,6 +3,7 @@ package io.rondo.cql.reclaim;
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.row.Partition;
+import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
@@ -72,7 +73,9 @@ record Garbage(long nowMicros, long calendarMicros, IntPredicate isRetiredTable)
         if (isRetiredTable.test(tableId)) {
             return Kind.RETIRED_ROW;
         }
-        return ReclaimCommand.isExpiredRow(row.value(), nowMicros) ? Kind.EXPIRED_ROW : Kind.LIVE;
+        return StoredRow.isEmpty(row.value()) || ReclaimCommand.isExpiredRow(row.value(), nowMicros)
+                ? Kind.EXPIRED_ROW
+                : Kind.LIVE;
     }
 
     private static List<Span> selectSpans(List<Deletion> deletions, Kind kind) {

@@ -24,6 +24,7 @@ import io.rondo.protocol.ring.Ranges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,6 +51,7 @@ final class Request implements Execution {
     private boolean omitsColumns;
     private ReadBudget.@Nullable Reservation readReservation;
     private long schemaVersion = Command.ANY_SCHEMA_VERSION;
+    private Set<Table> tables = Set.of();
     private long preparedVersion;
     private int restartCount;
     private boolean mayHaveWritten;
@@ -100,6 +102,7 @@ final class Request implements Execution {
             ranges = SystemTables.RANGES;
         } else {
             schemaVersion = planned.getSchemaVersion();
+            tables = planned.getTables();
         }
         mayHaveWritten = planned.isWrite();
         plan.execute(this);
@@ -186,10 +189,25 @@ final class Request implements Execution {
 
     @Override
     public void complete(Result result) {
-        if (isStaleRead()) {
-            restart();
+        if (!isStaleRead()) {
+            respondWithResult(result);
             return;
         }
+        // A long scan would otherwise never finish while other tables keep changing.
+        Result copy = result instanceof Result.Rows rows ? rows.copy() : result;
+        long fence = environment.cluster().getSchemaFence();
+        continueAfter(environment.schema().refreshIfBelow(fence), schema -> {
+            if (schema.version() < fence && ++restartCount < MAX_RESTART_COUNT) {
+                complete(copy);
+            } else if (schema.version() >= fence && tables.stream().allMatch(schema.value()::hasTable)) {
+                respondWithResult(copy);
+            } else {
+                restart();
+            }
+        });
+    }
+
+    private void respondWithResult(Result result) {
         if (!(result instanceof Result.Rows rows)) {
             respond(com.datastax.oss.protocol.internal.response.result.Void.INSTANCE);
             return;

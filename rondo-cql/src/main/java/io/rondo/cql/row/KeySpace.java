@@ -1,5 +1,7 @@
 package io.rondo.cql.row;
 
+import io.rondo.protocol.row.Keys;
+
 /** The first byte after the token of a key. A new key format takes a new value. */
 public final class KeySpace {
     /** Outcomes of requests, in the order of their expiry. */
@@ -8,7 +10,7 @@ public final class KeySpace {
     /** Statuses that have been reported to a client, and are kept for good. */
     public static final byte REPORTED_STATUS = 2;
 
-    public static final byte TABLE_ROW = 3;
+    public static final byte TABLE_ROW = Keys.GROUPED_KIND;
 
     /** The horizon of a range, in its last token. No key space follows it. */
     public static final byte HORIZON = 0x7F;

@@ -107,6 +107,11 @@ public final class StoredRow {
         return cell;
     }
 
+    /** Whether {@code encoded} has no cell. Such a row is never stored, but a scan leaves it in place of an expired one. */
+    public static boolean isEmpty(byte[] encoded) {
+        return encoded.length == HEADER_LENGTH;
+    }
+
     /** Whether a cell of the table row {@code encoded} expires after {@code afterMicros} and by {@code byMicros}. */
     public static boolean expiresBetween(byte[] encoded, long afterMicros, long byMicros) {
         return encoded[0] == FORMAT_VERSION

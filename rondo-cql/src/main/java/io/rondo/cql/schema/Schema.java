@@ -35,6 +35,12 @@ public record Schema(
         return keyspaces.values().stream().flatMap(keyspace -> keyspace.tables().values().stream());
     }
 
+    /** Whether this schema has exactly the definition {@code table}. */
+    public boolean hasTable(Table table) {
+        Keyspace keyspace = keyspaces.get(table.keyspace());
+        return keyspace != null && table.equals(keyspace.tables().get(table.name()));
+    }
+
     /** Matches the IDs that DROP and TRUNCATE have retired. No later schema uses them, so their rows are garbage. */
     public IntPredicate getRetiredTableIds() {
         Set<Integer> liveIds = getTables().map(Table::id).collect(Collectors.toSet());

@@ -1,8 +1,10 @@
 package io.rondo.cql.select;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.reclaim.ExpiredRows;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
@@ -20,6 +22,8 @@ final class ScanReader implements Callback<List<ReadResult>> {
 
     /** Turns fetches whose callbacks run synchronously into a loop instead of a recursion. */
     private final AtomicInteger pendingFetchCount = new AtomicInteger();
+
+    private volatile boolean isReclaiming;
 
     /** Set by the second fetch; most pages need only one. */
     private long deadlineMicros = Long.MAX_VALUE;
@@ -42,6 +46,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
 
     @Override
     public void onSuccess(List<ReadResult> results) {
+        reclaimExpiredRows(results);
         Result page;
         try {
             boolean isExhausted = source.consume(results, builder) && source.isExhausted();
@@ -60,6 +65,17 @@ final class ScanReader implements Callback<List<ReadResult>> {
     @Override
     public void onFailure(Failure failure) {
         execution.fail(CqlException.ofReadFailure(failure));
+    }
+
+    /** The scan does not wait, and leaves to the sweep what it passes meanwhile. */
+    private void reclaimExpiredRows(List<ReadResult> results) {
+        if (!isReclaiming && execution.isUpgradeComplete()) {
+            isReclaiming = true;
+            List<ReclaimCommand> commands = results.stream()
+                    .flatMap(result -> ExpiredRows.createCommands(result, ReclaimCommand.MIN_INTERVAL_ROWS).stream())
+                    .toList();
+            ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), isDone -> isReclaiming = !isDone);
+        }
     }
 
     private void fetchMore() {

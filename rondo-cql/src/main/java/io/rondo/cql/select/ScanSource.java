@@ -1,5 +1,6 @@
 package io.rondo.cql.select;
 
+import io.rondo.cql.plan.Execution;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.Slice;
@@ -18,10 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table's rows in a range of tokens. One read covers one range of the ring, so a fetch reads several ranges at once:
- * twice as many as the last fetch if that exhausted all of its ranges, otherwise one.
+ * more than the last fetch if that exhausted all of its ranges, otherwise one.
  */
 final class ScanSource {
-    private static final int MAX_PARALLEL_READS = 256;
+    private static final int MAX_PARALLEL_READS = 512;
+    private static final int SPARSE_GROWTH_FACTOR = 8;
     static final int FETCH_BYTES = 4 << 20;
     private static final int MAX_SPAN_BYTES = 1 << 20;
     private static final int MIN_SPAN_ROWS = 64;
@@ -31,6 +33,7 @@ final class ScanSource {
 
     private final Ranges ranges;
     private final int tableId;
+    private final int group;
     private final long lastToken;
     private final byte[] end;
     private final List<Span> fetched = new ArrayList<>();
@@ -41,9 +44,10 @@ final class ScanSource {
     /** Grows with each truncated read, because rows of other tables count toward the limit. */
     private int minRowLimit = MIN_SPAN_ROWS;
 
-    ScanSource(Query query, TokenRange tokens, Ranges ranges, @Nullable PagingState state) {
-        this.ranges = ranges;
+    ScanSource(Query query, TokenRange tokens, Execution execution, @Nullable PagingState state) {
+        this.ranges = execution.getRanges();
         this.tableId = query.layout().table().id();
+        this.group = execution.isUpgradeComplete() ? tableId : Keys.NO_GROUP;
         this.lastToken = tokens.last();
         end = Keys.getTokenEnd(tokens.last());
         position = Keys.getTokenStart(tokens.first());
@@ -72,7 +76,7 @@ final class ScanSource {
         byte[] start = position;
         for (int index = 0; index < readCount && Keys.ORDER.compare(start, end) < 0; index++) {
             long spanLastToken = Math.min(lastToken, ranges.getLastToken(ranges.getRange(Keys.getToken(start))));
-            fetched.add(new Span(start, Keys.getTokenEnd(spanLastToken), false, rowLimit, byteLimit));
+            fetched.add(new Span(start, Keys.getTokenEnd(spanLastToken), false, rowLimit, byteLimit, group));
             start = getStartAfter(spanLastToken);
         }
         List<Span> spans = List.copyOf(fetched);
@@ -84,7 +88,12 @@ final class ScanSource {
 
     /** Feeds the last fetch to {@code builder}. Returns false if that became full while rows may remain. */
     boolean consume(List<ReadResult> results, ResultBuilder builder) {
-        readCount = Math.min(MAX_PARALLEL_READS, 2 * readCount);
+        int rowCount = results.stream()
+                .mapToInt(result -> result.pages().getFirst().rows().size())
+                .sum();
+        readCount = Math.min(
+                MAX_PARALLEL_READS,
+                (SPARSE_GROWTH_FACTOR * rowCount < readCount ? SPARSE_GROWTH_FACTOR : 2) * readCount);
         for (int index = 0; index < results.size(); index++) {
             Page page = results.get(index).pages().getFirst();
             for (Row row : page.rows()) {

@@ -42,8 +42,7 @@ public final class SelectPlan implements Plan {
         if (query.where().namesPartitions()) {
             new SnapshotReader(execution, bound, PartitionSpans.bindSpans(query, bindings, state)).start();
         } else {
-            ScanSource source =
-                    new ScanSource(query, query.where().bindTokenRange(bindings), execution.getRanges(), state);
+            ScanSource source = new ScanSource(query, query.where().bindTokenRange(bindings), execution, state);
             new ScanReader(execution, source, ResultBuilder.take(bound)).start();
         }
     }

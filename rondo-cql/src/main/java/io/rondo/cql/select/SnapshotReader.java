@@ -2,8 +2,10 @@ package io.rondo.cql.select;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.command.InputSizeCheck;
+import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.reclaim.ExpiredRows;
 import io.rondo.cql.row.Limits;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
@@ -32,6 +34,11 @@ final class SnapshotReader implements Callback<ReadResult> {
     /** Rows that do not change need fewer: the limit of a span reaches any size in 14 steps. */
     private static final int MAX_FETCH_COUNT = 32;
 
+    /** Skipping fewer expired rows takes less time than a transaction. */
+    private static final int MIN_RECLAIMED_ROWS = 2048;
+
+    private static final int MAX_RECLAIM_COUNT = 1024;
+
     private static final int MAX_PARTITION_BYTES =
             Math.clamp(Runtime.getRuntime().maxMemory() / 16, Limits.MAX_REQUEST_BYTES, 128 << 20);
 
@@ -45,6 +52,7 @@ final class SnapshotReader implements Callback<ReadResult> {
     private List<Span> fetchedSpans = List.of();
 
     private int fetchCount;
+    private int reclaimCount;
 
     SnapshotReader(Execution execution, BoundQuery query, List<Span> spans) {
         this.execution = execution;
@@ -80,8 +88,23 @@ final class SnapshotReader implements Callback<ReadResult> {
         } else if (fetchCount == MAX_FETCH_COUNT) {
             onFailure(Failure.TIMEOUT);
         } else {
-            fetch(result.pages());
+            reclaimAndFetch(result);
         }
+    }
+
+    /** Deleting a long run of expired rows takes the place of higher limits, so the fetches stay small. */
+    private void reclaimAndFetch(ReadResult result) {
+        List<ReclaimCommand> commands = reclaimCount < MAX_RECLAIM_COUNT && execution.isUpgradeComplete()
+                ? ExpiredRows.createCommands(result, MIN_RECLAIMED_ROWS)
+                : List.of();
+        if (commands.isEmpty()) {
+            fetch(result.pages());
+            return;
+        }
+        ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), isDone -> {
+            reclaimCount = isDone ? reclaimCount + 1 : MAX_RECLAIM_COUNT;
+            readSpans();
+        });
     }
 
     @Override

@@ -2,9 +2,13 @@ package io.rondo.cql.select;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.cql.plan.Plan;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
+import io.rondo.cql.type.Values;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ExpiryTest {
     private final TestSession session = new TestSession(
@@ -48,6 +52,21 @@ final class ExpiryTest {
                 .containsExactly("998");
         assertThat(database.getReadCount()).isLessThan(12);
         assertThat(session.runPaged("SELECT slot FROM leases", 1)).containsExactly("998", "999");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WHERE name = 'a'", "WHERE name = 'a' ORDER BY slot DESC", ""})
+    void queryDeletesTheExpiredRowsThatItSkips(String restriction) {
+        Plan insert = session.prepare("INSERT INTO leases (name, slot) VALUES ('a', ?) USING TTL ?");
+        for (int slot = 0; slot <= 60_000; slot++) {
+            session.run(insert, Values.ofInt(slot), Values.ofInt(slot == 30_000 ? 0 : 1));
+        }
+        database.advanceSeconds(2);
+
+        assertThat(session.run("SELECT slot FROM leases " + restriction + " LIMIT 1"))
+                .containsExactly("30000");
+        assertThat(database.getRowCount()).isLessThan(35_000);
+        assertThat(session.run("SELECT slot FROM leases WHERE name = 'a'")).containsExactly("30000");
     }
 
     @Test

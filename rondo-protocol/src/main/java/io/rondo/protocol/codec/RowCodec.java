@@ -2,6 +2,7 @@ package io.rondo.protocol.codec;
 
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
@@ -12,6 +13,11 @@ public final class RowCodec {
     private static final int PUT = 0;
     private static final int DELETE = 1;
     private static final int DELETE_INTERVAL = 2;
+
+    private static final int REVERSED_FLAG = 1;
+
+    /** Release 0.4.0 takes any flag for the first. */
+    private static final int GROUP_FLAG = 2;
 
     private RowCodec() {}
 
@@ -57,15 +63,24 @@ public final class RowCodec {
     public static void writeSpan(ByteWriter buffer, Span span) {
         buffer.writeBytes(span.start());
         buffer.writeNullable(span.end(), ByteWriter::writeBytes);
-        buffer.writeBoolean(span.isReversed()).writeInt(span.rowLimit()).writeInt(span.byteLimit());
+        boolean hasGroup = span.group() != Keys.NO_GROUP;
+        buffer.writeByte((span.isReversed() ? REVERSED_FLAG : 0) | (hasGroup ? GROUP_FLAG : 0));
+        buffer.writeInt(span.rowLimit()).writeInt(span.byteLimit());
+        if (hasGroup) {
+            buffer.writeInt(span.group());
+        }
     }
 
     public static Span readSpan(ByteReader buffer) {
+        byte[] start = buffer.readBytes();
+        byte[] end = buffer.readNullable(ByteReader::readBytes);
+        int flags = buffer.readByte();
         return new Span(
-                buffer.readBytes(),
-                buffer.readNullable(ByteReader::readBytes),
-                buffer.readBoolean(),
+                start,
+                end,
+                (flags & REVERSED_FLAG) != 0,
                 buffer.readInt(),
-                buffer.readInt());
+                buffer.readInt(),
+                (flags & GROUP_FLAG) == 0 ? Keys.NO_GROUP : buffer.readInt());
     }
 }

@@ -11,6 +11,11 @@ public final class Keys {
     public static final int TOKEN_LENGTH = Long.BYTES;
     public static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
 
+    /** In a key with this byte after its token, a positive varint follows: its group, which a scan can select. */
+    public static final byte GROUPED_KIND = 3;
+
+    public static final int NO_GROUP = 0;
+
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private Keys() {}
@@ -40,6 +45,36 @@ public final class Keys {
     public static byte[] getTokenEnd(long token) {
         byte[] key = allocate(token, 1);
         key[TOKEN_LENGTH] = (byte) 0xFF;
+        return key;
+    }
+
+    /** {@link #NO_GROUP} unless {@code key} is of the {@link #GROUPED_KIND}. */
+    public static int getGroup(byte[] key) {
+        int group = 0;
+        for (int index = TOKEN_LENGTH + 1, shift = 0;
+                index < key.length && key[TOKEN_LENGTH] == GROUPED_KIND;
+                index++, shift += 7) {
+            group |= (key[index] & 0x7F) << shift;
+            if (key[index] >= 0) {
+                return group;
+            }
+        }
+        return NO_GROUP;
+    }
+
+    /** The common prefix of the keys of {@code group} in {@code token}. */
+    public static byte[] getGroupStart(long token, int group) {
+        byte[] key = allocate(token, 1 + Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(group), 7));
+        key[TOKEN_LENGTH] = GROUPED_KIND;
+        for (int index = TOKEN_LENGTH + 1, bits = group; index < key.length; index++, bits >>>= 7) {
+            key[index] = (byte) (index == key.length - 1 ? bits : bits | 0x80);
+        }
+        return key;
+    }
+
+    public static byte[] getGroupEnd(long token, int group) {
+        byte[] key = getGroupStart(token, group);
+        key[key.length - 1]++;
         return key;
     }
 

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param start the inclusive lower bound
  * @param end the exclusive upper bound, or null to read the key {@code start} alone
+ * @param group a hint in a span of several tokens: unless it is {@link Keys#NO_GROUP}, rows of other groups may be omitted
  */
-public record Span(byte[] start, byte @Nullable [] end, boolean isReversed, int rowLimit, int byteLimit) {
+public record Span(byte[] start, byte @Nullable [] end, boolean isReversed, int rowLimit, int byteLimit, int group) {
     public static final int UNLIMITED = Integer.MAX_VALUE;
 
     /** Orders spans that have the same start. */
@@ -23,6 +24,10 @@ public record Span(byte[] start, byte @Nullable [] end, boolean isReversed, int 
             .thenComparing(Span::isReversed)
             .thenComparingInt(Span::rowLimit)
             .thenComparingInt(Span::byteLimit);
+
+    public Span(byte[] start, byte @Nullable [] end, boolean isReversed, int rowLimit, int byteLimit) {
+        this(start, end, isReversed, rowLimit, byteLimit, Keys.NO_GROUP);
+    }
 
     public static Span ofKey(byte[] key) {
         return new Span(key, null, false, UNLIMITED, UNLIMITED);

@@ -18,9 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Schema changes, as clients of current and stale nodes see them. */
 class SchemaChangeTest {
@@ -78,6 +81,30 @@ class SchemaChangeTest {
         try (RawClient other = RawClient.start(stale.address)) {
             assertThat(((Rows) other.query(SELECT)).getData()).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"unrelated, 8", "t, 16"})
+    void scanIsRepeatedOnlyIfItsOwnTableChanges(String changedTable, int expectedReadCount) throws Exception {
+        client.query("CREATE TABLE ks.unrelated (k int PRIMARY KEY)");
+        client.query("INSERT INTO ks.t (k) VALUES (1)");
+        AtomicInteger readCount = new AtomicInteger();
+        CompletableFuture<Runnable> firstRead = new CompletableFuture<>();
+        cluster.interceptor = (read, _) -> {
+            readCount.incrementAndGet();
+            if (!firstRead.complete(read)) {
+                read.run();
+            }
+        };
+        client.send(RawClient.encode(2, new Query("SELECT k FROM ks.t")));
+        firstRead.get(30, TimeUnit.SECONDS);
+        try (RawClient other = RawClient.start(cluster.nodes.getLast().address)) {
+            other.query("ALTER TABLE ks." + changedTable + " ADD added int");
+        }
+        firstRead.get().run();
+
+        assertThat(((Rows) client.receive().message).getData()).hasSize(1);
+        assertThat(readCount).hasValue(expectedReadCount);
     }
 
     @Test

@@ -1,0 +1,59 @@
+package io.rondo.cql.reclaim;
+
+import io.rondo.cql.command.ReclaimCommand;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Deletes the expired rows that a query has had to skip, so that the next one need not wait for the sweep. */
+public final class ExpiredRows {
+    private ExpiredRows() {}
+
+    /** The commands that delete the expired rows of each page of {@code result} that has at least {@code minRowCount}. */
+    public static List<ReclaimCommand> createCommands(ReadResult result, int minRowCount) {
+        Garbage garbage = new Garbage(result.observedMicros(), 0, _ -> false);
+        List<ReclaimCommand> commands = new ArrayList<>();
+        for (Page page : result.pages()) {
+            List<Row> rows = page.rows();
+            if (rows.size() >= minRowCount
+                    && rows.stream()
+                                    .filter(garbage::contains)
+                                    .limit(minRowCount)
+                                    .count()
+                            == minRowCount) {
+                boolean isReversed =
+                        Keys.ORDER.compare(rows.getFirst().key(), rows.getLast().key()) > 0;
+                commands.addAll(garbage.createCommands(isReversed ? rows.reversed() : rows, 0));
+            }
+        }
+        return commands;
+    }
+
+    /** Submits one command at a time, and tells {@code continuation} whether all have succeeded. */
+    public static void submitInTurn(
+            Database database, Iterator<ReclaimCommand> commands, Consumer<Boolean> continuation) {
+        if (!commands.hasNext()) {
+            continuation.accept(true);
+            return;
+        }
+        database.submit(commands.next(), new Callback<>() {
+            @Override
+            public void onSuccess(byte[] result) {
+                submitInTurn(database, commands, continuation);
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                continuation.accept(false);
+            }
+        });
+    }
+}
