@@ -5,7 +5,7 @@ import io.rondo.simulator.cluster.Machine;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Trace;
 
-/** Checks that no wall clock has moved a node's cluster time. The cluster is founded with right clocks. */
+/** Checks that no wall clock has moved a node's cluster time.  */
 final class ClusterTimeChecker {
     /** Twice the rate of slewing. */
     private static final int SLEW_DIVISOR = 500;
@@ -15,9 +15,13 @@ final class ClusterTimeChecker {
 
     private ClusterTimeChecker() {}
 
-    /** Outages need not count, so the lower bound is the time of the founding. */
-    static void checkClock(Machine machine, ClusterClock clock, long elapsedMicros) {
-        long countedMicros = clock.getClusterMicros() - Trace.START_WALL_MICROS;
+    /**
+     * Outages need not count, so the lower bound is the time of the founding.
+     *
+     * @param foundingOffsetMicros the error of all wall clocks at the founding
+     */
+    static void checkClock(Machine machine, ClusterClock clock, long foundingOffsetMicros, long elapsedMicros) {
+        long countedMicros = clock.getClusterMicros() - Trace.START_WALL_MICROS - foundingOffsetMicros;
         long toleranceMicros = TOLERANCE_MICROS + elapsedMicros / SLEW_DIVISOR;
         if (clock.isTrusted()
                 && (countedMicros > elapsedMicros + toleranceMicros || countedMicros < -toleranceMicros)) {

@@ -176,7 +176,8 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     }
 
     private long poll() {
-        ClusterTimeChecker.checkClock(machine, membership.getClock(), environment.getNowMicros());
+        ClusterTimeChecker.checkClock(
+                machine, membership.getClock(), ring.getFoundingOffsetMicros(), environment.getNowMicros());
         return membership.poll();
     }
 

@@ -21,6 +21,7 @@ import io.rondo.simulator.cluster.NodeProcess;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Parameters;
+import io.rondo.simulator.core.Trace;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class MembershipRing implements ControlPlane {
     private final Map<Machine, MembershipNode> nodes = new LinkedHashMap<>();
     private final Set<List<Integer>> formerHoldings = new HashSet<>();
     private @Nullable ClusterState state;
+    private long foundingOffsetMicros;
 
     public MembershipRing(Environment environment) {
         this.environment = environment;
@@ -53,6 +55,8 @@ public final class MembershipRing implements ControlPlane {
 
     /** Founds the cluster on the machines of {@code cluster}, and waits until all of them serve. */
     public void initialize(Cluster cluster) {
+        foundingOffsetMicros =
+                cluster.getMachines().getFirst().getWallMicros() - environment.getNowMicros() - Trace.START_WALL_MICROS;
         Parameters parameters = environment.parameters();
         List<Address> hosts =
                 cluster.getMachines().stream().map(MembershipRing::getAddress).toList();
@@ -125,6 +129,10 @@ public final class MembershipRing implements ControlPlane {
         return getTopology().placements().stream()
                 .anyMatch(placement -> Stream.of(placement.source(), placement.target())
                         .allMatch(replicas -> replicas.contains(firstNodeId) && replicas.contains(secondNodeId)));
+    }
+
+    long getFoundingOffsetMicros() {
+        return foundingOffsetMicros;
     }
 
     List<MembershipNode> getRunningNodes() {
