@@ -8,6 +8,7 @@ import io.rondo.storage.journal.SharedJournal;
 import io.rondo.storage.rows.LoopRowStore;
 import io.rondo.storage.rows.ReadSource;
 import io.rondo.storage.rows.RowStoreHost;
+import io.rondo.storage.rows.RowWriter;
 import io.rondo.storage.rows.SharedRowStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -37,11 +38,8 @@ public final class Storage implements Closeable {
     /** How long the journal must be idle before its last frame is sealed. */
     private static final Duration SEAL_DELAY = Duration.ofMillis(100);
 
-    /** How long row writes collect for a batch. No request waits for it. */
-    private static final Duration ROW_BATCH_INTERVAL = Duration.ofMillis(20);
-
-    /** The least time between the flushes that follow dropped ranges, of which thousands can come in a row. */
-    private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(10);
+    /** Also the least time between the flushes that follow dropped ranges, of which thousands can come in a row. */
+    private static final Duration ROW_MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
 
     private static final int LOOKUP_THREADS_PER_LOOP = 4;
     private static final long THREAD_IDLE_SECONDS = 30;
@@ -65,7 +63,7 @@ public final class Storage implements Closeable {
     private volatile boolean isClosed;
 
     /** Confined to the row writer. */
-    private long reclaimNanos = System.nanoTime() - RECLAIM_INTERVAL.toNanos();
+    private long rowMaintenanceNanos = System.nanoTime() - ROW_MAINTENANCE_INTERVAL.toNanos();
 
     private Storage(StorageOptions options, StorageHost host) throws IOException {
         this.host = host;
@@ -87,7 +85,7 @@ public final class Storage implements Closeable {
         RocksDB.loadLibrary();
 
         Scheduler scheduler = new Scheduler();
-        rows = SharedRowStore.open(StorageSizes.createRowStoreOptions(options, rowsDirectory), scheduler, isNew);
+        rows = new SharedRowStore(StorageSizes.createRowStoreOptions(options, rowsDirectory), scheduler, isNew);
         try {
             journal = SharedJournal.open(
                     new DiskDirectory(journalDirectory),
@@ -184,7 +182,8 @@ public final class Storage implements Closeable {
                 case ROW_CACHE_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.ROW_CACHE));
                 case ROW_MEMORY_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.MEMORY));
                 case ROW_FILE_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.FILES));
-                case ROW_BACKLOG_BYTES -> sumLoops(LoopRowStore::getBacklogBytes);
+                case ROW_BACKLOG_BYTES -> sumLoops(LoopRowStore::getBufferedBytes);
+                case ROW_INDEX_BYTES -> rows.getIndexBytes();
                 case ROW_DISK_BYTES -> rows.getDiskBytes();
                 case ROW_PENDING_COMPACTION_BYTES -> rows.getPendingCompactionBytes();
             };
@@ -221,16 +220,16 @@ public final class Storage implements Closeable {
     }
 
     private void writeRows(Worker worker) {
-        if (rows.hasDroppedTokens() ? worker.waitForRequest(RECLAIM_INTERVAL) : worker.waitForRequest()) {
-            LockSupport.parkNanos(ROW_BATCH_INTERVAL.toNanos());
-            boolean hasMoreChanges = true;
-            while (hasMoreChanges) {
-                hasMoreChanges = rows.writeBatch();
-            }
-        }
-        if (rows.hasDroppedTokens() && System.nanoTime() - reclaimNanos >= RECLAIM_INTERVAL.toNanos()) {
-            reclaimNanos = System.nanoTime();
+        if (System.nanoTime() - rowMaintenanceNanos >= ROW_MAINTENANCE_INTERVAL.toNanos()) {
+            rowMaintenanceNanos = System.nanoTime();
             rows.reclaimSpace();
+            rows.balanceMemory();
+        }
+        RowWriter.Progress progress = rows.getWriter().runStep();
+        if (progress == RowWriter.Progress.IDLE) {
+            worker.waitForRequest(ROW_MAINTENANCE_INTERVAL);
+        } else {
+            LockSupport.parkNanos(rows.getWriter().getPauseNanos(progress));
         }
     }
 
@@ -242,7 +241,7 @@ public final class Storage implements Closeable {
     }
 
     /**
-     * Syncs the records whose sync was requested, flushes the rows and closes the files. The event loops must have
+     * Syncs the journal, flushes the rows and closes the files. The event loops must have
      * stopped using their journals and row stores.
      */
     @Override
@@ -261,6 +260,8 @@ public final class Storage implements Closeable {
         }
         try {
             if (!hasFailed.get()) {
+                IntStream.range(0, loopCount)
+                        .forEach(loopIndex -> getJournal(loopIndex).requestSync());
                 commitFrame(false);
                 commitFrame(true);
                 rows.flush();
@@ -290,7 +291,7 @@ public final class Storage implements Closeable {
         }
 
         @Override
-        public void requestBatch() {
+        public void requestWriting() {
             rowWriter.requestWork();
         }
 
@@ -326,7 +327,11 @@ public final class Storage implements Closeable {
             if (!isClosed) {
                 host.wakeLoop(loopIndex);
             }
-            rowWriter.requestWork();
+        }
+
+        @Override
+        public void requestSync(int loopIndex) {
+            getJournal(loopIndex).requestSync();
         }
 
         @Override

@@ -8,32 +8,37 @@ import java.nio.file.Path;
 final class StorageSizes {
     private static final long MIB = 1 << 20;
 
-    /** A memtable's worth of writes takes several times its size in the journal, with the protocol's other records. */
-    private static final int UNFLUSHED_MEMTABLES = 4;
+    /** A flush's worth of writes takes several times its size in the journal, with the protocol's other records. */
+    private static final int UNFLUSHED_JOURNAL_FLUSHES = 4;
+
+    /** Bounds what a loop replays after a crash. */
+    private static final long MAX_WRITE_BUFFER_BYTES = 64 * MIB;
+
+    private static final int FLUSH_DIVISOR = 16;
 
     private StorageSizes() {}
 
     static JournalOptions createJournalOptions(StorageOptions options) {
-        long memtableBytes = getMemtableBytes(options);
-        int segmentBytes = Math.clamp(memtableBytes / 4, 2 << 20, 32 << 20);
-        long maxUnflushedBytes = UNFLUSHED_MEMTABLES * memtableBytes;
+        long flushBytes = getFlushBytes(options);
+        int segmentBytes = Math.clamp(flushBytes / 4, 2 << 20, 32 << 20);
+        long maxUnflushedBytes = UNFLUSHED_JOURNAL_FLUSHES * flushBytes;
         // A flush frees this many segments at once. They are all needed again before the next one.
         int maxSpareSegments = Math.toIntExact(maxUnflushedBytes / segmentBytes + 2);
         return new JournalOptions(options.loopCount(), segmentBytes, maxSpareSegments, maxUnflushedBytes);
     }
 
     static RowStoreOptions createRowStoreOptions(StorageOptions options, Path directory) {
-        long memtableBytes = getMemtableBytes(options);
-        long rowCacheBytes = options.memoryBytes() - 2 * memtableBytes;
+        long flushBytes = getFlushBytes(options);
+        long rowCacheBytes = options.memoryBytes() - 2 * flushBytes;
         return new RowStoreOptions(
                 directory,
                 options.loopCount(),
                 rowCacheBytes / options.loopCount(),
-                Math.clamp(options.memoryBytes() / 16, 4 * MIB, 128 * MIB) / options.loopCount(),
-                memtableBytes);
+                Math.toIntExact(flushBytes / options.loopCount()));
     }
 
-    private static long getMemtableBytes(StorageOptions options) {
-        return Math.clamp(options.memoryBytes() / 16, 2 * MIB, 128 * MIB);
+    /** The size of one write buffer of each loop. */
+    private static long getFlushBytes(StorageOptions options) {
+        return Math.clamp(options.memoryBytes() / FLUSH_DIVISOR, 2 * MIB, MAX_WRITE_BUFFER_BYTES * options.loopCount());
     }
 }

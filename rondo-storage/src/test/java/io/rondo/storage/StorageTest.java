@@ -133,7 +133,6 @@ class StorageTest implements StorageHost {
     private void createStorage(String name, int tokenCount) throws IOException, InterruptedException {
         try (Storage storage = openStorage(name)) {
             writeRows(storage, tokenCount, 1);
-            runTasksUntil(() -> storage.getMetric(StorageMetric.ROW_BACKLOG_BYTES) == 0);
         }
     }
 
@@ -203,8 +202,7 @@ class StorageTest implements StorageHost {
                 journal.requestSync();
                 runTasksUntil(() -> !storage.getRowStore(0).isBacklogged());
             }
-            runTasksUntil(() -> storage.getMetric(StorageMetric.ROW_BACKLOG_BYTES) == 0
-                    && storage.getMetric(StorageMetric.ROW_DISK_BYTES) > 50 << 20);
+            runTasksUntil(() -> storage.getMetric(StorageMetric.ROW_DISK_BYTES) > 50 << 20);
             Write drop = new Write.DeleteInterval(Keys.getTokenStart(0), Keys.getTokenEnd(60_000));
             storage.getRowStore(0).write(journal.append(_ -> {}), List.of(drop));
             journal.requestSync();

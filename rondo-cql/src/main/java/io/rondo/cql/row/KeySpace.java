@@ -5,7 +5,7 @@ import io.rondo.protocol.row.Keys;
 /** The first byte after the token of a key. A new key format takes a new value. */
 public final class KeySpace {
     /** Outcomes of requests, in the order of their expiry. */
-    public static final byte RECENT_OUTCOME = 1;
+    public static final byte RECENT_OUTCOME = Keys.WRITE_ONCE_KIND;
 
     /** Statuses that have been reported to a client, and are kept for good. */
     public static final byte REPORTED_STATUS = 2;

@@ -16,6 +16,12 @@ public final class Keys {
 
     public static final int NO_GROUP = 0;
 
+    /**
+     * The first byte after the token of rows that are written once, mostly in ascending order, and seldom read afterwards. It is
+     * a hint that keeps them out of caches, and changes no result.
+     */
+    public static final byte WRITE_ONCE_KIND = 1;
+
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private Keys() {}
@@ -33,7 +39,16 @@ public final class Keys {
     }
 
     public static long getToken(byte[] key) {
-        return (long) LONG.get(key, 0) ^ Long.MIN_VALUE;
+        return decodeToken((long) LONG.get(key, 0));
+    }
+
+    /** The token of a key whose first bytes, in big-endian order, are {@code keyPrefix}. */
+    public static long decodeToken(long keyPrefix) {
+        return keyPrefix ^ Long.MIN_VALUE;
+    }
+
+    public static boolean isWriteOnce(byte[] key) {
+        return key.length > TOKEN_LENGTH && key[TOKEN_LENGTH] == WRITE_ONCE_KIND;
     }
 
     /** The inclusive lower bound of the keys of {@code token}. */

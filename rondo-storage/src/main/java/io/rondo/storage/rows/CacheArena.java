@@ -20,6 +20,7 @@ final class CacheArena implements AutoCloseable {
     /** Several times the size of the largest block. */
     static final int MIN_BYTES = 256 << 10;
 
+    private static final int MAX_BLOCK_BYTES = 36 << 10;
     private static final int ALIGNMENT = 64;
     /** The token and the capacity. */
     private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
@@ -37,7 +38,6 @@ final class CacheArena implements AutoCloseable {
     private final HugePageMemory memory;
 
     private final MemorySegment bytes;
-    private final Executor backgroundExecutor;
     private final long setCount;
     private final long ringOffset;
     private final long ringBytes;
@@ -46,23 +46,40 @@ final class CacheArena implements AutoCloseable {
     private final long[] validAddresses = new long[TokenBuckets.COUNT];
 
     private long nextAddress;
-    private long populatedBytes;
+
+    /** No valid block starts at or beyond this offset in the ring. The addresses of the rest are skipped. */
+    private long usableBytes;
+
+    /** The address from which on no block that was cut off by {@link #setUnusedBytes} could become valid again. */
+    private long growthAddress;
 
     private long selectedSlotOffset;
     private long selectedAddress;
     private long selectedOffset;
 
-    /** {@code backgroundExecutor} takes page faults off the caller's thread, and must finish before {@link #close}. */
+    /** {@code backgroundExecutor} takes page faults off the caller's thread. */
     CacheArena(long maxBytes, Executor backgroundExecutor) {
-        this.backgroundExecutor = backgroundExecutor;
         setCount = Math.max(MIN_BYTES, maxBytes) / (RING_BYTES_PER_SET + SET_BYTES);
         ringOffset = setCount * SET_BYTES;
         ringBytes = setCount * RING_BYTES_PER_SET;
-        memory = new HugePageMemory(ringOffset + ringBytes);
+        memory = new HugePageMemory(ringOffset + ringBytes, backgroundExecutor);
         bytes = memory.getSegment();
         // Address 0, that of an empty slot, thus counts as overwritten.
         firstAddress = 2 * ringBytes;
         nextAddress = firstAddress;
+        usableBytes = ringBytes - MAX_BLOCK_BYTES;
+    }
+
+    /** Returns the end of the ring to the operating system, but keeps an eighth. A decrease may have to be repeated later. */
+    void setUnusedBytes(long unusedBytes) {
+        long newUsableBytes = Math.max(ringBytes / 8, ringBytes - MAX_BLOCK_BYTES - unusedBytes);
+        if (newUsableBytes < usableBytes) {
+            memory.releaseFrom(ringOffset + newUsableBytes + MAX_BLOCK_BYTES);
+            growthAddress = isFull() || nextAddress % ringBytes > newUsableBytes ? nextAddress + ringBytes : 0;
+            usableBytes = newUsableBytes;
+        } else if (nextAddress >= growthAddress) {
+            usableBytes = newUsableBytes;
+        }
     }
 
     /** Selects the block of {@code token} and returns whether there is one. */
@@ -77,7 +94,7 @@ final class CacheArena implements AutoCloseable {
             long address = (slot >>> TAG_BITS) * ALIGNMENT;
             if (address >= nextAddress - ringBytes && address >= validAddresses[TokenBuckets.getBucket(token)]) {
                 selectAddress(setOffset + i, address);
-                if (bytes.get(JAVA_LONG, selectedOffset) == token) {
+                if (selectedOffset < ringOffset + usableBytes && bytes.get(JAVA_LONG, selectedOffset) == token) {
                     return true;
                 }
             }
@@ -98,15 +115,15 @@ final class CacheArena implements AutoCloseable {
     /** Allocates and selects a block of at least {@code length} bytes for {@code token}, which must have none. */
     void allocateBlock(long token, int length) {
         int blockBytes = (HEADER_BYTES + length + ALIGNMENT - 1) & -ALIGNMENT;
-        long remainingBytes = ringBytes - nextAddress % ringBytes;
-        long address = blockBytes <= remainingBytes ? nextAddress : nextAddress + remainingBytes;
+        long nextOffset = nextAddress % ringBytes;
+        long address = nextOffset < usableBytes ? nextAddress : nextAddress - nextOffset + ringBytes;
         nextAddress = address + blockBytes;
         long hash = HashCommon.mix(token);
         selectAddress(findOldestSlot(getSetOffset(hash)), address);
         bytes.set(JAVA_LONG, selectedSlotOffset, ((address / ALIGNMENT) << TAG_BITS) | (hash & TAG_MASK));
         bytes.set(JAVA_LONG, selectedOffset, token);
         bytes.set(JAVA_INT, selectedOffset + Long.BYTES, blockBytes - HEADER_BYTES);
-        populateAhead();
+        memory.populateBeyond(selectedOffset);
     }
 
     private long findOldestSlot(long setOffset) {
@@ -117,17 +134,6 @@ final class CacheArena implements AutoCloseable {
             }
         }
         return oldestOffset;
-    }
-
-    /** The first fault of a huge page can take milliseconds, so another thread stays at least one page ahead. */
-    private void populateAhead() {
-        long endOffset = Math.min(
-                bytes.byteSize(), (selectedOffset / HugePageMemory.PAGE_BYTES + 2) * HugePageMemory.PAGE_BYTES);
-        long startOffset = populatedBytes;
-        if (startOffset < endOffset) {
-            populatedBytes = endOffset;
-            backgroundExecutor.execute(() -> memory.populate(startOffset, endOffset - startOffset));
-        }
     }
 
     /** Whether the ring has begun to overwrite blocks. */
@@ -151,7 +157,9 @@ final class CacheArena implements AutoCloseable {
 
     /** Whether the block is in the oldest third of the ring. Reallocating such blocks on use approximates LRU. */
     boolean isBlockOld() {
-        return nextAddress - selectedAddress > ringBytes - ringBytes / 3;
+        long ageBytes = nextAddress - selectedAddress;
+        boolean hasWrapped = selectedOffset - ringOffset + ageBytes > ringBytes;
+        return (hasWrapped ? ageBytes - (ringBytes - usableBytes) : ageBytes) > usableBytes - usableBytes / 3;
     }
 
     int readInt(int blockOffset) {
@@ -167,8 +175,8 @@ final class CacheArena implements AutoCloseable {
         MemorySegment.copy(bytes, JAVA_BYTE, offset, destination, destinationIndex, length);
     }
 
-    void writeBytes(int blockOffset, byte[] source, int length) {
-        MemorySegment.copy(source, 0, bytes, JAVA_BYTE, selectedOffset + HEADER_BYTES + blockOffset, length);
+    void writeBytes(int blockOffset, byte[] source, int sourceIndex, int length) {
+        MemorySegment.copy(source, sourceIndex, bytes, JAVA_BYTE, selectedOffset + HEADER_BYTES + blockOffset, length);
     }
 
     @Override

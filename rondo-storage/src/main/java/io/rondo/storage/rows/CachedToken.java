@@ -16,42 +16,43 @@ import java.util.List;
  * hold single rows, slices, and the head of a large partition, and answer that a row does not exist.
  *
  * <pre>
- * block = header:4 item* value*
- * item  = flags:1 suffixLength:2 valueLength:2 keySuffix
+ * block  = header:4 slot:4* keySuffix* value*
+ * header = isPrefetched:1 itemCount:15 directoryLength:16   in bits
+ * slot   = flags:3 keyEnd:13 valueEnd:16                    in bits
  * </pre>
  *
- * The header holds the length of the items, and whether the token is too large to cache whole. Values are apart
- * from the items so that a search reads few cache lines.
+ * The directory is the slots and the key suffixes. Values are apart from it, so that a search reads few cache lines.
  */
 final class CachedToken {
     private static final int MAX_DIRECTORY_BYTES = 4 << 10;
     private static final int MAX_VALUES_BYTES = 28 << 10;
     private static final int DIRECTORY_OFFSET = Integer.BYTES;
-    private static final int ITEM_HEADER_BYTES = 5;
-    private static final int MAX_ITEMS = MAX_DIRECTORY_BYTES / ITEM_HEADER_BYTES;
+    private static final int SLOT_BYTES = Integer.BYTES;
 
-    private static final int LARGE_TOKEN_FLAG = 1 << 16;
+    private static final int PREFETCHED_FLAG = 1 << 31;
+    private static final int ITEM_COUNT_SHIFT = 16;
+    private static final int LENGTH_MASK = 0xFFFF;
 
-    private static final int KEY_KNOWN = 1;
-    private static final int HAS_ROW = 2;
-    private static final int GAP_KNOWN = 4;
+    private static final int KEY_END_SHIFT = 16;
+    private static final int KEY_KNOWN = 1 << 29;
+    private static final int HAS_ROW = 1 << 30;
+    private static final int GAP_KNOWN = 1 << 31;
+    private static final int FLAGS = KEY_KNOWN | HAS_ROW | GAP_KNOWN;
 
-    private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final CacheArena arena;
     private final byte[] directory = new byte[MAX_DIRECTORY_BYTES];
-    /** Each item's offset in the directory, and the directory's length last. */
-    private final int[] itemOffsets = new int[MAX_ITEMS + 1];
-    /** Each item's value offset in the block, and the block's length last. */
-    private final int[] valueOffsets = new int[MAX_ITEMS + 1];
 
-    private final ByteBuf newDirectory = Unpooled.buffer(MAX_DIRECTORY_BYTES);
+    private final ByteBuf newSlots = Unpooled.buffer(MAX_DIRECTORY_BYTES);
+    private final ByteBuf newKeys = Unpooled.buffer(MAX_DIRECTORY_BYTES);
     private final ByteBuf newValues = Unpooled.buffer(MAX_VALUES_BYTES);
 
     private long token;
     private boolean hasBlock;
-    private boolean isLarge;
+    private boolean isPrefetched;
     private int itemCount;
+    private int directoryLength;
 
     CachedToken(CacheArena arena) {
         this.arena = arena;
@@ -62,36 +63,56 @@ final class CachedToken {
         token = newToken;
         hasBlock = arena.selectBlock(newToken);
         int header = hasBlock ? arena.readInt(0) : 0;
-        int directoryLength = header & ~LARGE_TOKEN_FLAG;
-        isLarge = header != directoryLength;
+        isPrefetched = (header & PREFETCHED_FLAG) != 0;
+        itemCount = (header & ~PREFETCHED_FLAG) >>> ITEM_COUNT_SHIFT;
+        directoryLength = header & LENGTH_MASK;
         if (hasBlock) {
             arena.readBytes(DIRECTORY_OFFSET, directory, 0, directoryLength);
         }
-        int item = 0;
-        int itemOffset = 0;
-        int valueOffset = DIRECTORY_OFFSET + directoryLength;
-        for (; itemOffset < directoryLength; item++) {
-            itemOffsets[item] = itemOffset;
-            valueOffsets[item] = valueOffset;
-            valueOffset += (char) CHAR.get(directory, itemOffset + 3);
-            itemOffset += ITEM_HEADER_BYTES + (char) CHAR.get(directory, itemOffset + 1);
-        }
-        itemOffsets[item] = itemOffset;
-        valueOffsets[item] = valueOffset;
-        itemCount = item;
         return hasBlock;
     }
 
-    boolean isLarge() {
-        return isLarge;
+    /** Whether loading the token whole would add nothing: that was done, or the token is too large. */
+    boolean isPrefetched() {
+        return isPrefetched;
     }
 
-    /** Records that the token is too large to cache whole. The view must be loaded again before its next use. */
-    void markLarge() {
-        isLarge = true;
+    /** The view must be loaded again before its next use. */
+    void markPrefetched() {
+        if (hasBlock) {
+            arena.writeInt(0, arena.readInt(0) | PREFETCHED_FLAG);
+        } else {
+            forgetItems();
+        }
+    }
+
+    private void forgetItems() {
+        isPrefetched = true;
         clearNewBlock();
-        copyItems(0, itemCount);
         storeNewBlock();
+    }
+
+    /** {@code item} may be -1. */
+    private int getSlot(int item) {
+        return item < 0 ? 0 : (int) INT.get(directory, item * SLOT_BYTES);
+    }
+
+    /** The offset in the directory. {@code item} may be the number of items. */
+    private int getKeyOffset(int item) {
+        return itemCount * SLOT_BYTES + ((getSlot(item - 1) & ~FLAGS) >>> KEY_END_SHIFT);
+    }
+
+    /** The offset in the block. {@code item} may be the number of items. */
+    private int getValueOffset(int item) {
+        return DIRECTORY_OFFSET + directoryLength + (getSlot(item - 1) & LENGTH_MASK);
+    }
+
+    private int getSuffixLength(int item) {
+        return getKeyOffset(item + 1) - getKeyOffset(item);
+    }
+
+    private int getValueLength(int item) {
+        return getValueOffset(item + 1) - getValueOffset(item);
     }
 
     /** The index of the first item at or above {@code key}, or the number of items. */
@@ -111,12 +132,7 @@ final class CachedToken {
 
     private int compareKey(int item, byte[] key) {
         return Arrays.compareUnsigned(
-                directory,
-                itemOffsets[item] + ITEM_HEADER_BYTES,
-                itemOffsets[item + 1],
-                key,
-                Keys.TOKEN_LENGTH,
-                key.length);
+                directory, getKeyOffset(item), getKeyOffset(item + 1), key, Keys.TOKEN_LENGTH, key.length);
     }
 
     boolean isItemAt(int item, byte[] key) {
@@ -124,39 +140,63 @@ final class CachedToken {
     }
 
     boolean isKeyKnown(int item) {
-        return (directory[itemOffsets[item]] & KEY_KNOWN) != 0;
+        return (getSlot(item) & KEY_KNOWN) != 0;
     }
 
     boolean hasRow(int item) {
-        return (directory[itemOffsets[item]] & HAS_ROW) != 0;
+        return (getSlot(item) & HAS_ROW) != 0;
     }
 
     /** Whether no row exists strictly between {@code item}, which may be -1, and the next item. */
     boolean isGapKnown(int item) {
-        return item >= 0 && (directory[itemOffsets[item]] & GAP_KNOWN) != 0;
+        return (getSlot(item) & GAP_KNOWN) != 0;
     }
 
     byte[] getKey(int item) {
-        int suffixOffset = itemOffsets[item] + ITEM_HEADER_BYTES;
-        int suffixLength = itemOffsets[item + 1] - suffixOffset;
+        int suffixOffset = getKeyOffset(item);
+        int suffixLength = getKeyOffset(item + 1) - suffixOffset;
         byte[] key = Keys.allocate(token, suffixLength);
         System.arraycopy(directory, suffixOffset, key, Keys.TOKEN_LENGTH, suffixLength);
         return key;
     }
 
     byte[] getValue(int item) {
-        byte[] value = new byte[valueOffsets[item + 1] - valueOffsets[item]];
-        arena.readBytes(valueOffsets[item], value, 0, value.length);
+        byte[] value = new byte[getValueLength(item)];
+        arena.readBytes(getValueOffset(item), value, 0, value.length);
         return value;
     }
 
     /** Overwrites the value of {@code item} if it has a row with a value of the same length. */
     boolean tryOverwriteValue(int item, byte[] value) {
-        if (!hasRow(item) || value.length != valueOffsets[item + 1] - valueOffsets[item]) {
+        if (!hasRow(item) || value.length != getValueLength(item)) {
             return false;
         }
-        arena.writeBytes(valueOffsets[item], value, value.length);
+        arena.writeBytes(getValueOffset(item), value, 0, value.length);
         return true;
+    }
+
+    /** Makes all keys up to {@code key} unknown, itself included. Returns whether the view is still valid. */
+    boolean forgetThrough(byte[] key) {
+        int endItem = findItem(key);
+        endItem += isItemAt(endItem, key) ? 1 : 0;
+        if (endItem == 0) {
+            return true;
+        }
+        int suffixLength = key.length - Keys.TOKEN_LENGTH;
+        if (endItem == 1 && !isKeyKnown(0) && getSuffixLength(0) == suffixLength) {
+            System.arraycopy(key, Keys.TOKEN_LENGTH, directory, getKeyOffset(0), suffixLength);
+            arena.writeBytes(DIRECTORY_OFFSET + getKeyOffset(0), key, Keys.TOKEN_LENGTH, suffixLength);
+            return true;
+        }
+        clearNewBlock();
+        addItem(getSlot(endItem - 1) & GAP_KNOWN, key);
+        copyItems(endItem, itemCount);
+        if (isNewBlockTooLarge()) {
+            forgetItems();
+        } else {
+            storeNewBlock();
+        }
+        return false;
     }
 
     /** Moves the block to the new end of the ring if it is old. The view must be loaded again before its next use. */
@@ -176,14 +216,13 @@ final class CachedToken {
      */
     void replaceInterval(byte[] start, byte[] end, List<Row> rows) {
         if (!fitsInBlock(start, end, rows)) {
-            itemCount = 0;
-            markLarge();
+            forgetItems();
             return;
         }
         buildNewBlock(start, end, rows);
-        if (newDirectory.writerIndex() > MAX_DIRECTORY_BYTES || newValues.writerIndex() > MAX_VALUES_BYTES) {
+        if (isNewBlockTooLarge()) {
             itemCount = 0;
-            isLarge = true;
+            isPrefetched = true;
             buildNewBlock(start, end, rows);
         }
         storeNewBlock();
@@ -200,7 +239,7 @@ final class CachedToken {
     }
 
     private static long getItemBytes(byte[] key) {
-        return (long) ITEM_HEADER_BYTES + key.length - Keys.TOKEN_LENGTH;
+        return (long) SLOT_BYTES + key.length - Keys.TOKEN_LENGTH;
     }
 
     private void buildNewBlock(byte[] start, byte[] end, List<Row> rows) {
@@ -218,19 +257,16 @@ final class CachedToken {
         if (rows.isEmpty() || !Arrays.equals(rows.getFirst().key(), start)) {
             int gapFlag = rows.isEmpty() ? lastGapFlag : GAP_KNOWN;
             if (gapFlag == 0 || !isGapKnown(firstItem - 1)) {
-                addItem(KEY_KNOWN | gapFlag, start, 0);
+                addItem(KEY_KNOWN | gapFlag, start);
             }
         }
         for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);
-            addItem(
-                    KEY_KNOWN | HAS_ROW | (i == rows.size() - 1 ? lastGapFlag : GAP_KNOWN),
-                    row.key(),
-                    row.value().length);
             newValues.writeBytes(row.value());
+            addItem(KEY_KNOWN | HAS_ROW | (i == rows.size() - 1 ? lastGapFlag : GAP_KNOWN), row.key());
         }
         if (isLastGapKnown && !isEndGapKnown && !hasItemAtEnd) {
-            addItem(0, end, 0);
+            addItem(0, end);
         }
         copyItems(endItem, itemCount);
     }
@@ -242,40 +278,62 @@ final class CachedToken {
     }
 
     private void clearNewBlock() {
-        newDirectory.clear();
+        newSlots.clear();
+        newKeys.clear();
         newValues.clear();
     }
 
-    private void addItem(int flags, byte[] key, int valueLength) {
-        int suffixLength = key.length - Keys.TOKEN_LENGTH;
-        newDirectory.writeByte(flags).writeShortLE(suffixLength).writeShortLE(valueLength);
-        newDirectory.writeBytes(key, Keys.TOKEN_LENGTH, suffixLength);
+    private boolean isNewBlockTooLarge() {
+        return newSlots.writerIndex() + newKeys.writerIndex() > MAX_DIRECTORY_BYTES
+                || newValues.writerIndex() > MAX_VALUES_BYTES;
+    }
+
+    /** Adds an item whose value, if it has one, was just written. */
+    private void addItem(int flags, byte[] key) {
+        newKeys.writeBytes(key, Keys.TOKEN_LENGTH, key.length - Keys.TOKEN_LENGTH);
+        newSlots.writeIntLE(flags | getNewEnds());
+    }
+
+    /** A slot without flags that ends where the new keys and values do. */
+    private int getNewEnds() {
+        return (newKeys.writerIndex() << KEY_END_SHIFT) + newValues.writerIndex();
     }
 
     private void copyItems(int firstItem, int endItem) {
         if (firstItem == endItem) {
             return;
         }
-        newDirectory.writeBytes(directory, itemOffsets[firstItem], itemOffsets[endItem] - itemOffsets[firstItem]);
-        int valuesLength = valueOffsets[endItem] - valueOffsets[firstItem];
+        int slotIncrease = getNewEnds() - (getSlot(firstItem - 1) & ~FLAGS);
+        for (int item = firstItem; item < endItem; item++) {
+            newSlots.writeIntLE(getSlot(item) + slotIncrease);
+        }
+        newKeys.writeBytes(directory, getKeyOffset(firstItem), getKeyOffset(endItem) - getKeyOffset(firstItem));
+        int valuesLength = getValueOffset(endItem) - getValueOffset(firstItem);
         newValues.ensureWritable(valuesLength);
-        arena.readBytes(valueOffsets[firstItem], newValues.array(), newValues.writerIndex(), valuesLength);
+        arena.readBytes(getValueOffset(firstItem), newValues.array(), newValues.writerIndex(), valuesLength);
         newValues.writerIndex(newValues.writerIndex() + valuesLength);
     }
 
     private void storeNewBlock() {
-        int directoryLength = newDirectory.writerIndex();
-        int blockLength = DIRECTORY_OFFSET + directoryLength + newValues.writerIndex();
+        int slotsLength = newSlots.writerIndex();
+        int newDirectoryLength = slotsLength + newKeys.writerIndex();
+        int blockLength = DIRECTORY_OFFSET + newDirectoryLength + newValues.writerIndex();
         if (!hasBlock) {
             arena.allocateBlock(token, blockLength);
         } else if (blockLength > arena.getBlockCapacity()) {
+            // A block that has grown by a little is likely to do so again.
+            int spareBytes = blockLength < 2 * arena.getBlockCapacity() ? blockLength / 16 : 0;
             arena.removeBlock();
-            // A block that has grown once is likely to grow again.
-            arena.allocateBlock(token, blockLength + blockLength / 16);
+            arena.allocateBlock(token, blockLength + spareBytes);
         }
-        arena.writeInt(0, isLarge ? directoryLength | LARGE_TOKEN_FLAG : directoryLength);
-        arena.writeBytes(DIRECTORY_OFFSET, newDirectory.array(), directoryLength);
-        arena.writeBytes(DIRECTORY_OFFSET + directoryLength, newValues.array(), newValues.writerIndex());
+        arena.writeInt(
+                0,
+                (isPrefetched ? PREFETCHED_FLAG : 0)
+                        | ((slotsLength / SLOT_BYTES) << ITEM_COUNT_SHIFT)
+                        | newDirectoryLength);
+        arena.writeBytes(DIRECTORY_OFFSET, newSlots.array(), 0, slotsLength);
+        arena.writeBytes(DIRECTORY_OFFSET + slotsLength, newKeys.array(), 0, newKeys.writerIndex());
+        arena.writeBytes(DIRECTORY_OFFSET + newDirectoryLength, newValues.array(), 0, newValues.writerIndex());
     }
 
     private void removeBlock() {

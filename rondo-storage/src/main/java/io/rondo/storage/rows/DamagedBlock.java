@@ -59,7 +59,7 @@ record DamagedBlock(Path file, Mismatch mismatch, byte[] start, byte[] end) {
                 return null;
             }
             // The block's last token, by bisection: a seek to any later one passes the block by.
-            long lowToken = Keys.getToken(reader.lastKey);
+            long lowToken = Keys.getToken(reader.unreadStart);
             long highToken = Keys.getToken(description.largestKey());
             while (lowToken < highToken) {
                 long token = lowToken + ((highToken - lowToken) >>> 1);
@@ -69,7 +69,7 @@ record DamagedBlock(Path file, Mismatch mismatch, byte[] start, byte[] end) {
                     highToken = token;
                 }
             }
-            return new DamagedBlock(file, mismatch, reader.lastKey, Keys.getTokenEnd(lowToken));
+            return new DamagedBlock(file, mismatch, reader.unreadStart, Keys.getTokenEnd(lowToken));
         }
     }
 
@@ -110,8 +110,8 @@ record DamagedBlock(Path file, Mismatch mismatch, byte[] start, byte[] end) {
         private final SstFileReader reader;
         private final ReadOptions readOptions;
 
-        /** The last key that {@link #scanFrom} has read, or its argument. */
-        private byte[] lastKey = StoreMetadata.ROWS_START;
+        /** The bound below which {@link #scanFrom} has read every key. */
+        private byte[] unreadStart = StoreMetadata.ROWS_START;
 
         TableReader(Path file, Options options) throws RocksDBException {
             reader = new SstFileReader(options);
@@ -134,10 +134,10 @@ record DamagedBlock(Path file, Mismatch mismatch, byte[] start, byte[] end) {
 
         @Nullable
         Mismatch scanFrom(byte[] key) throws RocksDBException {
-            lastKey = key;
+            unreadStart = key;
             try (SstFileReaderIterator iterator = reader.newIterator(readOptions)) {
                 for (iterator.seek(key); iterator.isValid(); iterator.next()) {
-                    lastKey = iterator.key();
+                    unreadStart = Keys.getSuccessor(iterator.key());
                 }
                 return findMismatch(iterator);
             }

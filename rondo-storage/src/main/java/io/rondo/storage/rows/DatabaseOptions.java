@@ -11,28 +11,52 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IndexShorteningMode;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.WriteOptions;
 
-/** The configuration of RocksDB. journal/row-store.md has the measurements behind it. */
+/** The configuration of RocksDB. journal/write-buffer.md has the measurements behind it. */
 final class DatabaseOptions implements AutoCloseable {
-    private static final int BLOOM_BITS_PER_KEY = 10;
-    private static final int MAX_MEMTABLES = 4;
-    /** The next level is as large as these files together, so that merging them rewrites little. */
-    private static final int LEVEL0_FILES = 8;
+    /** The number of flushes that one compaction merges into the next level. */
+    static final int LEVEL0_FILES = 10;
 
+    /** The size of that level, in flushes. */
+    private static final int BASE_LEVEL_FLUSHES = 20;
+
+    private static final int LEVEL_MULTIPLIER = 8;
+    private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final int INDEX_RESTART_INTERVAL = 8;
+
+    /** Every miss probes every file of level 0, so these need fewer false positives. */
+    private static final int FLUSH_BLOOM_BITS_PER_KEY = 16;
+
+    /** A journal write waits at the disk for at most one of these. */
+    private static final int BYTES_PER_SYNC = 256 << 10;
+
+    private static final int MEMTABLE_BYTES = 1 << 20;
     private static final int MAX_MEMTABLE_RANGE_DELETIONS = 256;
     private static final int DELETION_WINDOW_KEYS = 8192;
     private static final int MAX_DELETIONS_IN_WINDOW = 4096;
 
     private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
-    private final Options options = createBaseOptions();
+    private final BloomFilter flushFilter = new BloomFilter(FLUSH_BLOOM_BITS_PER_KEY);
+    private final CompactionPacer pacer;
     private final AbstractEventListener listener;
+    private final Options options = createBaseOptions();
+    private final Options flushOptions;
+    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final EnvOptions fileOptions =
+            new EnvOptions().setBytesPerSync(BYTES_PER_SYNC).setWritableFileMaxBufferSize(CompactionPacer.SLICE_BYTES);
 
     /** {@code errorListener} runs on RocksDB's threads, and must not block. */
     DatabaseOptions(RowStoreOptions storeOptions, Consumer<Status> errorListener) {
+        long flushBytes = (long) storeOptions.writeBufferBytes() * storeOptions.loopCount();
+        pacer = new CompactionPacer(storeOptions.loopCount());
         listener = new AbstractEventListener(AbstractEventListener.EnabledEventCallback.ON_BACKGROUND_ERROR) {
             @Override
             public void onBackgroundError(BackgroundErrorReason reason, Status status) {
@@ -43,38 +67,23 @@ final class DatabaseOptions implements AutoCloseable {
                 // Checksums are still verified, but a damaged file neither prevents opening nor stops all writes.
                 .setParanoidChecks(false)
                 .setListeners(List.of(listener))
-                // A write that waited for a compaction would block the removal of the damage that fails it.
-                .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
-                .setHardPendingCompactionBytesLimit(0)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAvoidFlushDuringShutdown(true)
-                .setAllowFAllocate(false)
-                .setBytesPerSync(1 << 20)
-                .setMaxBackgroundJobs(Math.max(2, storeOptions.loopCount()))
                 .setInfoLogLevel(InfoLogLevel.INFO_LEVEL)
                 .setMaxLogFileSize(1 << 20)
                 .setKeepLogFileNum(4)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)
-                .setAllowConcurrentMemtableWrite(false)
-                .setWriteBufferSize(storeOptions.memtableBytes())
-                // Blocks of 8 MiB or more get huge pages from the allocator, as the launcher configures it.
-                .setArenaBlockSize(storeOptions.memtableBytes() / 8)
-                .setMaxWriteBufferNumber(MAX_MEMTABLES)
-                .setLevel0FileNumCompactionTrigger(LEVEL0_FILES)
-                .setMaxBytesForLevelBase(LEVEL0_FILES * storeOptions.memtableBytes())
                 .useFixedLengthPrefixExtractor(Keys.TOKEN_LENGTH)
-                .setMemtablePrefixBloomSizeRatio(0.02)
-                .setMemtableWholeKeyFiltering(true)
-                .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_DELETIONS)
-                .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
-                // The row cache and the page cache hold the data; indexes and filters stay in memory.
+                .setCompressionType(CompressionType.NO_COMPRESSION);
+        configureMemtable();
+        configureCompaction(storeOptions.loopCount(), flushBytes);
+        // The keys of a flush are far apart, so an exact index narrows the interval that a damaged block costs.
+        flushOptions = new Options(options)
                 .setTableFormatConfig(
-                        new BlockBasedTableConfig().setNoBlockCache(true).setFilterPolicy(filter));
-        options.setTablePropertiesCollectorFactory(
-                List.of(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
-                        DELETION_WINDOW_KEYS, MAX_DELETIONS_IN_WINDOW, 0)));
+                        createTableConfig(flushFilter).setIndexShortening(IndexShorteningMode.kNoShortening));
+        options.setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setTableFormatConfig(createTableConfig(filter));
     }
 
     /** A file with an erased block has fewer records than it states. That option has no setter. */
@@ -87,14 +96,66 @@ final class DatabaseOptions implements AutoCloseable {
         }
     }
 
+    /** It holds only range tombstones and metadata. Their writes never wait for a compaction, which damage could block. */
+    private void configureMemtable() {
+        options.setWriteBufferSize(MEMTABLE_BYTES)
+                .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_DELETIONS)
+                .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
+                .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
+                .setSoftPendingCompactionBytesLimit(0)
+                .setHardPendingCompactionBytesLimit(0);
+    }
+
+    private void configureCompaction(int loopCount, long flushBytes) {
+        options.setMaxBackgroundJobs(Math.max(2, loopCount))
+                .setLevel0FileNumCompactionTrigger(LEVEL0_FILES)
+                .setMaxBytesForLevelBase(BASE_LEVEL_FLUSHES * flushBytes)
+                .setMaxBytesForLevelMultiplier(LEVEL_MULTIPLIER)
+                .setTargetFileSizeBase(Math.clamp(flushBytes / 2, 8L << 20, 128L << 20))
+                .setRateLimiter(pacer.getRateLimiter())
+                .setWritableFileMaxBufferSize(CompactionPacer.SLICE_BYTES)
+                .setBytesPerSync(BYTES_PER_SYNC)
+                .setCompactionReadaheadSize(BYTES_PER_SYNC)
+                .setAllowFAllocate(false)
+                .setTablePropertiesCollectorFactory(
+                        List.of(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                                DELETION_WINDOW_KEYS, MAX_DELETIONS_IN_WINDOW, 0)));
+    }
+
+    /** The row cache and the page cache hold the data. Indexes and filters stay in memory, so a miss reads one block. */
+    private static BlockBasedTableConfig createTableConfig(BloomFilter tableFilter) {
+        return new BlockBasedTableConfig()
+                .setNoBlockCache(true)
+                .setFilterPolicy(tableFilter)
+                .setIndexBlockRestartInterval(INDEX_RESTART_INTERVAL);
+    }
+
     Options getOptions() {
         return options;
     }
 
+    WriteOptions getWriteOptions() {
+        return writeOptions;
+    }
+
+    CompactionPacer getPacer() {
+        return pacer;
+    }
+
+    /** A writer for the file of a flush, or else for one that is likely to enter the last level. */
+    SstFileWriter createFileWriter(boolean isFlush) {
+        return new SstFileWriter(fileOptions, isFlush ? flushOptions : options);
+    }
+
     @Override
     public void close() {
+        fileOptions.close();
+        writeOptions.close();
+        flushOptions.close();
         options.close();
         listener.close();
+        pacer.close();
+        flushFilter.close();
         filter.close();
     }
 }

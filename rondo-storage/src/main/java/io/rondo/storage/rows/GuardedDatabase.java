@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Write;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,11 +15,13 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,10 +37,9 @@ final class GuardedDatabase implements AutoCloseable {
         T execute(RocksDB database) throws RocksDBException;
     }
 
-    /** Writes metadata, and possibly rows, atomically. */
     @FunctionalInterface
-    interface Commit {
-        void write(RocksDB database, StoreMetadata metadata) throws RocksDBException;
+    interface Update {
+        void apply(RocksDB database) throws RocksDBException;
     }
 
     private final DatabaseDirectory directory;
@@ -46,8 +48,6 @@ final class GuardedDatabase implements AutoCloseable {
 
     /** Operations share it, and the removal of damage holds it alone. */
     private final ReadWriteLock lock = new StampedLock().asReadWriteLock();
-
-    private final Object commitLock = new Object();
 
     /** The damage of {@link #metadata}, without the keys that loops have deleted since. */
     private final AtomicReference<KeyIntervals> damage = new AtomicReference<>(KeyIntervals.EMPTY);
@@ -174,15 +174,25 @@ final class GuardedDatabase implements AutoCloseable {
         }
     }
 
-    /** Passes the updated metadata to {@code commit}. Commits run one at a time. */
-    void commit(UnaryOperator<StoreMetadata> update, Commit commit) throws IOException {
+    void update(Update update) throws IOException {
         execute(openDatabase -> {
-            synchronized (commitLock) {
-                StoreMetadata newMetadata = update.apply(metadata);
-                commit.write(openDatabase, newMetadata);
-                metadata = newMetadata;
-                return newMetadata;
+            update.apply(openDatabase);
+            return true;
+        });
+    }
+
+    /**
+     * Applies {@code update}, which stores {@code newMetadata}, unless the metadata is no longer {@code oldMetadata}, and returns
+     * whether it did. One thread at a time may call.
+     */
+    boolean tryCommit(StoreMetadata oldMetadata, StoreMetadata newMetadata, Update update) throws IOException {
+        return execute(openDatabase -> {
+            if (!metadata.equals(oldMetadata)) {
+                return false;
             }
+            update.apply(openDatabase);
+            metadata = newMetadata;
+            return true;
         });
     }
 
@@ -308,7 +318,13 @@ final class GuardedDatabase implements AutoCloseable {
         StoreMetadata newMetadata = addLoss.apply(metadata);
         damage.updateAndGet(
                 keys -> addLoss.apply(new StoreMetadata(0, keys, List.of())).damage());
-        RowDatabase.writeMetadata(getDatabase(), newMetadata);
+        try (WriteBatch batch = new WriteBatch()) {
+            for (Row row : newMetadata.toRows()) {
+                batch.put(row.key(), row.value());
+            }
+            getDatabase().write(options.getWriteOptions(), batch);
+        }
+        flushMemtable(getDatabase());
         metadata = newMetadata;
         removalCount.incrementAndGet();
     }
@@ -328,8 +344,16 @@ final class GuardedDatabase implements AutoCloseable {
         return exception.getStatus() != null && exception.getStatus().getCode() == code;
     }
 
-    static IOException translateException(RocksDBException exception) {
-        return new IOException("the row store failed: " + exception.getMessage(), exception);
+    static void flushMemtable(RocksDB database) throws RocksDBException {
+        try (FlushOptions flushOptions = new FlushOptions()) {
+            database.flush(flushOptions.setWaitForFlush(true).setAllowWriteStall(true));
+        }
+    }
+
+    static IOException translateException(Exception exception) {
+        return exception instanceof IOException failure
+                ? failure
+                : new IOException("the row store failed: " + exception.getMessage(), exception);
     }
 
     private void closeDatabase() {

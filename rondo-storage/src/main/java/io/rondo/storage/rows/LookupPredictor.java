@@ -3,7 +3,7 @@ package io.rondo.storage.rows;
 import io.rondo.protocol.row.Keys;
 
 /**
- * Predicts whether RocksDB can answer a lookup from memory, in which case the event loop does it and saves two thread
+ * Predicts whether the Bloom filters can answer a lookup, in which case the event loop does it and saves two thread
  * hops. That mostly succeeds for absent keys, and is wasted for stored ones. The first byte after the token tells the
  * kinds of keys apart.
  */

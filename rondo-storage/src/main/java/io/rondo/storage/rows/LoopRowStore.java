@@ -7,104 +7,138 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One event loop's view of the {@link SharedRowStore}. A change stays in the overlay until the database holds it and
- * every read that began before then has finished.
- */
+/** One event loop's view of the {@link SharedRowStore}. A write goes to its write buffer and its cache, and never reads. */
 public final class LoopRowStore implements RowStore {
+    /** A full buffer is no backlog yet, because it takes a moment to freeze it. */
+    private static final int MIN_BACKLOG_MARGIN_BYTES = 2 << 20;
+
+    private record FlushWaiter(long sequence, Runnable onFlushed) {}
+
     private final RowDatabase database;
+    private final RowWriter writer;
     private final RowStoreHost host;
     private final int loopIndex;
-    private final long maxBacklogBytes;
+    private final long fullBytes;
+    private final long backlogBytes;
     private final long recoveredPosition;
-    private final ChangeQueue queue;
-    private final Overlay overlay = new Overlay();
+    private final WriteBuffers buffers;
     private final RowCache cache;
     private final RowReader reader;
-    private final RowImporter importer;
 
-    /** The changes in the overlay, oldest first. */
-    private final ArrayDeque<Change> changes = new ArrayDeque<>();
+    /** At most one for each copy in progress, in the order of their sequences. */
+    private final ArrayDeque<FlushWaiter> flushWaiters = new ArrayDeque<>();
 
-    private final AtomicLong backlogBytes = new AtomicLong();
-    private long lastSequence;
     private long lastPosition;
 
-    LoopRowStore(RowStoreOptions options, RowDatabase database, RowStoreHost host, int loopIndex, Watermark watermark) {
+    LoopRowStore(RowStoreOptions options, RowDatabase database, RowWriter writer, RowStoreHost host, int loopIndex) {
         this.database = database;
+        this.writer = writer;
         this.host = host;
         this.loopIndex = loopIndex;
-        maxBacklogBytes = options.maxBacklogBytes();
+        fullBytes = options.writeBufferBytes();
+        backlogBytes = fullBytes + Math.max(fullBytes / 8, MIN_BACKLOG_MARGIN_BYTES);
+        Watermark watermark = database.getWatermark(loopIndex);
         recoveredPosition = watermark.journalPosition();
-        lastSequence = watermark.sequence();
-        queue = new ChangeQueue(lastSequence);
-        cache = new RowCache(options.rowCacheBytes(), host::executeScan);
-        reader = new RowReader(database, host, loopIndex, overlay, cache, queue, this::trimOverlay);
-        importer = new RowImporter(database, host, loopIndex, cache, this::addEmptyChange);
+        buffers = new WriteBuffers(loopIndex, options.writeBufferBytes(), watermark.sequence(), host::executeLookup);
+        cache = new RowCache(options.rowCacheBytes(), host::executeLookup);
+        reader = new RowReader(database, host, loopIndex, buffers, cache);
     }
 
     @Override
     public void write(long journalPosition, List<Write> writes) {
+        checkChange(journalPosition, writes);
+        lastPosition = journalPosition;
+        // Several changes can share a position, so those at the recovered position itself may be incomplete.
+        if (writes.isEmpty() || (journalPosition < recoveredPosition && host.isReplaying(loopIndex))) {
+            return;
+        }
+        buffers.addChange(journalPosition, writes);
+        cache.apply(writes);
+        if (!getDamage().isEmpty()) {
+            markRepaired(writes);
+        }
+        if (buffers.getActiveBytes() >= fullBytes) {
+            flushFullBuffer();
+        }
+    }
+
+    private void checkChange(long journalPosition, List<Write> writes) {
         if (journalPosition < lastPosition) {
             throw new IllegalArgumentException(
                     "journalPosition " + journalPosition + " is below the previous one, " + lastPosition);
         }
-        for (Write write : writes) {
-            if (write instanceof Write.DeleteInterval interval
+        for (int index = 0; index < writes.size(); index++) {
+            if (writes.get(index) instanceof Write.DeleteInterval interval
                     && Keys.ORDER.compare(interval.key(), interval.end()) >= 0) {
                 throw new IllegalArgumentException("the end of a deleted interval must be above its key");
             }
         }
-        lastPosition = journalPosition;
-        boolean isReplaying = host.isReplaying(loopIndex);
-        // Several changes can share a position, so those at the recovered position itself may be incomplete.
-        if (writes.isEmpty() || (isReplaying && journalPosition < recoveredPosition)) {
-            return;
-        }
-        Change change =
-                Change.of(++lastSequence, journalPosition, writes, isReplaying ? List.of() : markRepaired(writes));
-        overlay.add(change);
-        cache.apply(change.writes());
-        changes.add(change);
-        backlogBytes.setRelease(backlogBytes.getPlain() + change.sizeBytes());
-        queue.add(change);
-        host.requestBatch();
-        if (isReplaying && isBacklogged()) {
-            limitReplayBacklog();
-        }
     }
 
     /** A replayed deletion repairs nothing, because the files that were ingested after it may be lost. */
-    private List<Write.DeleteInterval> markRepaired(List<Write> writes) {
-        if (getDamage().isEmpty()) {
-            return List.of();
-        }
-        List<Write.DeleteInterval> repairs = new ArrayList<>();
+    private void markRepaired(List<Write> writes) {
         for (Write write : writes) {
             if (write instanceof Write.DeleteInterval deletion
-                    && getDamage().intersects(deletion.key(), deletion.end())) {
+                    && getDamage().intersects(deletion.key(), deletion.end())
+                    && !host.isReplaying(loopIndex)) {
                 database.markRepaired(deletion);
-                repairs.add(deletion);
+                buffers.addRepair(deletion);
             }
         }
-        return repairs;
     }
 
-    /** A replaying loop runs no tasks and cannot refuse writes, but it serves nobody either, so it may wait. */
-    private void limitReplayBacklog() {
-        Change oldestChange = changes.getFirst();
-        if (oldestChange.journalPosition() < host.getSyncedPosition(loopIndex)) {
-            queue.waitUntilWritten(oldestChange.sequence());
-            trimOverlay();
+    /** A replaying loop runs no tasks and cannot refuse writes, but it serves nobody either, so it flushes by itself. */
+    private void flushFullBuffer() {
+        if (host.isReplaying(loopIndex)) {
+            if (!buffers.canFreeze()) {
+                writer.writeFrozenBuffers();
+                onFlushed();
+            }
+            freezeBuffer();
+            host.requestWriting();
+        } else if (!buffers.isFlushNeeded()) {
+            buffers.markFlushNeeded();
+            host.requestWriting();
         }
+    }
+
+    void freezeBuffer() {
+        if (buffers.tryFreeze() && lastPosition >= host.getSyncedPosition(loopIndex)) {
+            host.requestSync(loopIndex);
+        }
+    }
+
+    /** Freezes the active buffer after the loop has stopped, so without regard to its reads. */
+    void freezeLastBuffer() {
+        buffers.tryMarkFlushed(database.getWatermark(loopIndex));
+        if (buffers.getFrozenBuffer() == null) {
+            buffers.freeFlushedBuffer();
+            buffers.tryFreeze();
+        }
+    }
+
+    /** Runs on the event loop after a flush, possibly more than once. */
+    void onFlushed() {
+        Watermark stored = database.getWatermark(loopIndex);
+        if (!buffers.tryMarkFlushed(stored)) {
+            return;
+        }
+        reader.runAfterPendingReads(() -> {
+            buffers.freeFlushedBuffer();
+            host.requestWriting();
+            while (!flushWaiters.isEmpty() && flushWaiters.getFirst().sequence() <= stored.sequence()) {
+                flushWaiters.removeFirst().onFlushed().run();
+            }
+        });
     }
 
     @Override
@@ -117,48 +151,55 @@ public final class LoopRowStore implements RowStore {
         return database.getDamage();
     }
 
+    /** A replay repeats the writes at the watermark's own position, so an empty change moves it past {@code writePosition}. */
     @Override
     public void flush(long writePosition, long journalPosition, Runnable onFlushed) {
-        importer.flush(writePosition, journalPosition, onFlushed);
+        if (database.getWatermark(loopIndex).journalPosition() > writePosition && buffers.canFreeze()) {
+            host.executeOnLoop(loopIndex, onFlushed);
+            return;
+        }
+        lastPosition = journalPosition;
+        writer.addWaiter();
+        flushWaiters.add(new FlushWaiter(buffers.addChange(journalPosition, List.of()), () -> {
+            writer.removeWaiter();
+            onFlushed.run();
+        }));
+        buffers.markFlushNeeded();
+        host.requestWriting();
     }
 
     @Override
     public RowFile createFile() {
-        return importer.createFile();
+        return new SortedFile(database, host, this);
+    }
+
+    /** Continues {@link RowFile#ingest}. A read that began before the ingestion could fill the cache with absent rows. */
+    void ingestFile(long journalPosition, Path file, long firstToken, long lastToken, LongConsumer onDurable) {
+        lastPosition = journalPosition;
+        writer.addImport(new RowWriter.Import(
+                loopIndex,
+                journalPosition,
+                file,
+                version -> reader.runAfterPendingReads(() -> {
+                    cache.removeTokens(firstToken, lastToken);
+                    onDurable.accept(version);
+                })));
     }
 
     @Override
     public void requireVersion(long version) {
-        importer.requireVersion(version);
-    }
-
-    private long addEmptyChange(long journalPosition, @Nullable Path file) {
-        lastPosition = journalPosition;
-        Change change = new Change(++lastSequence, lastPosition, List.of(), List.of(), file, 0);
-        changes.add(change);
-        queue.add(change);
-        host.requestBatch();
-        return change.sequence();
+        if (database.getRecoveredVersion() < version) {
+            try {
+                database.declareRollback(version);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 
     @Override
     public boolean isBacklogged() {
-        return backlogBytes.getPlain() > maxBacklogBytes;
-    }
-
-    /** Removes the changes that the database holds and no read needs. Runs on the event loop. */
-    void trimOverlay() {
-        long sequence = reader.getRemovableSequence();
-        if (changes.isEmpty() || changes.getFirst().sequence() > sequence) {
-            return;
-        }
-        overlay.removeThrough(sequence);
-        long byteCount = backlogBytes.getPlain();
-        while (!changes.isEmpty() && changes.getFirst().sequence() <= sequence) {
-            byteCount -= changes.removeFirst().sizeBytes();
-        }
-        backlogBytes.setRelease(byteCount);
-        importer.onTrimmed(sequence);
+        return buffers.getActiveBytes() > backlogBytes;
     }
 
     /** The journal position of the last write that the database held when it was opened. */
@@ -166,19 +207,30 @@ public final class LoopRowStore implements RowStore {
         return recoveredPosition;
     }
 
-    public long getBacklogBytes() {
-        return backlogBytes.get();
+    /** The size of the writes whose flush has not begun. Any thread may call. */
+    public long getBufferedBytes() {
+        return buffers.getActiveBytes();
     }
 
+    /** Any thread may call. */
     public long getReadCount(ReadSource source) {
         return reader.getReadCount(source);
     }
 
-    ChangeQueue getQueue() {
-        return queue;
+    RowCache getCache() {
+        return cache;
+    }
+
+    int getLoopIndex() {
+        return loopIndex;
+    }
+
+    WriteBuffers getBuffers() {
+        return buffers;
     }
 
     void close() {
         cache.close();
+        buffers.close();
     }
 }

@@ -3,7 +3,7 @@ package io.rondo.storage.rows;
 /** Where a span was read. */
 public enum ReadSource {
     ROW_CACHE,
-    /** The overlay, a memtable or the Bloom filters, on the event loop. */
+    /** A write buffer or the Bloom filters, on the event loop. */
     MEMORY,
     /** The database, on a reader thread. */
     FILES

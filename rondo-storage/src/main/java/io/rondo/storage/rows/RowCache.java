@@ -5,13 +5,16 @@ import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's recently read rows. Every write passes through it, so it is always current, and a hit needs neither
- * the overlay nor the database. Spans over several tokens, which scans and catch-up read, bypass it.
+ * the write buffers nor the database. Spans over several tokens, which scans and catch-up read, bypass it.
+ *
+ * <p>Of a token's {@linkplain Keys#WRITE_ONCE_KIND write-once} rows it keeps only the highest key, to know that later ones are absent.
  */
 final class RowCache implements AutoCloseable {
     private final CacheArena arena;
@@ -20,6 +23,16 @@ final class RowCache implements AutoCloseable {
     RowCache(long maxBytes, Executor backgroundExecutor) {
         arena = new CacheArena(maxBytes, backgroundExecutor);
         cached = new CachedToken(arena);
+    }
+
+    /** The page of {@code span}, or null if the cache does not know all of it. */
+    @Nullable
+    Page read(Span span) {
+        if (span.end() == null) {
+            return readKey(span);
+        }
+        PageBuilder page = new PageBuilder(span);
+        return readInterval(span, page) == null ? page.build() : null;
     }
 
     /** The page of a span that is a single key, or null if the cache does not know it. */
@@ -43,27 +56,21 @@ final class RowCache implements AutoCloseable {
         return hasItem ? cached.isKeyKnown(item) : cached.isGapKnown(item - 1);
     }
 
-    /**
-     * Returns the page of {@code read}, whose span is a non-empty interval. If the cache knows only the beginning of
-     * the page, adds that to {@code read} and returns null. The database is thus not searched again for the tombstones
-     * at the head of a queue.
-     */
-    @Nullable
-    Page readInterval(SpanRead read) {
-        Span span = read.getSpan();
-        if (span.getFirstToken() != span.getLastToken() || !cached.load(span.getFirstToken())) {
+    /** Adds the first rows of an interval to {@code page}. Returns the boundary where they end, or null if it is complete. */
+    byte @Nullable [] readInterval(Span span, PageBuilder page) {
+        byte[] end = SpanRead.getEnd(span);
+        if (Keys.ORDER.compare(span.start(), end) >= 0) {
             return null;
         }
-        byte[] end = SpanRead.getEnd(span);
-        PageBuilder page = new PageBuilder(span);
+        if (span.getFirstToken() != span.getLastToken() || !cached.load(span.getFirstToken())) {
+            return SpanRead.getFirstBoundary(span);
+        }
         byte[] boundary =
                 span.isReversed() ? readBackward(span.start(), end, page) : readForward(span.start(), end, page);
-        if (boundary != null) {
-            read.addRows(page.build().rows(), boundary);
-            return null;
+        if (boundary == null) {
+            cached.postponeEviction();
         }
-        cached.postponeEviction();
-        return page.build();
+        return boundary;
     }
 
     /** Adds rows to {@code page}, and returns the first unknown key, or null if the page is complete. */
@@ -81,7 +88,8 @@ final class RowCache implements AutoCloseable {
                 return null;
             }
             if (!cached.isGapKnown(item)) {
-                return Keys.getSuccessor(cached.getKey(item));
+                byte[] boundary = Keys.getSuccessor(cached.getKey(item));
+                return Arrays.equals(boundary, end) ? null : boundary;
             }
         }
         return null;
@@ -118,11 +126,20 @@ final class RowCache implements AutoCloseable {
             return;
         }
         Span covered = SpanRead.getCoveredSpan(span, page);
+        List<Row> rows = span.isReversed() ? page.rows().reversed() : page.rows();
+        int lastIndex = rows.size() - 1;
+        while (lastIndex >= 0 && !Keys.isWriteOnce(rows.get(lastIndex).key())) {
+            lastIndex--;
+        }
         cached.load(span.getFirstToken());
-        cached.replaceInterval(
-                covered.start(),
-                SpanRead.getEnd(covered),
-                span.isReversed() ? page.rows().reversed() : page.rows());
+        if (lastIndex < 0) {
+            cached.replaceInterval(covered.start(), SpanRead.getEnd(covered), rows);
+        } else if (span.end() != null) {
+            byte[] writeOnceKey = rows.get(lastIndex).key();
+            cached.replaceInterval(writeOnceKey, SpanRead.getEnd(covered), rows.subList(lastIndex + 1, rows.size()));
+            cached.load(span.getFirstToken());
+            cached.forgetThrough(writeOnceKey);
+        }
     }
 
     /**
@@ -130,13 +147,17 @@ final class RowCache implements AutoCloseable {
      * is full, it displaces rows that are more likely to be read.
      */
     boolean shouldPrefetch(long token) {
-        return !arena.isFull() && !(cached.load(token) && cached.isLarge());
+        return !arena.isFull() && !(cached.load(token) && cached.isPrefetched());
     }
 
-    /** Stops the prefetching of {@code token}. */
-    void markLarge(long token) {
+    void markPrefetched(long token) {
         cached.load(token);
-        cached.markLarge();
+        cached.markPrefetched();
+    }
+
+    /** Leaves part of the cache's memory to others. */
+    void setUnusedBytes(long unusedBytes) {
+        arena.setUnusedBytes(unusedBytes);
     }
 
     void removeTokens(long firstToken, long lastToken) {
@@ -147,7 +168,8 @@ final class RowCache implements AutoCloseable {
     void apply(List<Write> writes) {
         boolean isLoaded = false;
         long loadedToken = 0;
-        for (Write write : writes) {
+        for (int index = 0; index < writes.size(); index++) {
+            Write write = writes.get(index);
             long token = Keys.getToken(write.key());
             if (write instanceof Write.DeleteInterval interval && Keys.getToken(interval.end()) != token) {
                 arena.removeBlocks(token, Keys.getToken(interval.end()));
@@ -165,6 +187,9 @@ final class RowCache implements AutoCloseable {
         if (write instanceof Write.DeleteInterval interval) {
             cached.replaceInterval(key, interval.end(), List.of());
             return false;
+        }
+        if (Keys.isWriteOnce(key)) {
+            return cached.forgetThrough(key);
         }
         byte[] value = write instanceof Write.Put put ? put.value() : null;
         int item = cached.findItem(key);

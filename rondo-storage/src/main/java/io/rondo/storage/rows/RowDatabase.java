@@ -8,42 +8,24 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.EnvOptions;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.Holder;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
-/**
- * The RocksDB database, without its write-ahead log. Memtables are flushed in order, so after a crash it holds a prefix
- * of the batches. Thread-safe.
- */
+/** The reads and writes of the RocksDB database. It has no write-ahead log: rows enter it as files. Thread-safe. */
 final class RowDatabase implements AutoCloseable {
-    private static final Duration FLUSH_RETRY_DELAY = Duration.ofMillis(10);
-
     private final DatabaseDirectory directory;
     private final GuardedDatabase guarded;
     private final ReadOptions readOptions = new ReadOptions();
-    private final ReadOptions flushedReadOptions = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
-
-    private final EnvOptions fileOptions = new EnvOptions().setBytesPerSync(1 << 20);
     private final long recoveredFileNumber;
-    private volatile long ingestedVersion;
 
     /** Opens the database. Unless {@code isNew} is set, a missing database means that all rows are lost. */
     RowDatabase(RowStoreOptions options, RowStoreHost host, boolean isNew) throws IOException {
@@ -69,25 +51,13 @@ final class RowDatabase implements AutoCloseable {
     }
 
     /** The last change of {@code loopIndex} that would survive a crash. */
-    Watermark readFlushedWatermark(int loopIndex) throws IOException {
-        return guarded.execute(
-                database -> Watermark.decode(database.get(flushedReadOptions, StoreMetadata.createKey(loopIndex))));
+    Watermark getWatermark(int loopIndex) {
+        return getMetadata().watermarks().get(loopIndex);
     }
 
-    /** Reads a span that is a single key without touching a file, or returns null if that is impossible. */
-    @Nullable
-    Page readKeyFromMemory(Span span) {
-        return guarded.tryExecute(database -> readKeyFromMemory(database, span));
-    }
-
-    private @Nullable Page readKeyFromMemory(RocksDB database, Span span) {
-        Holder<byte[]> holder = new Holder<>();
-        if (!database.keyMayExist(readOptions, span.start(), holder)) {
-            return Page.EMPTY;
-        }
-        byte[] value = holder.getValue();
-        // RocksDB can also report an empty value when it has stopped short of reading a file.
-        return value == null || value.length == 0 ? null : PageBuilder.createKeyPage(span, value);
+    /** Whether the cached Bloom filters prove that {@code key} has no row. Never blocks. */
+    boolean isCertainlyAbsent(byte[] key) {
+        return Boolean.FALSE.equals(guarded.tryExecute(database -> database.keyMayExist(readOptions, key, null)));
     }
 
     Page readPage(Span span) throws IOException {
@@ -117,52 +87,54 @@ final class RowDatabase implements AutoCloseable {
         });
     }
 
-    /** Applies the batch of {@code encoder} and the updated metadata atomically. */
-    void write(BatchEncoder encoder, UnaryOperator<StoreMetadata> update) throws IOException {
-        guarded.commit(update, (database, metadata) -> writeBatch(database, encoder, metadata));
+    /** Writes a range tombstone, which is durable after {@link #flushRangeDeletions}. */
+    void deleteRange(Write.DeleteInterval interval) throws IOException {
+        guarded.update(database ->
+                database.deleteRange(guarded.getOptions().getWriteOptions(), interval.key(), interval.end()));
     }
 
-    private static void writeBatch(RocksDB database, BatchEncoder encoder, StoreMetadata metadata)
-            throws RocksDBException {
-        metadata.toRows().forEach(row -> encoder.put(row.key(), row.value()));
-        try (WriteBatch batch = encoder.build();
-                WriteOptions writeOptions = new WriteOptions()) {
-            database.write(writeOptions.setDisableWAL(true), batch);
-        }
-    }
-
-    static void writeMetadata(RocksDB database, StoreMetadata metadata) throws RocksDBException {
-        writeBatch(database, new BatchEncoder(), metadata);
-        flush(database, true);
+    void flushRangeDeletions() throws IOException {
+        guarded.update(GuardedDatabase::flushMemtable);
     }
 
     Path createImportPath() {
         return directory.createImportPath();
     }
 
-    SstFileWriter createFileWriter() {
-        return new SstFileWriter(fileOptions, guarded.getOptions().getOptions());
+    SstFileWriter openFileWriter(Path file, boolean isFlush) throws RocksDBException {
+        SstFileWriter writer = guarded.getOptions().createFileWriter(isFlush);
+        try {
+            writer.open(file.toString());
+            return writer;
+        } catch (RocksDBException e) {
+            writer.close();
+            throw e;
+        }
     }
 
-    /** Moves finished files into the database, durably. It first flushes a memtable that has keys within their bounds. */
-    void ingestFiles(List<Path> files) throws IOException {
-        ingestedVersion = guarded.execute(database -> {
-            try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
-                long fileNumber = findHighestFileNumber(database) + 1;
-                database.ingestExternalFile(
-                        files.stream().map(Path::toString).toList(),
-                        ingestOptions.setMoveFiles(true).setSnapshotConsistency(false));
-                return getMetadata().addGeneration(fileNumber);
-            }
-        });
+    /** Ingests a file that holds {@code newMetadata}, unless the metadata is no longer {@code oldMetadata}. */
+    boolean tryIngestFlush(Path file, StoreMetadata oldMetadata, StoreMetadata newMetadata) throws IOException {
+        return guarded.tryCommit(oldMetadata, newMetadata, database -> ingestFiles(database, List.of(file)));
     }
 
     /**
-     * A file number that the database holds or exceeds from the last ingestion on: compaction raises the numbers, and a
-     * deletion is flushed to a later file with the watermarks, which are never deleted.
+     * Moves finished files into the database, durably. Returns a version, which is a file number that the database holds or exceeds
+     * from then on: compaction raises the numbers, and the metadata, which every flush writes, is never deleted.
      */
-    long getIngestedVersion() {
-        return ingestedVersion;
+    long ingestFiles(List<Path> files) throws IOException {
+        return guarded.execute(database -> {
+            long fileNumber = findHighestFileNumber(database) + 1;
+            ingestFiles(database, files);
+            return getMetadata().addGeneration(fileNumber);
+        });
+    }
+
+    private static void ingestFiles(RocksDB database, List<Path> files) throws RocksDBException {
+        try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
+            database.ingestExternalFile(
+                    files.stream().map(Path::toString).toList(),
+                    ingestOptions.setMoveFiles(true).setSnapshotConsistency(false));
+        }
     }
 
     /** The highest file number at the time of opening. RocksDB itself accepts a manifest that has lost its end. */
@@ -179,40 +151,10 @@ final class RowDatabase implements AutoCloseable {
                 .orElse(0);
     }
 
-    /** Waits until the flushed watermark of a loop is above {@code journalPosition}. Concurrent callers share a flush. */
-    synchronized void flushBeyond(int loopIndex, long journalPosition) throws IOException {
-        if (readFlushedWatermark(loopIndex).journalPosition() <= journalPosition) {
-            flush(true);
-        }
-    }
-
-    /** Starts to flush the memtable, unless a flush is in progress. */
-    void requestFlush() throws IOException {
-        if (getProperty("rocksdb.num-immutable-mem-table") == 0) {
-            flush(false);
-        }
-    }
-
-    void flush(boolean isBlocking) throws IOException {
-        guarded.execute(database -> {
-            flush(database, isBlocking);
-            return true;
-        });
-    }
-
-    /** RocksDB refuses a flush while all its memtables wait for earlier ones. */
-    private static void flush(RocksDB database, boolean isBlocking) throws RocksDBException {
-        while (true) {
-            try (FlushOptions flushOptions = new FlushOptions()) {
-                database.flush(flushOptions.setWaitForFlush(isBlocking).setAllowWriteStall(true));
-                return;
-            } catch (RocksDBException e) {
-                if (!GuardedDatabase.hasCode(e, Status.Code.TryAgain)) {
-                    throw e;
-                }
-                LockSupport.parkNanos(FLUSH_RETRY_DELAY.toNanos());
-            }
-        }
+    /** Adjusts the rate of compactions, and returns whether they are so far behind that flushes must wait. */
+    boolean paceCompactions() throws IOException {
+        String fileCount = guarded.execute(database -> database.getProperty("rocksdb.num-files-at-level0"));
+        return guarded.getOptions().getPacer().adjustRate(Integer.parseInt(fileCount));
     }
 
     long getProperty(String name) throws IOException {
@@ -223,9 +165,7 @@ final class RowDatabase implements AutoCloseable {
     @Override
     public void close() {
         guarded.close();
-        flushedReadOptions.close();
         readOptions.close();
-        fileOptions.close();
     }
 
     /** An iterator over one interval, with the native objects that must outlive it. */

@@ -12,19 +12,18 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of one event loop. What memory cannot answer goes to reader threads, and is merged with the overlay when it
+ * The reads of one event loop. What memory cannot answer goes to reader threads, and is merged with the write buffers when it
  * returns. The instant of a read is therefore that of its callback, and it needs no database snapshot.
  */
 final class RowReader {
     /** The reads of a task share two thread wake-ups, but each waits for the disk reads of the others. */
     private static final int MAX_READS_PER_TASK = 8;
 
-    /** A lookup in the database's memory takes 3 µs, so a read of more keys than this leaves them to a reader thread. */
-    private static final int MAX_LOOKUPS_ON_LOOP = 32;
+    /** Probing the Bloom filters takes 3 µs, so a read of more keys than this leaves them to a reader thread. */
+    private static final int MAX_PROBES_ON_LOOP = 32;
 
     private static final int MAX_PREFETCH_ROWS = 64;
     private static final int MAX_PREFETCH_BYTES = 16 << 10;
@@ -38,10 +37,8 @@ final class RowReader {
     private final RowDatabase database;
     private final RowStoreHost host;
     private final int loopIndex;
-    private final Overlay overlay;
+    private final WriteBuffers buffers;
     private final RowCache cache;
-    private final ChangeQueue queue;
-    private final Runnable completionListener;
     private final LookupPredictor predictor = new LookupPredictor();
     private final AtomicLong undeliveredBytes = new AtomicLong();
     private final AtomicLongArray readCounts = new AtomicLongArray(ReadSource.values().length);
@@ -49,95 +46,119 @@ final class RowReader {
     /** Oldest first. Finished reads stay until they are first. */
     private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
 
+    /** The reads that wait because {@link #copiedBytes} is over its limit. */
+    private final ArrayDeque<PendingRead> deferredReads = new ArrayDeque<>();
+
+    /** The size of the uncached pages since the engine last had a turn to consume them. Each read copies a buffered row anew. */
+    private long copiedBytes;
+
     private List<PendingRead> unsubmittedReads = new ArrayList<>();
 
     private static final class PendingRead {
+        final List<Span> spans;
         final List<SpanRead> spanReads;
+        final long maxBytes;
         final Consumer<@Nullable List<Page>> callback;
-        /** The last change that the database held when the read began. */
-        final long writtenSequence;
+        /** The number of flushes when the read began. */
+        final long flushCount;
 
         /** The spans that need the database next. */
         final List<SpanRead> incompleteReads = new ArrayList<>();
 
-        /** The bytes that the read may still load. Once negative, it ends without pages. */
-        long remainingBytes;
-
+        long loadedBytes;
         boolean isFinished;
 
-        PendingRead(
-                List<SpanRead> spanReads,
-                long maxBytes,
-                Consumer<@Nullable List<Page>> callback,
-                long writtenSequence) {
-            this.spanReads = spanReads;
-            this.remainingBytes = maxBytes;
+        /** What runs once this read and all earlier ones have finished. */
+        @Nullable
+        List<Runnable> laterTasks;
+
+        PendingRead(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback, long flushCount) {
+            this.spans = List.copyOf(spans);
+            this.maxBytes = maxBytes;
             this.callback = callback;
-            this.writtenSequence = writtenSequence;
+            this.flushCount = flushCount;
+            spanReads = new ArrayList<>(spans.size());
+            for (Span span : spans) {
+                spanReads.add(new SpanRead(span));
+            }
         }
     }
 
-    RowReader(
-            RowDatabase database,
-            RowStoreHost host,
-            int loopIndex,
-            Overlay overlay,
-            RowCache cache,
-            ChangeQueue queue,
-            Runnable completionListener) {
+    RowReader(RowDatabase database, RowStoreHost host, int loopIndex, WriteBuffers buffers, RowCache cache) {
         this.database = database;
         this.host = host;
         this.loopIndex = loopIndex;
-        this.overlay = overlay;
+        this.buffers = buffers;
         this.cache = cache;
-        this.queue = queue;
-        this.completionListener = completionListener;
     }
 
     void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
-        read(spans, maxBytes, callback, true);
-    }
-
-    private void read(
-            List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback, boolean isFirstAttempt) {
-        // Read before the database is, so that it does not cover a batch that the reads below have missed.
-        long writtenSequence = queue.getWrittenSequence();
-        List<Page> pages = new ArrayList<>(spans.size());
-        List<SpanRead> spanReads = null;
-        for (Span span : spans) {
-            SpanRead spanRead = span.end() == null ? null : new SpanRead(span);
-            Page page = spanRead == null
-                    ? readKey(span, isFirstAttempt, spans.size() <= MAX_LOOKUPS_ON_LOOP)
-                    : readInterval(spanRead, isFirstAttempt);
-            if (page != null && spanReads == null) {
-                pages.add(page);
-                continue;
-            }
-            if (spanReads == null) {
-                spanReads = new ArrayList<>(spans.size());
-                for (int i = 0; i < pages.size(); i++) {
-                    spanReads.add(createSpanRead(spans.get(i), pages.get(i)));
-                }
-            }
-            spanReads.add(page == null && spanRead != null ? spanRead : createSpanRead(span, page));
-        }
-        if (spanReads == null) {
-            callback.accept(needsDamagedKey(spans::get, pages) ? null : pages);
-        } else if (isFirstAttempt && shouldPrefetch(spans)) {
-            prefetchToken(spans, maxBytes, callback, writtenSequence);
+        List<Page> pages = spans.size() == 1 ? readOneFromMemory(spans.getFirst()) : readAllFromMemory(spans, maxBytes);
+        if (pages != null) {
+            deliverPages(spans, pages, callback);
+        } else if (shouldPrefetch(spans)) {
+            prefetchToken(List.copyOf(spans), maxBytes, callback);
         } else {
-            startRead(new PendingRead(spanReads, maxBytes, callback, writtenSequence));
+            startRead(spans, maxBytes, callback);
         }
     }
 
-    private boolean needsDamagedKey(IntFunction<Span> getSpan, List<Page> pages) {
+    private @Nullable List<Page> readOneFromMemory(Span span) {
+        Page page = readFromMemory(span, true);
+        return page == null ? null : List.of(page);
+    }
+
+    private @Nullable List<Page> readAllFromMemory(List<Span> spans, long maxBytes) {
+        List<Page> pages = new ArrayList<>(spans.size());
+        long byteCount = 0;
+        for (int index = 0; index < spans.size(); index++) {
+            Page page = readFromMemory(spans.get(index), spans.size() <= MAX_PROBES_ON_LOOP);
+            if (page == null) {
+                return null;
+            }
+            byteCount += Row.countBytes(page.rows());
+            if (byteCount > maxBytes) {
+                return List.of();
+            }
+            pages.add(page);
+        }
+        return pages;
+    }
+
+    private @Nullable Page readFromMemory(Span span, boolean canProbeFilters) {
+        Page page = cache.read(span);
+        if (page != null) {
+            countRead(ReadSource.ROW_CACHE);
+            return page;
+        }
+        return span.end() == null && copiedBytes <= MAX_UNDELIVERED_BYTES
+                ? readUncachedKey(span, canProbeFilters)
+                : null;
+    }
+
+    private @Nullable Page readUncachedKey(Span span, boolean canProbeFilters) {
+        Page page = SpanRead.readKey(span, buffers.listBuffersSince(buffers.getFlushCount()));
+        if (page == null && canProbeFilters && predictor.shouldAttempt(span.start())) {
+            page = database.isCertainlyAbsent(span.start()) ? Page.EMPTY : null;
+            predictor.recordAttempt(span.start(), page != null);
+        }
+        if (page != null) {
+            countRead(ReadSource.MEMORY);
+            countCopiedBytes(Row.countBytes(page.rows()));
+            cache.fill(span, page);
+        }
+        return page;
+    }
+
+    private void deliverPages(List<Span> spans, List<Page> pages, Consumer<@Nullable List<Page>> callback) {
         KeyIntervals damage = database.getDamage();
         for (int index = 0; !damage.isEmpty() && index < pages.size(); index++) {
-            if (damage.intersects(SpanRead.getCoveredSpan(getSpan.apply(index), pages.get(index)))) {
-                return true;
+            if (damage.intersects(SpanRead.getCoveredSpan(spans.get(index), pages.get(index)))) {
+                callback.accept(null);
+                return;
             }
         }
-        return false;
+        callback.accept(pages);
     }
 
     private boolean shouldPrefetch(List<Span> spans) {
@@ -150,110 +171,102 @@ final class RowReader {
         return cache.shouldPrefetch(token);
     }
 
-    /** Caches all rows of the token of {@code spans}, which costs about two lookups, and then reads them again. */
-    private void prefetchToken(
-            List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback, long writtenSequence) {
+    /** Caches the token of {@code spans} and then reads them. It reads backward, because write-once rows come first. */
+    private void prefetchToken(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
         long token = spans.getFirst().getFirstToken();
         Span tokenSpan = new Span(
-                Keys.getTokenStart(token), Keys.getTokenEnd(token), false, MAX_PREFETCH_ROWS, MAX_PREFETCH_BYTES);
-        Consumer<@Nullable List<Page>> continuation = pages -> {
-            if (pages != null && pages.getFirst().isTruncated()) {
-                cache.markLarge(token);
-            }
-            read(spans, maxBytes, callback, false);
-        };
-        startRead(new PendingRead(List.of(new SpanRead(tokenSpan)), Long.MAX_VALUE, continuation, writtenSequence));
+                Keys.getTokenStart(token), Keys.getTokenEnd(token), true, MAX_PREFETCH_ROWS, MAX_PREFETCH_BYTES);
+        startRead(List.of(tokenSpan), Long.MAX_VALUE, _ -> {
+            cache.markPrefetched(token);
+            startRead(spans, maxBytes, callback);
+        });
     }
 
-    private void startRead(PendingRead read) {
+    private void startRead(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+        PendingRead read = new PendingRead(spans, maxBytes, callback, buffers.getFlushCount());
         pendingReads.add(read);
         continueRead(read);
     }
 
-    private static SpanRead createSpanRead(Span span, @Nullable Page page) {
-        SpanRead read = new SpanRead(span);
-        if (page != null) {
-            read.addPage(page);
-        }
-        return read;
-    }
-
-    private @Nullable Page readKey(Span span, boolean isFirstAttempt, boolean mayUseDatabase) {
-        Page page = cache.readKey(span);
-        if (page != null) {
-            if (isFirstAttempt) {
-                countRead(ReadSource.ROW_CACHE);
-            }
-            return page;
-        }
-        if (!mayUseDatabase) {
-            return null;
-        }
-        Overlay.Entry entry = overlay.find(span.start());
-        page = entry == null ? readKeyFromMemory(span) : PageBuilder.createKeyPage(span, entry.value());
-        if (page != null) {
-            countRead(ReadSource.MEMORY);
-            cache.fill(span, page);
-        }
-        return page;
-    }
-
-    private @Nullable Page readKeyFromMemory(Span span) {
-        if (!predictor.shouldAttempt(span.start())) {
-            return null;
-        }
-        Page page = database.readKeyFromMemory(span);
-        predictor.recordAttempt(span.start(), page != null);
-        return page;
-    }
-
-    private @Nullable Page readInterval(SpanRead read, boolean isFirstAttempt) {
-        if (SpanRead.isEmpty(read.getSpan())) {
-            return Page.EMPTY;
-        }
-        Page page = cache.readInterval(read);
-        if (page != null && isFirstAttempt) {
-            countRead(ReadSource.ROW_CACHE);
-        }
-        return page;
-    }
-
     private void continueRead(PendingRead read) {
-        read.incompleteReads.clear();
-        if (read.remainingBytes < 0) {
-            finishRead(read, List.of());
+        if (copiedBytes > MAX_UNDELIVERED_BYTES) {
+            undeliveredBytes.addAndGet(read.loadedBytes);
+            deferredReads.add(read);
             return;
         }
-        List<Page> pages = new ArrayList<>(read.spanReads.size());
-        for (SpanRead spanRead : read.spanReads) {
-            Page page = spanRead.merge(overlay, read.writtenSequence);
+        read.incompleteReads.clear();
+        List<Page> pages = new ArrayList<>(read.spans.size());
+        long byteCount = 0;
+        for (int index = 0;
+                index < read.spans.size() && Math.max(byteCount, read.loadedBytes) <= read.maxBytes;
+                index++) {
+            Page page = read.spanReads.get(index).findPage(cache, buffers.listBuffersSince(read.flushCount));
             if (page == null) {
-                read.incompleteReads.add(spanRead);
+                read.incompleteReads.add(read.spanReads.get(index));
                 countRead(ReadSource.FILES);
             } else {
+                byteCount += Row.countBytes(page.rows());
                 pages.add(page);
             }
         }
-        if (!read.incompleteReads.isEmpty()) {
+        if (Math.max(byteCount, read.loadedBytes) > read.maxBytes) {
+            finishRead(read, List.of());
+        } else if (read.incompleteReads.isEmpty()) {
+            countCopiedBytes(byteCount);
+            fillCache(read, pages);
+            finishRead(read, pages);
+        } else {
             scheduleRead(read);
-            return;
         }
-        for (int i = 0; i < pages.size(); i++) {
-            SpanRead spanRead = read.spanReads.get(i);
-            if (spanRead.hasReadDatabase()) {
-                cache.fill(spanRead.getSpan(), pages.get(i));
+    }
+
+    private void countCopiedBytes(long byteCount) {
+        if (copiedBytes <= MAX_UNDELIVERED_BYTES && copiedBytes + byteCount > MAX_UNDELIVERED_BYTES) {
+            host.executeOnLoop(loopIndex, this::resumeDeferredReads);
+        }
+        copiedBytes += byteCount;
+    }
+
+    private void resumeDeferredReads() {
+        copiedBytes = 0;
+        while (!deferredReads.isEmpty() && copiedBytes <= MAX_UNDELIVERED_BYTES) {
+            PendingRead read = deferredReads.remove();
+            undeliveredBytes.addAndGet(-read.loadedBytes);
+            continueRead(read);
+        }
+    }
+
+    private void fillCache(PendingRead read, List<Page> pages) {
+        for (int index = 0; index < pages.size(); index++) {
+            if (read.spanReads.get(index).hasReadDatabase()) {
+                cache.fill(read.spans.get(index), pages.get(index));
             }
         }
-        finishRead(read, pages);
     }
 
     private void finishRead(PendingRead read, List<Page> pages) {
         read.isFinished = true;
-        while (!pendingReads.isEmpty() && pendingReads.getFirst().isFinished) {
-            pendingReads.removeFirst();
-        }
-        read.callback.accept(needsDamagedKey(index -> read.spanReads.get(index).getSpan(), pages) ? null : pages);
+        deliverPages(read.spans, pages, read.callback);
         read.spanReads.forEach(SpanRead::releaseRows);
+        while (!pendingReads.isEmpty() && pendingReads.getFirst().isFinished) {
+            List<Runnable> tasks = pendingReads.removeFirst().laterTasks;
+            if (tasks != null) {
+                host.executeOnLoop(loopIndex, () -> tasks.forEach(Runnable::run));
+            }
+        }
+    }
+
+    /** Runs {@code task} once the reads that are pending now have finished, which may be at once. */
+    void runAfterPendingReads(Runnable task) {
+        if (pendingReads.isEmpty()) {
+            task.run();
+            return;
+        }
+        PendingRead lastRead = pendingReads.getLast();
+        if (lastRead.laterTasks == null) {
+            lastRead.laterTasks = new ArrayList<>();
+        }
+        lastRead.laterTasks.add(task);
     }
 
     /** Collects the reads of one iteration of the event loop. A scan of many tokens is slow, and goes alone. */
@@ -284,20 +297,8 @@ final class RowReader {
     private void readDatabase(List<PendingRead> reads) {
         long loadedBytes = 0;
         try {
-            for (PendingRead read : reads) {
-                if (undeliveredBytes.get() + loadedBytes > MAX_UNDELIVERED_BYTES) {
-                    break;
-                }
-                for (int i = 0; i < read.incompleteReads.size() && read.remainingBytes >= 0; i++) {
-                    SpanRead spanRead = read.incompleteReads.get(i);
-                    Page page = database.readPage(spanRead.createRequest());
-                    long pageBytes = Row.countBytes(page.rows());
-                    loadedBytes += pageBytes;
-                    read.remainingBytes -= pageBytes;
-                    if (read.remainingBytes >= 0) {
-                        spanRead.addPage(page);
-                    }
-                }
+            for (int i = 0; i < reads.size() && undeliveredBytes.get() + loadedBytes <= MAX_UNDELIVERED_BYTES; i++) {
+                loadedBytes += loadPages(reads.get(i));
             }
         } catch (IOException e) {
             host.onFailure(e);
@@ -308,13 +309,21 @@ final class RowReader {
         host.executeOnLoop(loopIndex, () -> {
             undeliveredBytes.addAndGet(-deliveredBytes);
             reads.forEach(this::continueRead);
-            completionListener.run();
         });
     }
 
-    /** The last change that the database holds and that no pending read can have missed there. */
-    long getRemovableSequence() {
-        return pendingReads.isEmpty() ? queue.getWrittenSequence() : pendingReads.getFirst().writtenSequence;
+    /** Returns the number of bytes loaded. */
+    private long loadPages(PendingRead read) throws IOException {
+        long earlierBytes = read.loadedBytes;
+        for (int i = 0; i < read.incompleteReads.size() && read.loadedBytes <= read.maxBytes; i++) {
+            SpanRead spanRead = read.incompleteReads.get(i);
+            Page page = database.readPage(spanRead.createRequest());
+            read.loadedBytes += Row.countBytes(page.rows());
+            if (read.loadedBytes <= read.maxBytes) {
+                spanRead.addPage(page);
+            }
+        }
+        return read.loadedBytes - earlierBytes;
     }
 
     private void countRead(ReadSource source) {

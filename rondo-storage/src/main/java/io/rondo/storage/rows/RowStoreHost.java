@@ -4,8 +4,8 @@ import java.io.IOException;
 
 /** Schedules the work of a {@link SharedRowStore}, and tells it the state of the journal. */
 public interface RowStoreHost {
-    /** Asks for {@link SharedRowStore#writeBatch}. */
-    void requestBatch();
+    /** Asks for {@link RowWriter#runStep}, until that is idle. */
+    void requestWriting();
 
     /** Runs a task that blocks on disk reads within single tokens. It must not wait behind scans. */
     void executeLookup(Runnable task);
@@ -13,12 +13,16 @@ public interface RowStoreHost {
     /** Runs a slow task, such as a disk read of many tokens. */
     void executeScan(Runnable task);
 
-    /** Runs a task that writes a sorted file or waits for a flush. Reads must not wait behind it. */
+    /** Runs a task that writes a sorted file or removes damage. Reads must not wait behind it. */
     void executeImport(Runnable task);
 
     /** Queues {@code task} for an event loop. */
     void executeOnLoop(int loopIndex, Runnable task);
 
+    /** Starts to sync the journal of the calling event loop. */
+    void requestSync(int loopIndex);
+
+    /** Any thread may call. */
     long getSyncedPosition(int loopIndex);
 
     /** Whether the calling event loop is replaying its journal. */

@@ -6,9 +6,7 @@ import java.nio.file.Path;
  * The dimensions of a node's row store.
  *
  * @param directory holds the database, and must exist
- * @param rowCacheBytes the row cache of each loop
- * @param maxBacklogBytes the overlay size above which a loop reports a backlog
- * @param memtableBytes the size of each of RocksDB's write buffers
+ * @param rowCacheBytes the row cache of each loop, including its share of the table files' indexes and filters
+ * @param writeBufferBytes the size at which a loop's write buffer is flushed; each loop has two
  */
-public record RowStoreOptions(
-        Path directory, int loopCount, long rowCacheBytes, long maxBacklogBytes, long memtableBytes) {}
+public record RowStoreOptions(Path directory, int loopCount, long rowCacheBytes, int writeBufferBytes) {}

@@ -15,7 +15,8 @@ import org.rocksdb.SstFileWriter;
 /** A file in RocksDB's table format, with block checksums. The methods of the event loop hand the I/O to other threads. */
 final class SortedFile implements RowFile {
     private final RowDatabase database;
-    private final RowImporter importer;
+    private final RowStoreHost host;
+    private final LoopRowStore loop;
     private final Path path;
     private long firstToken = Long.MAX_VALUE;
     private long lastToken;
@@ -25,9 +26,10 @@ final class SortedFile implements RowFile {
 
     private boolean isDiscarded;
 
-    SortedFile(RowDatabase database, RowImporter importer) {
+    SortedFile(RowDatabase database, RowStoreHost host, LoopRowStore loop) {
         this.database = database;
-        this.importer = importer;
+        this.host = host;
+        this.loop = loop;
         this.path = database.createImportPath();
     }
 
@@ -35,22 +37,34 @@ final class SortedFile implements RowFile {
     public void append(List<Write.Put> rows, Runnable onWritten) {
         firstToken = Math.min(firstToken, Keys.getToken(rows.getFirst().key()));
         lastToken = Keys.getToken(rows.getLast().key());
-        importer.execute(() -> writeRows(rows), onWritten);
+        execute(() -> writeRows(rows), onWritten);
     }
 
     @Override
     public void finish(Runnable onFinished) {
-        importer.execute(this::finishFile, onFinished);
+        execute(this::finishFile, onFinished);
     }
 
     @Override
     public void ingest(long journalPosition, LongConsumer onDurable) {
-        importer.ingest(journalPosition, path, firstToken, lastToken, onDurable);
+        loop.ingestFile(journalPosition, path, firstToken, lastToken, onDurable);
     }
 
     @Override
     public void discard() {
-        importer.execute(this::deleteFile, () -> {});
+        execute(this::deleteFile, () -> {});
+    }
+
+    /** Runs {@code task} on another thread, and {@code continuation} on the event loop if it succeeds. */
+    private void execute(BlockingTask task, Runnable continuation) {
+        host.executeImport(() -> {
+            try {
+                task.run();
+                host.executeOnLoop(loop.getLoopIndex(), continuation);
+            } catch (IOException | RocksDBException e) {
+                host.onFailure(GuardedDatabase.translateException(e));
+            }
+        });
     }
 
     private synchronized void writeRows(List<Write.Put> rows) throws RocksDBException {
@@ -58,8 +72,7 @@ final class SortedFile implements RowFile {
             return;
         }
         if (writer == null) {
-            writer = database.createFileWriter();
-            writer.open(path.toString());
+            writer = database.openFileWriter(path, false);
         }
         for (Write.Put row : rows) {
             writer.put(row.key(), row.value());

@@ -4,28 +4,35 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write.DeleteInterval;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The progress of reading one span: base rows, which come from the cache and the database at different times, and the
- * interval that is still unread. Merging the base rows with the overlay gives the current rows, provided that the
- * overlay has retained every change that the database lacked when the read began. Any other key has had one value since
- * then.
+ * The progress of reading one span that the cache does not hold whole. The base rows come from the database, at different
+ * times. Applying the write buffers to them gives the current rows, provided that the buffers retain every write that the
+ * database lacked when the read began. Any other key has had one value since then.
+ *
+ * <p>A boundary separates the keys below it from the others. "From", "to" and "precedes" refer to the direction of the span.
  */
 final class SpanRead {
     private final Span span;
     private final List<Row> baseRows = new ArrayList<>();
-    private byte[] unreadStart;
-    private byte[] unreadEnd;
+
+    /** The boundaries between which {@link #baseRows} are all the database's rows that no buffer has deleted. */
+    private byte[] baseFrom;
+
+    private byte[] baseTo;
+
     private int requestCount;
 
     SpanRead(Span span) {
         this.span = span;
-        unreadStart = span.start();
-        unreadEnd = getEnd(span);
+        baseFrom = getFirstBoundary(span);
+        baseTo = baseFrom;
     }
 
     static byte[] getEnd(Span span) {
@@ -33,16 +40,26 @@ final class SpanRead {
         return end == null ? Keys.getSuccessor(span.start()) : end;
     }
 
-    static boolean isEmpty(Span span) {
-        return Keys.ORDER.compare(span.start(), getEnd(span)) >= 0;
+    static byte[] getFirstBoundary(Span span) {
+        return span.isReversed() ? getEnd(span) : span.start();
+    }
+
+    private static byte[] getLastBoundary(Span span) {
+        return span.isReversed() ? span.start() : getEnd(span);
+    }
+
+    /** The boundary up to which {@code page} lists the rows of {@code span}. */
+    private static byte[] getLastBoundary(Span span, Page page) {
+        if (!page.isTruncated()) {
+            return getLastBoundary(span);
+        }
+        byte[] lastKey = page.rows().getLast().key();
+        return span.isReversed() ? lastKey : Keys.getSuccessor(lastKey);
     }
 
     /** The part of {@code span} whose rows {@code page} lists. */
     static Span getCoveredSpan(Span span, Page page) {
-        if (!page.isTruncated()) {
-            return span;
-        }
-        byte[] boundary = getBoundaryAfter(span, page.rows().getLast().key());
+        byte[] boundary = getLastBoundary(span, page);
         return span.isReversed() ? Span.ofInterval(boundary, getEnd(span)) : Span.ofInterval(span.start(), boundary);
     }
 
@@ -59,47 +76,15 @@ final class SpanRead {
         return requestCount > 0;
     }
 
-    /** Adds the next rows. They are all the rows up to {@code boundary}, where the unread interval then begins. */
-    void addRows(List<Row> rows, byte[] boundary) {
-        baseRows.addAll(rows);
-        advanceTo(boundary);
-    }
-
-    /** Adds a page that starts where the unread interval begins. */
-    void addPage(Page page) {
-        if (page.isTruncated()) {
-            addRows(page.rows(), getBoundaryAfter(span, page.rows().getLast().key()));
-        } else {
-            addRows(page.rows(), span.isReversed() ? unreadStart : unreadEnd);
-        }
-    }
-
-    /** The bound that separates {@code key} from the keys that follow it in the direction of {@code span}. */
-    static byte[] getBoundaryAfter(Span span, byte[] key) {
-        return span.isReversed() ? key : Keys.getSuccessor(key);
-    }
-
-    private void advanceTo(byte[] boundary) {
-        if (span.isReversed()) {
-            unreadEnd = boundary;
-        } else {
-            unreadStart = boundary;
-        }
-    }
-
-    private boolean hasUnreadKeys() {
-        return Keys.ORDER.compare(unreadStart, unreadEnd) < 0;
-    }
-
-    /** The span to read from the database next. Its limits double each time, as the overlay may hide many rows. */
+    /** The span to read from the database next. Its limits double each time, as the buffers may hide many rows. */
     Span createRequest() {
         int shift = Math.min(requestCount++, Integer.SIZE);
         if (span.end() == null) {
             return span;
         }
         return new Span(
-                unreadStart,
-                unreadEnd,
+                span.isReversed() ? span.start() : baseTo,
+                span.isReversed() ? baseTo : span.end(),
                 span.isReversed(),
                 scaleLimit(span.rowLimit(), shift),
                 scaleLimit(span.byteLimit(), shift));
@@ -109,85 +94,93 @@ final class SpanRead {
         return Math.clamp(Math.max(1L, limit) << shift, 1, Span.UNLIMITED);
     }
 
-    /**
-     * The current page, or null if it depends on unread keys. {@code overlay} retains the changes above
-     * {@code writtenSequence} until the read ends.
-     */
+    /** Adds the result of the last request. */
+    void addPage(Page page) {
+        baseRows.addAll(page.rows());
+        baseTo = getLastBoundary(span, page);
+    }
+
+    /** The current page, or null if that needs another request. {@code buffers} are ordered from the oldest. */
     @Nullable
-    Page merge(Overlay overlay, long writtenSequence) {
+    Page findPage(RowCache cache, List<WriteBuffer> buffers) {
         if (span.end() == null) {
-            return mergeKey(overlay);
+            return findKeyPage(cache, buffers);
         }
-        if (isEmpty(span)) {
-            return Page.EMPTY;
-        }
-        DeletedIntervals deletedIntervals = overlay.getDeletedIntervals();
-        skipDeletedIntervals(deletedIntervals, writtenSequence);
+        // The cache's part comes first, so that no read passes the deleted keys at the head of a queue twice.
         PageBuilder page = new PageBuilder(span);
-        Iterator<Overlay.Entry> entries = overlay.iterateEntries(span, getEnd(span));
-        Overlay.Entry entry = findNextEntry(entries);
-        int rowIndex = 0;
-        while (!page.isFull() && (entry != null || rowIndex < baseRows.size())) {
-            int order = entry == null ? 1 : compareToBaseRow(entry.key(), rowIndex);
-            if (entry == null || order > 0) {
-                Row row = baseRows.get(rowIndex++);
-                if (deletedIntervals.findContaining(row.key()) == null) {
-                    page.add(row);
-                }
-            } else {
-                if (entry.value() != null) {
-                    page.add(new Row(entry.key(), entry.value()));
-                }
-                rowIndex += order == 0 ? 1 : 0;
-                entry = findNextEntry(entries);
-            }
+        byte[] cachedTo = cache.readInterval(span, page);
+        if (cachedTo == null) {
+            return page.build();
         }
-        return page.isFull() || !hasUnreadKeys() ? page.build() : null;
+        if (precedes(baseTo, cachedTo)) {
+            restartAt(cachedTo);
+        } else if (precedes(cachedTo, baseFrom)) {
+            restartAt(getFirstBoundary(span));
+        }
+        buffers.forEach(buffer -> skipDeletedInterval(buffer.getDeletedIntervals()));
+        if (precedes(cachedTo, baseTo)) {
+            addCurrentRows(cachedTo, buffers, page);
+        }
+        return page.isFull() || !precedes(baseTo, getLastBoundary(span)) || !precedes(cachedTo, getLastBoundary(span))
+                ? page.build()
+                : null;
     }
 
-    private @Nullable Page mergeKey(Overlay overlay) {
-        Overlay.Entry entry = overlay.find(span.start());
-        if (entry != null) {
-            return PageBuilder.createKeyPage(span, entry.value());
+    private @Nullable Page findKeyPage(RowCache cache, List<WriteBuffer> buffers) {
+        Page page = readKey(span, buffers);
+        if (page != null) {
+            return page;
         }
-        if (hasUnreadKeys()) {
-            return null;
-        }
-        return PageBuilder.createKeyPage(
-                span, baseRows.isEmpty() ? null : baseRows.getFirst().value());
+        return hasReadDatabase()
+                ? PageBuilder.createKeyPage(
+                        span, baseRows.isEmpty() ? null : baseRows.getFirst().value())
+                : cache.readKey(span);
     }
 
-    /** An older interval must be read: it may leave the overlay, together with later writes inside it. */
-    private void skipDeletedIntervals(DeletedIntervals deletedIntervals, long writtenSequence) {
-        while (hasUnreadKeys()) {
-            DeletedIntervals.Interval interval = span.isReversed()
-                    ? deletedIntervals.findBelow(unreadEnd)
-                    : deletedIntervals.findContaining(unreadStart);
-            if (interval == null || interval.sequence() <= writtenSequence) {
-                return;
-            }
-            advanceTo(span.isReversed() ? interval.start() : interval.end());
+    /** The page of a span that is a single key, or null if none of {@code buffers} affects it. */
+    static @Nullable Page readKey(Span span, List<WriteBuffer> buffers) {
+        Page page = null;
+        for (int index = buffers.size() - 1; index >= 0 && page == null; index--) {
+            page = buffers.get(index).readKey(span);
+        }
+        return page;
+    }
+
+    private void restartAt(byte[] boundary) {
+        baseRows.clear();
+        baseFrom = boundary;
+        baseTo = boundary;
+    }
+
+    private void skipDeletedInterval(DeletedIntervals intervals) {
+        DeleteInterval interval = span.isReversed() ? intervals.findBelow(baseTo) : intervals.findContaining(baseTo);
+        if (interval != null) {
+            baseTo =
+                    span.isReversed() ? Keys.max(interval.key(), span.start()) : Keys.min(interval.end(), getEnd(span));
         }
     }
 
-    /** The next entry, unless it lies in the unread interval. */
-    private Overlay.@Nullable Entry findNextEntry(Iterator<Overlay.Entry> entries) {
-        if (!entries.hasNext()) {
-            return null;
+    /** Adds the rows from {@code boundary} to {@link #baseTo} to {@code page}, until it is full. */
+    private void addCurrentRows(byte[] boundary, List<WriteBuffer> buffers, PageBuilder page) {
+        int firstIndex = 0;
+        while (firstIndex < baseRows.size()
+                && (Keys.ORDER.compare(baseRows.get(firstIndex).key(), boundary) < 0) != span.isReversed()) {
+            firstIndex++;
         }
-        Overlay.Entry entry = entries.next();
-        boolean isUnread = span.isReversed()
-                ? Keys.ORDER.compare(entry.key(), unreadEnd) < 0
-                : Keys.ORDER.compare(entry.key(), unreadStart) >= 0;
-        return isUnread ? null : entry;
+        Iterator<Row> iterator = baseRows.listIterator(firstIndex);
+        Supplier<@Nullable Row> rows = () -> iterator.hasNext() ? iterator.next() : null;
+        for (WriteBuffer buffer : buffers) {
+            rows = new MergedRows(
+                    rows, buffer, Keys.min(boundary, baseTo), Keys.max(boundary, baseTo), span.isReversed());
+        }
+        Row row;
+        while (!page.isFull() && (row = rows.get()) != null) {
+            page.add(row);
+        }
     }
 
-    /** Compares in the direction of the span. Every key precedes the end of the base rows. */
-    private int compareToBaseRow(byte[] key, int rowIndex) {
-        if (rowIndex == baseRows.size()) {
-            return -1;
-        }
-        int order = Keys.ORDER.compare(key, baseRows.get(rowIndex).key());
-        return span.isReversed() ? -order : order;
+    private boolean precedes(byte[] boundary, byte[] otherBoundary) {
+        int order = Keys.ORDER.compare(boundary, otherBoundary);
+        return span.isReversed() ? order > 0 : order < 0;
     }
 }

@@ -76,7 +76,7 @@ record StoreMetadata(long generation, KeyIntervals damage, List<Watermark> water
         return rows;
     }
 
-    static byte[] createKey(int index) {
+    private static byte[] createKey(int index) {
         return ByteBuffer.allocate(ROWS_END.length + Integer.BYTES)
                 .put(ROWS_END)
                 .putInt(index)
@@ -100,12 +100,11 @@ record StoreMetadata(long generation, KeyIntervals damage, List<Watermark> water
         return new StoreMetadata(generation, damage.union(start, Keys.min(end, ROWS_END)), watermarks);
     }
 
-    /** After a write of one loop's changes, of which {@code repairs} deleted damaged keys. */
-    StoreMetadata withChanges(int loopIndex, Watermark watermark, List<Write.DeleteInterval> repairs) {
+    StoreMetadata withFlushOf(FrozenBuffer frozen) {
         List<Watermark> newWatermarks = new ArrayList<>(watermarks);
-        newWatermarks.set(loopIndex, watermark);
+        newWatermarks.set(frozen.loopIndex(), frozen.watermark());
         KeyIntervals newDamage = damage;
-        for (Write.DeleteInterval repair : repairs) {
+        for (Write.DeleteInterval repair : frozen.repairs().toDeletions()) {
             newDamage = newDamage.subtract(repair.key(), repair.end());
         }
         return new StoreMetadata(generation, newDamage, newWatermarks);

@@ -3,7 +3,7 @@ package io.rondo.storage.rows;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The last {@link Change} of a loop that the database holds. It is stored atomically with that change. */
+/** The last change of a loop that the database holds, stored atomically with it. A change is one call of {@code RowStore.write}. */
 record Watermark(long sequence, long journalPosition) {
     static Watermark decode(byte @Nullable [] bytes) {
         if (bytes == null) {

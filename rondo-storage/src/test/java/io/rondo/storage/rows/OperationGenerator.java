@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 
 /** Random writes and spans over few keys, so that they overlap, adjoin and are prefixes of each other. */
 final class OperationGenerator {
-    private static final long[] EDGE_TOKENS = {0, -1, 1, Long.MAX_VALUE, Long.MIN_VALUE};
     private static final byte[] KEY_BYTES = {0, 1, (byte) 0x80, (byte) 0xFE};
 
     private final SplittableRandom random;
@@ -19,10 +18,13 @@ final class OperationGenerator {
     private final int maxSuffixLength;
     private final int maxValueLength;
 
-    OperationGenerator(SplittableRandom random) {
+    OperationGenerator(SplittableRandom random, long firstToken, long lastToken) {
         this.random = random;
-        tokens = LongStream.concat(Arrays.stream(EDGE_TOKENS), random.longs())
-                .limit(selectOne(List.of(1, 2, 6, 40)))
+        long middleToken = firstToken + ((lastToken - firstToken) >>> 1) + 1;
+        tokens = LongStream.concat(
+                        LongStream.of(middleToken, middleToken - 1, middleToken + 1, lastToken, firstToken),
+                        random.longs(firstToken, lastToken))
+                .limit(selectOne(List.of(1, 2, 6, 40, 400)))
                 .toArray();
         maxSuffixLength = selectOne(List.of(1, 2, 3, 6));
         maxValueLength = selectOne(List.of(1, 4, 300, 6000));

@@ -49,7 +49,7 @@ class RowDamageTest {
     }
 
     @AfterEach
-    void closeStore() {
+    void closeStore() throws IOException {
         fixture.close();
     }
 
@@ -298,7 +298,7 @@ class RowDamageTest {
         RowFile file = fixture.getLoop().createFile();
         file.append(rows, () -> file.finish(() -> file.ingest(++position, _ -> {})));
         fixture.runTasks();
-        fixture.drainWrites();
+        fixture.flushWrites();
     }
 
     private List<Path> listFiles(String namePattern) throws IOException {

@@ -32,7 +32,7 @@ class RowImportTest {
     }
 
     @AfterEach
-    void closeStore() {
+    void closeStore() throws IOException {
         fixture.close();
     }
 
@@ -41,11 +41,11 @@ class RowImportTest {
         assertThat(readValues(1)).isEmpty();
         createFinishedFile(1, 2).ingest(10, _ -> callbacks.add("durable"));
         fixture.syncedPosition = 10;
-        fixture.store.writeBatch();
+        fixture.store.getWriter().runStep();
         fixture.runTasks();
         assertThat(callbacks).isEmpty();
 
-        fixture.drainWrites();
+        fixture.flushWrites();
         assertThat(callbacks).containsExactly("durable");
         assertThat(readValues(1)).containsExactly((byte) 1);
         fixture.crash();
@@ -53,10 +53,10 @@ class RowImportTest {
     }
 
     @Test
-    void laterErasureInTheSameBatchDeletesTheFile() {
+    void laterErasureDeletesTheFile() {
         createFinishedFile(1, 2).ingest(10, _ -> {});
         fixture.getLoop().write(20, List.of(ERASURE));
-        fixture.drainWrites();
+        fixture.flushWrites();
         assertThat(readValues(1)).isEmpty();
     }
 
@@ -64,10 +64,10 @@ class RowImportTest {
     void replaySkipsAFlushedErasure() throws IOException {
         fixture.getLoop().write(10, List.of(ERASURE));
         fixture.getLoop().flush(10, 15, () -> callbacks.add("flushed"));
-        fixture.drainWrites();
+        fixture.flushWrites();
         assertThat(callbacks).containsExactly("flushed");
         createFinishedFile(1).ingest(20, _ -> {});
-        fixture.drainWrites();
+        fixture.flushWrites();
 
         fixture.crash();
         fixture.isReplaying = true;
@@ -81,10 +81,10 @@ class RowImportTest {
         Path manifest =
                 directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
         createFinishedFile(1).ingest(10, versions::add);
-        fixture.drainWrites();
+        fixture.flushWrites();
         byte[] olderManifest = Files.readAllBytes(manifest);
         createFinishedFile(2).ingest(20, versions::add);
-        fixture.drainWrites();
+        fixture.flushWrites();
         fixture.close();
         Files.write(manifest, olderManifest);
         fixture.reopen();

@@ -13,19 +13,25 @@ import java.util.List;
 import java.util.Optional;
 import org.rocksdb.RocksDB;
 
-/** A row store of one loop over a real database, with a small cache. The test's thread runs all its tasks. */
+/** A row store over a real database, with a small cache. The test's thread runs all its tasks. */
 final class RowStoreFixture implements RowStoreHost, AutoCloseable {
     final List<Runnable> tasks = Collections.synchronizedList(new ArrayList<>());
     long syncedPosition;
+    int syncRequestCount;
     boolean isReplaying;
     SharedRowStore store;
 
     private final RowStoreOptions options;
 
     RowStoreFixture(Path directory) throws IOException {
+        this(directory, 1, 16 << 20);
+    }
+
+    /** All loops share one sequence of journal positions. */
+    RowStoreFixture(Path directory, int loopCount, int writeBufferBytes) throws IOException {
         RocksDB.loadLibrary();
-        options = new RowStoreOptions(directory, 1, CacheArena.MIN_BYTES, 64 << 20, 8 << 20);
-        store = SharedRowStore.open(options, this, true);
+        options = new RowStoreOptions(directory, loopCount, CacheArena.MIN_BYTES, writeBufferBytes);
+        store = new SharedRowStore(options, this, true);
     }
 
     /** Discards everything that is not flushed, and opens the store again. */
@@ -36,7 +42,7 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
 
     void reopen() throws IOException {
         tasks.clear();
-        store = SharedRowStore.open(options, this, false);
+        store = new SharedRowStore(options, this, false);
     }
 
     LoopRowStore getLoop() {
@@ -49,19 +55,18 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
         }
     }
 
-    /** Moves every write to the database, and empties the overlay. */
-    void drainWrites() {
+    /** Syncs the journal, and moves every write and file to the database. */
+    void flushWrites() {
         syncedPosition = Long.MAX_VALUE;
-        boolean hasMoreChanges = true;
-        while (hasMoreChanges) {
-            hasMoreChanges = store.writeBatch();
-        }
-        runTasks();
+        runWriterUntilIdle();
+        store.requestFlush();
+        runWriterUntilIdle();
     }
 
-    void flushWrites() throws IOException {
-        drainWrites();
-        store.flush();
+    void runWriterUntilIdle() {
+        do {
+            runTasks();
+        } while (store.getWriter().runStep() != RowWriter.Progress.IDLE || !tasks.isEmpty());
     }
 
     Page readPage(Span span) {
@@ -93,7 +98,12 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
     }
 
     @Override
-    public void requestBatch() {}
+    public void requestWriting() {}
+
+    @Override
+    public void requestSync(int loopIndex) {
+        syncRequestCount++;
+    }
 
     @Override
     public void executeLookup(Runnable task) {
@@ -131,7 +141,7 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         store.close();
     }
 }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,7 +29,7 @@ class RowStoreTest {
     }
 
     @AfterEach
-    void closeStore() {
+    void closeStore() throws IOException {
         fixture.close();
     }
 
@@ -56,9 +57,16 @@ class RowStoreTest {
 
     @Test
     void unsyncedWriteNeverReachesTheDisk() throws IOException {
+        insertRows(7, 1);
+        fixture.flushWrites();
         insertRows(7, 2);
         fixture.syncedPosition = position;
-        fixture.store.writeBatch();
+        fixture.store.requestFlush();
+        for (int step = 0; step < 3; step++) {
+            assertThat(fixture.store.getWriter().runStep()).isEqualTo(RowWriter.Progress.BLOCKED);
+            fixture.runTasks();
+        }
+        assertThat(fixture.syncRequestCount).isOne();
         fixture.store.flush();
         fixture.crash();
         assertThat(fixture.readPage(createTokenSpan(7, 10)).rows()).hasSize(1);
@@ -68,12 +76,10 @@ class RowStoreTest {
     void unflushedPositionFollowsFlushes() throws IOException {
         assertThat(fixture.store.getUnflushedPosition(0)).isEqualTo(Long.MAX_VALUE);
         insertRows(7, 5);
-        fixture.drainWrites();
         assertThat(fixture.store.getUnflushedPosition(0)).isLessThanOrEqualTo(1);
-        fixture.store.flush();
+        fixture.flushWrites();
         assertThat(fixture.store.getUnflushedPosition(0)).isEqualTo(Long.MAX_VALUE);
         insertRows(7, 1);
-        fixture.drainWrites();
         assertThat(fixture.store.getUnflushedPosition(0)).isBetween(5L, 6L);
     }
 
@@ -81,9 +87,7 @@ class RowStoreTest {
     void flushesInQuickSuccessionDoNotFail() {
         for (int rowIndex = 0; rowIndex < 100; rowIndex++) {
             write(new Write.Put(createKey(7, rowIndex), new byte[200]));
-            fixture.drainWrites();
-            fixture.store.reclaimSpace();
-            fixture.store.reclaimSpace();
+            fixture.flushWrites();
         }
         assertThat(fixture.readPage(createTokenSpan(7, 1000)).rows()).hasSize(100);
     }
@@ -91,29 +95,27 @@ class RowStoreTest {
     @Test
     void replaySkipsFlushedWrites() throws IOException {
         insertRows(7, 100);
-        fixture.drainWrites();
-        fixture.store.flush();
+        fixture.flushWrites();
         fixture.crash();
         fixture.isReplaying = true;
         position = 0;
         insertRows(7, 99);
-        assertThat(fixture.getLoop().getBacklogBytes()).isZero();
+        assertThat(fixture.getLoop().getBufferedBytes()).isZero();
     }
 
     @Test
     void backlogEndsWhenWritesReachTheDatabase() {
         byte[] value = new byte[1 << 20];
-        IntStream.range(0, 65).forEach(_ -> write(new Write.Put(createKey(7, 0), value)));
+        IntStream.range(0, 65).forEach(rowIndex -> write(new Write.Put(createKey(7, rowIndex), value)));
         assertThat(fixture.getLoop().isBacklogged()).isTrue();
-        fixture.drainWrites();
+        fixture.flushWrites();
         assertThat(fixture.getLoop().isBacklogged()).isFalse();
     }
 
     @Test
     void readAboveMaxBytesEndsWithoutPages() throws IOException {
         IntStream.range(0, 40).forEach(index -> write(new Write.Put(createKey(7, index), new byte[10_000])));
-        fixture.drainWrites();
-        fixture.store.flush();
+        fixture.flushWrites();
         fixture.crash();
         List<Span> spans = IntStream.range(0, 40)
                 .mapToObj(index -> Span.ofKey(createKey(7, index)))
@@ -127,9 +129,25 @@ class RowStoreTest {
     }
 
     @Test
+    void readsOfALargeBufferedRowAreSpreadOverTasks() {
+        write(new Write.Put(createKey(7, 0), new byte[3 << 20]));
+        AtomicInteger readCount = new AtomicInteger();
+        for (int index = 0; index < 30; index++) {
+            fixture.getLoop().read(List.of(Span.ofKey(createKey(7, 0))), _ -> readCount.incrementAndGet());
+        }
+        assertThat(readCount).hasValue(3);
+        while (!fixture.tasks.isEmpty()) {
+            int earlierCount = readCount.get();
+            fixture.tasks.remove(0).run();
+            assertThat(readCount).hasValueLessThanOrEqualTo(earlierCount + 3);
+        }
+        assertThat(readCount).hasValue(30);
+    }
+
+    @Test
     void cachedSliceSurvivesWritesAndScans() {
         IntStream.range(0, 500).forEach(token -> insertRows(token, 20));
-        fixture.drainWrites();
+        fixture.flushWrites();
         fixture.readPage(createTokenSpan(7, 100));
         assertThat(fixture.readPage(Span.ofInterval(Keys.getTokenStart(0), Keys.getTokenEnd(500)))
                         .rows())
@@ -137,7 +155,7 @@ class RowStoreTest {
         write(new Write.Delete(createKey(7, 3)));
         write(new Write.Put(createKey(7, 4), new byte[300]));
         write(new Write.Put(createKey(7, 50), new byte[1]));
-        fixture.drainWrites();
+        fixture.flushWrites();
 
         long fileReadCount = getFileReadCount();
         assertThat(fixture.readPage(createTokenSpan(7, 100)).rows()).hasSize(20);
@@ -155,8 +173,7 @@ class RowStoreTest {
     void missLoadsASmallTokenWholeWhileTheCacheIsNotFull() throws IOException {
         insertRows(7, 20);
         insertRows(8, 1000);
-        fixture.drainWrites();
-        fixture.store.flush();
+        fixture.flushWrites();
         IntStream.range(0, 20).forEach(i -> fixture.readPage(Span.ofKey(createKey(7, i))));
         assertThat(getFileReadCount()).isEqualTo(1);
         IntStream.range(500, 520).forEach(i -> fixture.readPage(Span.ofKey(createKey(8, i))));
@@ -166,16 +183,15 @@ class RowStoreTest {
     @Test
     void absentKeysAreMostlyAnsweredOnTheEventLoop() throws IOException {
         insertRows(7, 1000);
-        fixture.drainWrites();
-        fixture.store.flush();
+        fixture.flushWrites();
         IntStream.range(1000, 2000).forEach(i -> fixture.readPage(Span.ofKey(createKey(7, i))));
-        assertThat(fixture.getLoop().getReadCount(ReadSource.MEMORY)).isGreaterThan(900);
+        assertThat(getFileReadCount()).isLessThan(100);
     }
 
     @Test
     void frequentlyReadTokenOutlivesTheRestOfTheCache() {
         IntStream.range(0, 500).forEach(token -> insertRows(token, 20));
-        fixture.drainWrites();
+        fixture.flushWrites();
         for (int token = 1; token < 500; token++) {
             fixture.readPage(createTokenSpan(token, 20));
             fixture.readPage(createTokenSpan(0, 20));
@@ -186,30 +202,46 @@ class RowStoreTest {
     }
 
     @Test
-    void readSkipsALargeIntervalThatIsDeletedInTheOverlay() {
+    void readSkipsALargeIntervalThatIsDeletedInAWriteBuffer() {
         insertRows(7, 50_000);
-        fixture.drainWrites();
+        fixture.flushWrites();
         write(new Write.DeleteInterval(Keys.getTokenStart(7), createKey(7, 49_999)));
         assertThat(fixture.readPage(createTokenSpan(7, 1)).rows().getFirst().key())
                 .isEqualTo(createKey(7, 49_999));
         assertThat(getFileReadCount()).isEqualTo(1);
-        fixture.drainWrites();
+        fixture.flushWrites();
         assertThat(fixture.readPage(createTokenSpan(7, 10)).rows()).hasSize(1);
     }
 
     @Test
     void queueIsConsumedInOrder() {
         insertRows(7, 5000);
-        fixture.drainWrites();
+        fixture.flushWrites();
         for (int rowIndex = 0; rowIndex < 5000; rowIndex++) {
             Page head = fixture.readPage(createTokenSpan(7, 1));
             assertThat(head.rows().getFirst().key()).isEqualTo(createKey(7, rowIndex));
             write(new Write.Delete(createKey(7, rowIndex)));
             if (rowIndex % 100 == 0) {
-                fixture.drainWrites();
+                fixture.flushWrites();
             }
         }
         assertThat(fixture.readPage(createTokenSpan(7, 1)).rows()).isEmpty();
+    }
+
+    @Test
+    void writeOnceRowsNeitherDisplaceOthersNorNeedALookup() {
+        byte[] tableKey = createKey(7, 3 << 24);
+        write(new Write.Put(tableKey, new byte[200]));
+        fixture.flushWrites();
+        fixture.readPage(Span.ofKey(tableKey));
+        for (int index = 0; index < 10_000; index++) {
+            byte[] key = createKey(7, (Keys.WRITE_ONCE_KIND << 24) + index);
+            assertThat(fixture.readPage(Span.ofKey(key)).rows()).isEmpty();
+            write(new Write.Put(key, new byte[20]));
+            assertThat(fixture.readPage(Span.ofKey(tableKey)).rows()).hasSize(1);
+        }
+        assertThat(fixture.getLoop().getReadCount(ReadSource.ROW_CACHE)).isEqualTo(20_000);
+        assertThat(fixture.readPage(createTokenSpan(7, 20_000)).rows()).hasSize(10_001);
     }
 
     @Test

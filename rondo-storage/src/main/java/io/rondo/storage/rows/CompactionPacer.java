@@ -1,0 +1,41 @@
+package io.rondo.storage.rows;
+
+import org.rocksdb.RateLimiter;
+
+/**
+ * Spreads compactions over time. They sleep after each slice of output, so they take neither a loop's core nor the journal's disk
+ * for long. Their rate doubles with each file by which level 0 exceeds its usual size, so they cannot starve.
+ */
+final class CompactionPacer implements AutoCloseable {
+    /** About 0.2 ms of work. */
+    static final int SLICE_BYTES = 64 << 10;
+
+    private static final long MIN_BYTES_PER_SECOND_AND_LOOP = 16 << 20;
+    private static final int MAX_DOUBLINGS = 8;
+    private static final long REFILL_PERIOD_MICROS = 1000;
+    private static final int MAX_LEVEL0_FILES = 3 * DatabaseOptions.LEVEL0_FILES;
+
+    private final long minBytesPerSecond;
+    private final RateLimiter rateLimiter;
+
+    CompactionPacer(int loopCount) {
+        minBytesPerSecond = MIN_BYTES_PER_SECOND_AND_LOOP * loopCount;
+        rateLimiter = new RateLimiter(minBytesPerSecond, REFILL_PERIOD_MICROS);
+    }
+
+    RateLimiter getRateLimiter() {
+        return rateLimiter;
+    }
+
+    /** Adjusts the rate, and returns whether compactions are so far behind that flushes must wait. */
+    boolean adjustRate(int level0FileCount) {
+        rateLimiter.setBytesPerSecond(
+                minBytesPerSecond << Math.clamp(level0FileCount - DatabaseOptions.LEVEL0_FILES, 0, MAX_DOUBLINGS));
+        return level0FileCount >= MAX_LEVEL0_FILES;
+    }
+
+    @Override
+    public void close() {
+        rateLimiter.close();
+    }
+}
