@@ -85,7 +85,7 @@ final class WorkloadArguments {
             names = "--distribution",
             paramLabel = "NAME",
             description =
-                    "How players are chosen: zipf, uniform or fleet (default: zipf for diorama, otherwise uniform).")
+                    "How players are chosen: zipf, uniform, fleet or sessions (default: zipf for diorama, otherwise uniform).")
     private @Nullable Distribution distribution;
 
     @Option(names = "--mix", paramLabel = "WEIGHTS", description = "diorama: the weights, or one name such as 'cas'.")

@@ -10,11 +10,15 @@ public enum Distribution {
     ZIPF,
     UNIFORM,
     /** A tenth of the players is online and chosen uniformly; 100 of those also take 1% of all operations. */
-    FLEET;
+    FLEET,
+    /** Like {@link #FLEET}, but players log in and out, and a tenth of the operations goes to any player. */
+    SESSIONS;
 
     private static final double ZIPF_EXPONENT = 0.99;
     private static final int FLEET_HOT_PLAYER_COUNT = 100;
     private static final double FLEET_HOT_SHARE = 0.01;
+    private static final double OFFLINE_SHARE = 0.1;
+    private static final double SESSION_MILLIS = 30 * 60 * 1000;
 
     /** Returns the exclusive upper bound of the indexes that a sampler returns. */
     public int countActivePlayers(int playerCount) {
@@ -34,6 +38,19 @@ public enum Distribution {
                 int hotCount = Math.min(FLEET_HOT_PLAYER_COUNT, activeCount);
                 yield () -> random.nextInt(random.nextDouble() < FLEET_HOT_SHARE ? hotCount : activeCount);
             }
+            case SESSIONS -> () -> sampleSessions(playerCount, random);
         };
+    }
+
+    /** The online players follow from the time, so that all threads and consecutive runs agree on them. */
+    private static int sampleSessions(int playerCount, SplittableRandom random) {
+        double choice = random.nextDouble();
+        if (choice < FLEET_HOT_SHARE + OFFLINE_SHARE) {
+            return random.nextInt(
+                    choice < FLEET_HOT_SHARE ? Math.min(FLEET_HOT_PLAYER_COUNT, playerCount) : playerCount);
+        }
+        int onlineCount = FLEET.countActivePlayers(playerCount);
+        long firstOnlineIndex = (long) (System.currentTimeMillis() / SESSION_MILLIS * onlineCount);
+        return Math.floorMod(firstOnlineIndex + random.nextInt(onlineCount), playerCount);
     }
 }

@@ -21,6 +21,15 @@ class DistributionTest {
         assertThat(measureShareBelow(Distribution.FLEET, 40_000_000, 4_000_000)).isOne();
     }
 
+    @Test
+    void sessionsReachTheOnlineTenthAndSomeOthers() {
+        long distinctCount = IntStream.generate(Distribution.SESSIONS.newSampler(100_000, new SplittableRandom(1)))
+                .limit(100_000)
+                .distinct()
+                .count();
+        assertThat(distinctCount).isBetween(18_000L, 19_500L);
+    }
+
     private static double measureShareBelow(Distribution distribution, int playerCount, int bound) {
         IntStream samples = IntStream.generate(distribution.newSampler(playerCount, new SplittableRandom(1)));
         return (double) samples.limit(SAMPLE_COUNT)
