@@ -1,10 +1,11 @@
 package io.rondo.cql;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -28,7 +29,7 @@ public final class StoredValue<T> {
         T read(ByteReader reader);
 
         default byte[] encode(T value) {
-            ByteWriter writer = new ByteWriter(1024).writeByte(getFormatVersion());
+            ByteWriter writer = Writers.create(1024).writeByte(getFormatVersion());
             write(value, writer);
             return writer.toArray();
         }

@@ -8,7 +8,7 @@ import com.datastax.oss.driver.api.core.type.SetType;
 import com.datastax.oss.driver.api.core.type.TupleType;
 import com.datastax.oss.driver.api.core.type.UserDefinedType;
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.type.Literals;
 import io.rondo.cql.type.NativeType;
@@ -88,7 +88,7 @@ final class LiteralEncoder {
         if (parts.contains(new Expression.Null())) {
             throw CqlException.invalid("a collection cannot contain null");
         }
-        return new ByteWriter(64)
+        return Writers.create(64)
                 .writeFixed(parts.size() / entryTypes.size(), Integer.BYTES)
                 .writeRaw(encodeParts(parts, entryTypes))
                 .toArray();

@@ -6,10 +6,10 @@ import com.datastax.oss.driver.api.core.type.MapType;
 import com.datastax.oss.driver.api.core.type.SetType;
 import com.datastax.oss.driver.api.core.type.TupleType;
 import com.datastax.oss.driver.api.core.type.UserDefinedType;
-import io.rondo.cql.bytes.ByteReader;
 import io.rondo.cql.syntax.Identifiers;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.ValueText;
+import io.rondo.protocol.bytes.ByteReader;
 import java.util.StringJoiner;
 import java.util.function.IntFunction;
 

@@ -2,10 +2,10 @@ package io.rondo.cql.auth;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.syntax.RoleStatement.Permission;
 import io.rondo.cql.syntax.RoleStatement.Resource;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -71,7 +71,7 @@ record Roles(Map<String, Role> byName) {
 
         @Override
         public void write(Roles roles, ByteWriter writer) {
-            writer.writeList(roles.stream().toList(), Codec::writeRole);
+            writer.writeList(roles.stream().toList(), (target, each) -> writeRole(each, target));
         }
 
         @Override
@@ -89,8 +89,8 @@ record Roles(Map<String, Role> byName) {
             }
             writer.writeBoolean(role.canLogin())
                     .writeBoolean(role.isSuperuser())
-                    .writeList(List.copyOf(role.parents()), (parent, output) -> output.writeString(parent))
-                    .writeList(List.copyOf(role.grants()), Codec::writeGrant);
+                    .writeList(List.copyOf(role.parents()), (output, parent) -> output.writeString(parent))
+                    .writeList(List.copyOf(role.grants()), (target, each) -> writeGrant(each, target));
         }
 
         private static Role readRole(ByteReader reader) {
@@ -111,7 +111,7 @@ record Roles(Map<String, Role> byName) {
                             Stream.ofNullable(grant.resource().keyspace()),
                             Stream.ofNullable(grant.resource().table()))
                     .toList();
-            writer.writeByte(grant.permission().ordinal()).writeList(path, (name, output) -> output.writeString(name));
+            writer.writeByte(grant.permission().ordinal()).writeList(path, (output, name) -> output.writeString(name));
         }
 
         private static Grant readGrant(ByteReader reader) {

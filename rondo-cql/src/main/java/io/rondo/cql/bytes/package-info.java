@@ -1,2 +1,2 @@
-/** Cursors over plain byte arrays, which is what keys, rows and commands are at the protocol's interfaces. */
+/** Reusable working memory for keys, rows, commands and results. */
 package io.rondo.cql.bytes;

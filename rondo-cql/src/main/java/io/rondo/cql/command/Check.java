@@ -1,10 +1,10 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteView;
-import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.syntax.Relation.Operator;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.List;
 
 /**
@@ -57,7 +57,7 @@ public record Check(
     void write(ByteWriter writer) {
         subject.write(writer.writeVarint(statementIndex));
         writer.writeByte(OPERATORS.indexOf(operator) | (mutationCount == 0 ? 0 : HAS_MUTATION_COUNT))
-                .writeList(operands, Operand::write);
+                .writeList(operands, (output, operand) -> operand.write(output));
         if (mutationCount > 0) {
             writer.writeVarint(mutationCount);
         }

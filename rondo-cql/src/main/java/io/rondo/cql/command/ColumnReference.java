@@ -1,14 +1,14 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteView;
-import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Elements;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.TypeCodec;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,10 +3,11 @@ package io.rondo.cql.command;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -63,7 +64,7 @@ public record CommandResult(
 
     /** Encodes all but the selection, which the caller may append. */
     static ByteWriter encodeRows(Status status, int failedStatement, List<byte @Nullable []> rows) {
-        ByteWriter writer = new ByteWriter(64)
+        ByteWriter writer = Writers.create(64)
                 .writeByte(status.ordinal())
                 .writeVarint(failedStatement)
                 .writeVarint(rows.size());
@@ -72,7 +73,7 @@ public record CommandResult(
     }
 
     static byte[] encodeError(CqlException error) {
-        return new ByteWriter(128)
+        return Writers.create(128)
                 .writeByte(ERROR)
                 .writeBytes(Values.ofText(error.getMessage()))
                 .toArray();

@@ -1,9 +1,9 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.row.Cell;
 import io.rondo.protocol.api.Command;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 
 /** The first byte of each encoded command, and the decoder. A changed format takes a new tag. */
 public final class Commands {

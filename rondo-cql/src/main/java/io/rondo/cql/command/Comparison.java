@@ -1,9 +1,9 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.syntax.Relation.Operator;
 import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.DataType;
+import io.rondo.protocol.bytes.ByteView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ public sealed interface Mutation {
             case Update update ->
                 writer.writeVarint(update.rowIndex())
                         .writeVarint(update.ttlSeconds())
-                        .writeList(update.operations(), Operation::write);
+                        .writeList(update.operations(), (output, operation) -> operation.write(output));
             case Delete delete -> writer.writeBytes(delete.start()).writeNullableBytes(delete.end());
         }
     }

@@ -1,9 +1,9 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteView;
-import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.row.StoredRow;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,8 +2,8 @@ package io.rondo.cql.command;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
+import io.rondo.protocol.bytes.ByteReader;
 
 /**
  * What is stored under a {@link RequestId}, in each token of the request.
@@ -28,7 +28,7 @@ record Outcome(Status status, long fingerprint, byte[] result) {
     }
 
     byte[] encode() {
-        return new ByteWriter(2 + Long.BYTES + result.length)
+        return Writers.create(2 + Long.BYTES + result.length)
                 .writeByte(FORMAT_VERSION)
                 .writeByte(status.ordinal())
                 .writeLong(fingerprint)

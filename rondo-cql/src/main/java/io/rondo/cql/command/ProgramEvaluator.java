@@ -3,11 +3,11 @@ package io.rondo.cql.command;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.bytes.ThreadCache;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

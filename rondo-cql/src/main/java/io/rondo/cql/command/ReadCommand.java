@@ -1,11 +1,12 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.row.Limits;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
@@ -28,7 +29,7 @@ public record ReadCommand(List<Span> spans) implements Command {
 
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
-        ByteWriter writer = new ByteWriter(256);
+        ByteWriter writer = Writers.create(256);
         writeResult(workspace, timestampMicros, writer);
         return writer.toArray();
     }
@@ -40,7 +41,7 @@ public record ReadCommand(List<Span> spans) implements Command {
 
     @Override
     public byte[] encode() {
-        ByteWriter writer = new ByteWriter(128).writeByte(Commands.READ);
+        ByteWriter writer = Writers.create(128).writeByte(Commands.READ);
         write(writer);
         return writer.toArray();
     }
@@ -69,7 +70,7 @@ public record ReadCommand(List<Span> spans) implements Command {
             writer.writeBoolean(true)
                     .writeList(
                             page.rows(),
-                            (row, output) -> output.writeBytes(row.key()).writeBytes(row.value()))
+                            (output, row) -> output.writeBytes(row.key()).writeBytes(row.value()))
                     .writeBoolean(page.isTruncated());
             isComplete &= !page.isTruncated();
         }
@@ -80,7 +81,7 @@ public record ReadCommand(List<Span> spans) implements Command {
     void write(ByteWriter writer) {
         writer.writeList(
                 spans,
-                (span, output) -> output.writeBytes(span.start())
+                (output, span) -> output.writeBytes(span.start())
                         .writeNullableBytes(span.end())
                         .writeBoolean(span.isReversed())
                         .writeVarint(span.rowLimit())

@@ -1,12 +1,13 @@
 package io.rondo.cql.command;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
@@ -59,7 +60,7 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
 
     @Override
     public byte[] encode() {
-        ByteWriter writer = new ByteWriter(1024).writeByte(Commands.RECLAIM);
+        ByteWriter writer = Writers.create(1024).writeByte(Commands.RECLAIM);
         for (List<Span> spans : List.of(expiredRows, outcomes, retiredRows)) {
             new ReadCommand(spans).write(writer);
         }

@@ -3,10 +3,10 @@ package io.rondo.cql.command;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;

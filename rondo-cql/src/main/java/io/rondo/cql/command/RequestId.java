@@ -3,10 +3,11 @@ package io.rondo.cql.command;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.row.KeySpace;
 import io.rondo.cql.type.Uuids;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Keys;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -93,7 +94,7 @@ public record RequestId(byte[] uuid) {
     }
 
     private static ByteWriter startKey(long token, byte keySpace, int remainingLength) {
-        return new ByteWriter(TIME_OFFSET + remainingLength)
+        return Writers.create(TIME_OFFSET + remainingLength)
                 .writeLong(Keys.toOrderedBits(token))
                 .writeByte(keySpace);
     }

@@ -3,10 +3,11 @@ package io.rondo.cql.command;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ public record StatusCommand(long token, RequestGuard guard) implements Command {
 
     @Override
     public byte[] encode() {
-        ByteWriter writer = new ByteWriter(32);
+        ByteWriter writer = Writers.create(32);
         if (guard.proof() == RequestGuard.Proof.AGE_BEFORE_UPGRADE) {
             writer.writeByte(Commands.STATUS_BEFORE_UPGRADE)
                     .writeLong(token)

@@ -1,11 +1,12 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.Slice;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.util.Arrays;
@@ -51,8 +52,8 @@ record UnrecordedReclaimCommand(long token, List<byte[]> keys, int[] retiredTabl
     @Override
     public byte[] encode() {
         ByteWriter writer =
-                new ByteWriter(128).writeByte(Commands.UNRECORDED_RECLAIM).writeLong(token);
-        Commands.writeIds(retiredTableIds, writer.writeList(keys, (key, output) -> output.writeBytes(key)));
+                Writers.create(128).writeByte(Commands.UNRECORDED_RECLAIM).writeLong(token);
+        Commands.writeIds(retiredTableIds, writer.writeList(keys, (output, key) -> output.writeBytes(key)));
         return writer.writeBoolean(deletesIntervals).toArray();
     }
 

@@ -1,10 +1,11 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.row.Limits;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,7 +57,7 @@ public final class WriteCommand implements Command {
      */
     public static WriteCommand create(
             long[] tokens, @Nullable RequestGuard guard, long fingerprint, WriteProgram program, long schemaVersion) {
-        ByteWriter writer = ByteWriter.takeScratch().writeByte(Commands.WRITE).writeVarint(tokens.length);
+        ByteWriter writer = Writers.takeScratch().writeByte(Commands.WRITE).writeVarint(tokens.length);
         for (long token : tokens) {
             writer.writeLong(token);
         }
@@ -66,7 +67,7 @@ public final class WriteCommand implements Command {
         }
         program.write(writer);
         Limits.check("size in bytes of the request", writer.getLength(), Limits.MAX_REQUEST_BYTES);
-        return new WriteCommand(tokens, guard, fingerprint, program, schemaVersion, writer.releaseToArray());
+        return new WriteCommand(tokens, guard, fingerprint, program, schemaVersion, Writers.releaseToArray(writer));
     }
 
     static WriteCommand read(ByteReader reader, byte[] encoded) {

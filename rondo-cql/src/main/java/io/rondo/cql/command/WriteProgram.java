@@ -1,8 +1,8 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.List;
 
 /**
@@ -27,7 +27,9 @@ public record WriteProgram(
     }
 
     void write(ByteWriter writer) {
-        writer.writeList(rows, RowTarget::write).writeList(checks, Check::write).writeList(mutations, Mutation::write);
+        writer.writeList(rows, (output, row) -> row.write(output))
+                .writeList(checks, (output, check) -> check.write(output))
+                .writeList(mutations, (output, mutation) -> mutation.write(output));
         Commands.writeIds(returnedColumnIds, writer);
         selection.write(writer.writeBoolean(alwaysReturnsRows));
     }

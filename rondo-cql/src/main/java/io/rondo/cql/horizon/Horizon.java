@@ -2,9 +2,9 @@ package io.rondo.cql.horizon;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.row.KeySpace;
+import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
@@ -66,11 +66,11 @@ public record Horizon(List<Interval> intervals) {
     }
 
     public byte[] encode() {
-        return new ByteWriter(64)
+        return Writers.create(64)
                 .writeByte(FORMAT_VERSION)
                 .writeList(
                         intervals,
-                        (interval, output) ->
+                        (output, interval) ->
                                 output.writeVarint(interval.firstMillis()).writeVarint(interval.lastMillis()))
                 .toArray();
     }

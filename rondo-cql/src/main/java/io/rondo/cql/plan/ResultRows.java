@@ -1,10 +1,11 @@
 package io.rondo.cql.plan;
 
 import io.netty.buffer.ByteBuf;
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteView;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.row.Limits;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class ResultRows {
     private static final int NULL_LENGTH = -1;
 
-    private final ByteWriter content = new ByteWriter(64);
+    private final ByteWriter content = Writers.create(64);
     private int rowCount;
 
     public int getRowCount() {
@@ -60,7 +61,7 @@ public final class ResultRows {
     }
 
     public List<byte[] @Nullable []> decode(int columnCount) {
-        ByteReader reader = new ByteReader(content.toArray());
+        ByteReader reader = content.toReader();
         List<byte[] @Nullable []> rows = new ArrayList<>(rowCount);
         while (rows.size() < rowCount) {
             byte[] @Nullable [] values = new byte[columnCount][];
@@ -75,7 +76,7 @@ public final class ResultRows {
 
     public ResultRows copy() {
         ResultRows copy = new ResultRows();
-        copy.content.writeRaw(content);
+        copy.content.writeRaw(content.toArray());
         copy.rowCount = rowCount;
         return copy;
     }

@@ -3,8 +3,8 @@ package io.rondo.cql.request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rondo.cql.StoredValue;
-import io.rondo.cql.bytes.ByteReader;
 import io.rondo.cql.schema.Schema;
+import io.rondo.protocol.bytes.ByteReader;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

@@ -1,6 +1,6 @@
 package io.rondo.cql.row;
 
-import io.rondo.cql.bytes.ByteView;
+import io.rondo.protocol.bytes.ByteView;
 import org.jspecify.annotations.Nullable;
 
 /** The value of a column, or one part of a multi-cell column. It is constant until its {@link StoredRow} is cleared. */

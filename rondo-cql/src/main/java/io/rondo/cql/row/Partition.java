@@ -3,8 +3,9 @@ package io.rondo.cql.row;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.Murmur3Partitioner;
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import java.util.Arrays;
@@ -27,7 +28,7 @@ public record Partition(long token, byte[] prefix) {
         }
         long token = Murmur3Partitioner.getToken(checkLength(partitionKey));
         return new Partition(
-                token, startKey(token, tableId).writeBytes(partitionKey).releaseToArray());
+                token, Writers.releaseToArray(startKey(token, tableId).writeBytes(partitionKey)));
     }
 
     /** The partition of the table row at {@code key}. */
@@ -46,7 +47,7 @@ public record Partition(long token, byte[] prefix) {
     public static byte[] serializeKey(List<byte[]> keyValues) {
         byte[] partitionKey = keyValues.getFirst();
         if (keyValues.size() > 1) {
-            ByteWriter writer = new ByteWriter(64);
+            ByteWriter writer = Writers.create(64);
             for (byte[] value : keyValues) {
                 writer.writeFixed(value.length, Short.BYTES).writeRaw(value).writeByte(0);
             }
@@ -68,7 +69,7 @@ public record Partition(long token, byte[] prefix) {
 
     /** The common prefix of the keys of one table in one token. */
     public static byte[] getTablePrefix(long token, int tableId) {
-        return startKey(token, tableId).releaseToArray();
+        return Writers.releaseToArray(startKey(token, tableId));
     }
 
     public byte[] getKey(byte[] suffix) {
@@ -105,7 +106,7 @@ public record Partition(long token, byte[] prefix) {
     }
 
     private static ByteWriter startKey(long token, int tableId) {
-        return ByteWriter.takeScratch()
+        return Writers.takeScratch()
                 .writeLong(Keys.toOrderedBits(token))
                 .writeByte(KeySpace.TABLE_ROW)
                 .writeVarint(tableId);

@@ -2,9 +2,9 @@ package io.rondo.cql.row;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.schema.Column;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,9 +1,10 @@
 package io.rondo.cql.row;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.type.OrderedEncoding;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Keys;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -40,9 +41,9 @@ public record Slice(byte[] start, byte @Nullable [] end) {
     /** Extends {@code prefix} by the value of the next clustering column. */
     public static byte[] append(byte[] prefix, Column column, byte[] value) {
         Limits.check("length of a clustering value", value.length, Limits.MAX_KEY_BYTES);
-        ByteWriter writer = ByteWriter.takeScratch().writeRaw(prefix);
+        ByteWriter writer = Writers.takeScratch().writeRaw(prefix);
         OrderedEncoding.write(column.type(), value, column.isDescending(), writer);
-        return writer.releaseToArray();
+        return Writers.releaseToArray(writer);
     }
 
     public static boolean isStaticRow(byte[] key, int suffixOffset) {

@@ -3,15 +3,16 @@ package io.rondo.cql.row;
 import static io.rondo.cql.CqlException.invalid;
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteView;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.StructType;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -137,14 +138,14 @@ public final class StoredRow {
             newestMicros = Math.max(newestMicros, cell.getWriteMicros());
             rowFlags |= cell.getTtlSeconds() == 0 ? 0 : HAS_TTL;
         }
-        ByteWriter writer = ByteWriter.takeScratch()
+        ByteWriter writer = Writers.takeScratch()
                 .writeByte(FORMAT_VERSION)
                 .writeByte(rowFlags)
                 .writeLong(newestMicros);
         for (int index = 0; index < cells.size(); index++) {
             writeCell(cells.get(index), newestMicros, writer);
         }
-        return writer.releaseToArray();
+        return Writers.releaseToArray(writer);
     }
 
     /** Whether the row exists for CQL. */
@@ -238,7 +239,7 @@ public final class StoredRow {
         if (key != null) {
             writer.writeBytes(key);
         }
-        writer.writeBytes(cell.getValue());
+        writer.writeView(cell.getValue());
     }
 
     private Cell allocateCell() {

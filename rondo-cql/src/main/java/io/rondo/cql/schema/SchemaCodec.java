@@ -1,8 +1,7 @@
 package io.rondo.cql.schema;
 
 import io.rondo.cql.StoredValue;
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.type.DataType;
@@ -13,6 +12,8 @@ import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.TupleType;
 import io.rondo.cql.type.UserType;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -52,10 +53,10 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     @Override
     public void write(Schema schema, ByteWriter writer) {
         writer.writeLong(schema.fenceVersion())
-                .writeList(List.copyOf(schema.keyspaces().values()), SchemaCodec::writeKeyspace)
+                .writeList(List.copyOf(schema.keyspaces().values()), (target, each) -> writeKeyspace(each, target))
                 .writeVarint(schema.nextTableId())
                 .writeBytes(schema.history().redefinedNames().toByteArray())
-                .writeList(schema.history().formerColumns(), SchemaCodec::writeFormerColumn);
+                .writeList(schema.history().formerColumns(), (target, each) -> writeFormerColumn(each, target));
         InheritedHorizon horizon = schema.inheritedHorizon();
         if (!horizon.equals(InheritedHorizon.UNBOUNDED)) {
             writer.writeBytes(horizon.restored().encode()).writeLong(horizon.unrecordedMillis());
@@ -76,7 +77,7 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     }
 
     static int countBytes(FormerColumn former) {
-        ByteWriter writer = new ByteWriter(64);
+        ByteWriter writer = Writers.create(64);
         writeFormerColumn(former, writer);
         return writer.getLength();
     }
@@ -102,8 +103,8 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
 
     private static void writeKeyspace(Keyspace keyspace, ByteWriter writer) {
         writer.writeString(keyspace.name());
-        writer.writeList(List.copyOf(keyspace.types().values()), SchemaCodec::writeType)
-                .writeList(List.copyOf(keyspace.tables().values()), SchemaCodec::writeTable);
+        writer.writeList(List.copyOf(keyspace.types().values()), (target, each) -> writeType(each, target))
+                .writeList(List.copyOf(keyspace.tables().values()), (target, each) -> writeTable(each, target));
     }
 
     private static Keyspace readKeyspace(ByteReader reader) {
@@ -117,7 +118,7 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     private static void writeTable(Table table, ByteWriter writer) {
         writer.writeString(table.name());
         writer.writeVarint(table.id())
-                .writeList(table.columns(), SchemaCodec::writeColumn)
+                .writeList(table.columns(), (target, each) -> writeColumn(each, target))
                 .writeVarint(table.nextColumnId())
                 .writeVarint(table.defaultTtlSeconds());
         writer.writeString(table.comment());
@@ -154,7 +155,8 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     }
 
     private static void writeType(DataType type, ByteWriter writer) {
-        writer.writeBoolean(!type.isMultiCell()).writeList(type.getSubtypes(), SchemaCodec::writeType);
+        writer.writeBoolean(!type.isMultiCell())
+                .writeList(type.getSubtypes(), (target, each) -> writeType(each, target));
         switch (type) {
             case NativeType scalar -> writer.writeByte(NATIVE).writeByte(scalar.ordinal());
             case ListType _ -> writer.writeByte(LIST);
@@ -163,7 +165,7 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
             case TupleType _ -> writer.writeByte(TUPLE);
             case UserType userType -> {
                 writer.writeByte(USER).writeString(userType.name());
-                writer.writeList(userType.fieldNames(), (name, output) -> output.writeString(name));
+                writer.writeList(userType.fieldNames(), (output, name) -> output.writeString(name));
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.rondo.cql.select;
 
-import io.rondo.cql.bytes.ByteReader;
 import io.rondo.cql.command.ReadCommand;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
@@ -8,6 +7,7 @@ import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;

@@ -1,9 +1,9 @@
 package io.rondo.cql.select;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.row.Partition;
+import io.rondo.protocol.bytes.ByteReader;
 
 /**
  * Where the previous page ended. It comes from the client, so it only ever narrows what the statement selects.
@@ -28,7 +28,7 @@ record PagingState(byte[] lastKey, int returnedCount, int partitionReturnedCount
                 }
             }
             throw createError();
-        } catch (IndexOutOfBoundsException e) {
+        } catch (IndexOutOfBoundsException | ArithmeticException | IllegalArgumentException e) {
             throw createError();
         }
     }
@@ -44,7 +44,7 @@ record PagingState(byte[] lastKey, int returnedCount, int partitionReturnedCount
     }
 
     byte[] encode() {
-        return new ByteWriter(lastKey.length + 8)
+        return Writers.create(lastKey.length + 8)
                 .writeByte(FORMAT_VERSION)
                 .writeBytes(lastKey)
                 .writeVarint(returnedCount)

@@ -3,7 +3,7 @@ package io.rondo.cql.term;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.CqlDuration;
@@ -59,7 +59,7 @@ final class Operators {
                 return left.combine(
                         right,
                         leftType == rightType ? leftType : NativeType.TEXT,
-                        (first, second) -> new ByteWriter(first.length)
+                        (first, second) -> Writers.create(first.length)
                                 .writeRaw(first)
                                 .writeRaw(second)
                                 .toArray());

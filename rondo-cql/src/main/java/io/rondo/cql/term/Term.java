@@ -2,10 +2,10 @@ package io.rondo.cql.term;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.type.DataType;
+import io.rondo.protocol.bytes.ByteView;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

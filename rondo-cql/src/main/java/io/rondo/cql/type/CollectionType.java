@@ -2,8 +2,9 @@ package io.rondo.cql.type;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -79,7 +80,7 @@ public sealed interface CollectionType extends DataType permits ListType, SetTyp
     /** Serializes {@code elements}, which are already in order. */
     default byte[] pack(List<byte[]> elements) {
         ByteWriter writer =
-                new ByteWriter(64).writeFixed(elements.size() / getSubtypes().size(), Integer.BYTES);
+                Writers.create(64).writeFixed(elements.size() / getSubtypes().size(), Integer.BYTES);
         for (byte[] element : elements) {
             writer.writeFixed(element.length, Integer.BYTES).writeRaw(element);
         }

@@ -2,8 +2,9 @@ package io.rondo.cql.type;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 
 /** A value of type duration. Its three parts never differ in sign. */
 public record CqlDuration(int months, int days, long nanos) {
@@ -24,7 +25,7 @@ public record CqlDuration(int months, int days, long nanos) {
     }
 
     public byte[] encode() {
-        ByteWriter writer = new ByteWriter(16);
+        ByteWriter writer = Writers.create(16);
         writeVint(writer, months);
         writeVint(writer, days);
         writeVint(writer, nanos);

@@ -1,7 +1,7 @@
 package io.rondo.cql.type;
 
 import com.datastax.oss.protocol.internal.response.result.RawType;
-import io.rondo.cql.bytes.ByteView;
+import io.rondo.protocol.bytes.ByteView;
 import java.util.List;
 import java.util.function.Predicate;
 

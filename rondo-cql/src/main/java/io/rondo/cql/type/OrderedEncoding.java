@@ -2,9 +2,10 @@ package io.rondo.cql.type;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteView;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ public final class OrderedEncoding {
     private OrderedEncoding() {}
 
     public static byte[] encode(DataType type, byte[] value) {
-        ByteWriter writer = new ByteWriter(value.length + 2);
+        ByteWriter writer = Writers.create(value.length + 2);
         writeAscending(type, value, writer);
         return writer.toArray();
     }
@@ -181,7 +182,7 @@ public final class OrderedEncoding {
     }
 
     private static byte[] readEscaped(ByteReader reader) {
-        ByteWriter value = new ByteWriter(Math.max(0, reader.getRemaining() - 2));
+        ByteWriter value = Writers.create(Math.max(0, reader.getRemaining() - 2));
         for (int next = reader.readByte(); next != 0 || reader.readByte() == ESCAPED_ZERO; next = reader.readByte()) {
             value.writeByte(next);
         }

@@ -2,8 +2,9 @@ package io.rondo.cql.type;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +36,7 @@ public sealed interface StructType extends DataType permits TupleType, UserType 
     }
 
     static byte[] pack(List<byte @Nullable []> fields) {
-        ByteWriter writer = new ByteWriter(64);
+        ByteWriter writer = Writers.create(64);
         for (byte[] field : fields) {
             writer.writeFixed(field == null ? -1 : field.length, Integer.BYTES);
             if (field != null) {

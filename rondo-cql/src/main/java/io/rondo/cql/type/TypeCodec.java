@@ -1,7 +1,7 @@
 package io.rondo.cql.type;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.Collections;
 import java.util.List;
 
@@ -24,7 +24,8 @@ public final class TypeCodec {
         int kind = type instanceof ListType
                 ? LIST
                 : type instanceof SetType ? SET : type instanceof MapType ? MAP : STRUCT;
-        writer.writeByte(type.isMultiCell() ? kind | MULTI_CELL : kind).writeList(type.getSubtypes(), TypeCodec::write);
+        writer.writeByte(type.isMultiCell() ? kind | MULTI_CELL : kind)
+                .writeList(type.getSubtypes(), (output, subtype) -> write(subtype, output));
     }
 
     public static DataType read(ByteReader reader) {

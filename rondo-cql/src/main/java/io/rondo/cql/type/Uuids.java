@@ -1,7 +1,7 @@
 package io.rondo.cql.type;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
+import io.rondo.protocol.bytes.ByteReader;
 
 /** The layout of serialized UUIDs (RFC 9562). */
 public final class Uuids {
@@ -14,7 +14,7 @@ public final class Uuids {
     private Uuids() {}
 
     public static byte[] create(long highBits, long lowBits) {
-        return new ByteWriter(16).writeLong(highBits).writeLong(lowBits).toArray();
+        return Writers.create(16).writeLong(highBits).writeLong(lowBits).toArray();
     }
 
     /** A version 1 UUID whose time is {@code unixTicks} after 1970. */

@@ -1,7 +1,7 @@
 package io.rondo.cql.type;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
+import io.rondo.protocol.bytes.ByteReader;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -24,7 +24,7 @@ public final class Values {
     }
 
     public static byte[] ofFixed(long value, int byteCount) {
-        return new ByteWriter(byteCount).writeFixed(value, byteCount).toArray();
+        return Writers.create(byteCount).writeFixed(value, byteCount).toArray();
     }
 
     public static byte[] ofFloat(float value) {
@@ -36,7 +36,7 @@ public final class Values {
     }
 
     public static byte[] ofDecimal(BigDecimal value) {
-        return new ByteWriter(16)
+        return Writers.create(16)
                 .writeFixed(value.scale(), Integer.BYTES)
                 .writeRaw(value.unscaledValue().toByteArray())
                 .toArray();

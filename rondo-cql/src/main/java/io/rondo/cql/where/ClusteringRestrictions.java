@@ -2,13 +2,13 @@ package io.rondo.cql.where;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.command.Comparison;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.term.Bindings;
+import io.rondo.protocol.bytes.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -90,8 +90,8 @@ public record ClusteringRestrictions(
                 }
             }
         }
-        return new ByteWriter(32)
-                .writeList(values, (value, writer) -> writer.writeBytes(value))
+        return Writers.create(32)
+                .writeList(values, (writer, value) -> writer.writeBytes(value))
                 .toArray();
     }
 

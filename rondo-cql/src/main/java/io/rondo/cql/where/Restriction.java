@@ -4,7 +4,6 @@ import static io.rondo.cql.CqlException.invalid;
 import static io.rondo.cql.CqlException.unsupported;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.command.Comparison;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.schema.Column;
@@ -20,6 +19,7 @@ import io.rondo.cql.type.Elements;
 import io.rondo.cql.type.MapType;
 import io.rondo.cql.type.StructType;
 import io.rondo.cql.type.TupleType;
+import io.rondo.protocol.bytes.ByteView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -2,7 +2,6 @@ package io.rondo.cql.write;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.command.Check;
 import io.rondo.cql.command.Comparison;
 import io.rondo.cql.command.Operand;
@@ -14,6 +13,7 @@ import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.where.RightOperands;
+import io.rondo.protocol.bytes.ByteView;
 import java.util.ArrayList;
 import java.util.List;
 

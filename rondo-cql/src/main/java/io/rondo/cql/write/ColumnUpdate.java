@@ -3,7 +3,6 @@ package io.rondo.cql.write;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.Operation;
 import io.rondo.cql.plan.Execution;
@@ -20,6 +19,7 @@ import io.rondo.cql.type.ListType;
 import io.rondo.cql.type.MapType;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
+import io.rondo.protocol.bytes.ByteView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

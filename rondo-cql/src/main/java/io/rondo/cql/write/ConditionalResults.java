@@ -1,6 +1,5 @@
 package io.rondo.cql.write;
 
-import io.rondo.cql.bytes.ByteView;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.RowTarget;
 import io.rondo.cql.command.Status;
@@ -15,6 +14,7 @@ import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.DataStatement.Condition;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
 import java.util.Comparator;

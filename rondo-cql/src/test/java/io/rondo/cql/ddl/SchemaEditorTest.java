@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
@@ -15,6 +14,8 @@ import io.rondo.cql.syntax.QualifiedName;
 import io.rondo.cql.syntax.SchemaStatement;
 import io.rondo.cql.syntax.StatementParser;
 import io.rondo.cql.type.UserType;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,7 +48,7 @@ class SchemaEditorTest {
     @Test
     void survivesEncoding() {
         apply("ALTER TABLE t ADD (p point, q tuple<int, list<blob>>)");
-        ByteWriter writer = new ByteWriter(16);
+        ByteWriter writer = Writers.create(16);
         new SchemaCodec().write(schema, writer);
         assertThat(new SchemaCodec().read(new ByteReader(writer.toArray()))).isEqualTo(schema);
     }

@@ -3,8 +3,9 @@ package io.rondo.cql.type;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.bytes.ByteReader;
-import io.rondo.cql.bytes.ByteWriter;
+import io.rondo.cql.bytes.Writers;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -127,7 +128,7 @@ final class OrderedEncodingTest {
     }
 
     private static byte[] encode(DataType type, byte[] value, boolean isDescending, int nextByte) {
-        ByteWriter writer = new ByteWriter(0);
+        ByteWriter writer = Writers.create(0);
         OrderedEncoding.write(type, value, isDescending, writer);
         return writer.writeByte(nextByte).toArray();
     }

@@ -3,6 +3,7 @@ package io.rondo.protocol.bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,17 +21,42 @@ public final class ByteReader {
 
     private static final long[] NO_LONGS = {};
 
-    private final byte[] bytes;
-    private final int length;
+    private byte[] bytes;
+    private int length;
     private int offset;
 
     public ByteReader(byte[] bytes) {
-        this(bytes, bytes.length);
+        this(bytes, 0);
     }
 
-    ByteReader(byte[] bytes, int length) {
+    public ByteReader(byte[] bytes, int offset) {
+        this(bytes, offset, bytes.length);
+    }
+
+    ByteReader(byte[] bytes, int offset, int length) {
         this.bytes = bytes;
+        this.offset = offset;
         this.length = length;
+    }
+
+    /** Continues at {@code newOffset} of {@code newBytes}. */
+    public ByteReader reset(byte[] newBytes, int newOffset) {
+        bytes = newBytes;
+        length = newBytes.length;
+        offset = newOffset;
+        return this;
+    }
+
+    public int getOffset() {
+        return offset;
+    }
+
+    public int getRemaining() {
+        return length - offset;
+    }
+
+    public void skip(int byteCount) {
+        consumeBytes(byteCount);
     }
 
     public boolean isReadable() {
@@ -54,6 +80,11 @@ public final class ByteReader {
         return (long) LONG.get(bytes, consumeBytes(Long.BYTES));
     }
 
+    /** Reads a two's complement number of {@code byteCount} bytes. */
+    public long readFixed(int byteCount) {
+        return getFixed(bytes, consumeBytes(byteCount), byteCount);
+    }
+
     public long readVarlong() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
@@ -70,9 +101,31 @@ public final class ByteReader {
         return bytes[offset] >= 0 ? readByte() : Math.toIntExact(readVarlong());
     }
 
-    public byte[] readBytes() {
-        int start = consumeBytes(readVarint());
+    public byte[] readRaw(int byteCount) {
+        int start = consumeBytes(byteCount);
         return Arrays.copyOfRange(bytes, start, offset);
+    }
+
+    public byte[] readBytes() {
+        return readRaw(readVarint());
+    }
+
+    /** As {@link #readBytes}, without a copy. */
+    public void readBytesInto(ByteView view) {
+        readRawInto(view, readVarint());
+    }
+
+    public byte @Nullable [] readNullableBytes() {
+        return ByteView.toNullableArray(readNullableView());
+    }
+
+    public @Nullable ByteView readNullableView() {
+        int lengthPlusOne = readVarint();
+        return lengthPlusOne == 0 ? null : readRawInto(new ByteView(), lengthPlusOne - 1);
+    }
+
+    public String readString() {
+        return new String(readBytes(), StandardCharsets.UTF_8);
     }
 
     public long[] readLongs() {
@@ -104,10 +157,34 @@ public final class ByteReader {
     }
 
     /** Reads a number of elements, each of which takes at least one byte. */
-    private int readCount() {
+    public int readCount() {
         int count = readVarint();
         Objects.checkFromIndexSize(offset, count, length);
         return count;
+    }
+
+    /** A reader of the complement of the remaining bytes: the inverse of {@link ByteWriter#invertFrom}. */
+    public ByteReader invertRemaining() {
+        byte[] inverted = new byte[getRemaining()];
+        for (int index = 0; index < inverted.length; index++) {
+            inverted[index] = (byte) ~bytes[offset + index];
+        }
+        return new ByteReader(inverted);
+    }
+
+    static long getFixed(byte[] source, int start, int byteCount) {
+        if (byteCount == Long.BYTES) {
+            return (long) LONG.get(source, start);
+        }
+        long value = source[start];
+        for (int index = 1; index < byteCount; index++) {
+            value = value << Byte.SIZE | (source[start + index] & 0xFF);
+        }
+        return value;
+    }
+
+    private ByteView readRawInto(ByteView view, int byteCount) {
+        return view.set(bytes, consumeBytes(byteCount), byteCount);
     }
 
     /** Returns the offset of the next {@code byteCount} bytes. */

@@ -1,10 +1,11 @@
 package io.rondo.protocol.bytes;
 
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +13,29 @@ import org.jspecify.annotations.Nullable;
  * those of a {@link ByteBuf}. See journal/flat-engine.md.
  */
 public final class ByteWriter {
+    /** A write beyond {@code maxLength} throws the result of {@code errorFactory}. */
+    public record Limit(int maxLength, Supplier<RuntimeException> errorFactory) {}
+
+    private static final Limit ARRAY_LIMIT =
+            new Limit(Integer.MAX_VALUE - Long.BYTES, () -> new IllegalStateException("The encoding exceeds 2 GiB"));
     private static final int INITIAL_CAPACITY = 256;
     private static final int MAX_RETAINED_CAPACITY = 512 << 10;
 
-    private byte[] bytes = new byte[INITIAL_CAPACITY];
+    private final Limit limit;
+    private byte[] bytes;
     private int length;
+
+    /** Whether {@link #toArray} has returned {@link #bytes} itself. */
+    private boolean isArrayShared;
+
+    public ByteWriter() {
+        this(INITIAL_CAPACITY, ARRAY_LIMIT);
+    }
+
+    public ByteWriter(int initialCapacity, Limit limit) {
+        this.limit = limit;
+        bytes = new byte[initialCapacity];
+    }
 
     public int getLength() {
         return length;
@@ -25,7 +44,8 @@ public final class ByteWriter {
     /** Empties this writer, and releases an array of more than 512 KiB. */
     public ByteWriter clear() {
         length = 0;
-        if (bytes.length > MAX_RETAINED_CAPACITY) {
+        if (isArrayShared || bytes.length > MAX_RETAINED_CAPACITY) {
+            isArrayShared = false;
             bytes = new byte[INITIAL_CAPACITY];
         }
         return this;
@@ -53,6 +73,15 @@ public final class ByteWriter {
         return this;
     }
 
+    /** Writes the lowest {@code byteCount} bytes of {@code value}. */
+    public ByteWriter writeFixed(long value, int byteCount) {
+        int offset = reserveBytes(byteCount);
+        for (int shift = (byteCount - 1) * Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+            bytes[offset++] = (byte) (value >>> shift);
+        }
+        return this;
+    }
+
     /** Writes {@code value} as an unsigned LEB128 number. */
     public ByteWriter writeVarint(long value) {
         long rest = value;
@@ -68,9 +97,36 @@ public final class ByteWriter {
         return this;
     }
 
+    public ByteWriter writeRaw(byte[] source) {
+        return writeRaw(source, 0, source.length);
+    }
+
+    public ByteWriter writeRaw(ByteView source) {
+        source.writeTo(this);
+        return this;
+    }
+
     /** Writes the length of {@code source}, and then its bytes. */
     public ByteWriter writeBytes(byte[] source) {
         return writeVarint(source.length).writeRaw(source, 0, source.length);
+    }
+
+    public ByteWriter writeView(ByteView source) {
+        return writeVarint(source.getLength()).writeRaw(source);
+    }
+
+    public ByteWriter writeNullableBytes(byte @Nullable [] source) {
+        return writeNullableView(ByteView.ofNullable(source));
+    }
+
+    public ByteWriter writeNullableView(@Nullable ByteView source) {
+        return source == null
+                ? writeByte(0)
+                : writeVarint(source.getLength() + 1L).writeRaw(source);
+    }
+
+    public ByteWriter writeString(String text) {
+        return writeBytes(text.getBytes(StandardCharsets.UTF_8));
     }
 
     public ByteWriter writeLongs(long[] values) {
@@ -107,13 +163,22 @@ public final class ByteWriter {
         return this;
     }
 
+    /** Complements every byte from {@code offset} on, which reverses the order of a prefix-free encoding. */
+    public void invertFrom(int offset) {
+        for (int index = offset; index < length; index++) {
+            bytes[index] = (byte) ~bytes[index];
+        }
+    }
+
+    /** The bytes so far, which later calls leave unchanged. They are not copied if they fill the capacity. */
     public byte[] toArray() {
-        return Arrays.copyOf(bytes, length);
+        isArrayShared = length == bytes.length;
+        return isArrayShared ? bytes : Arrays.copyOf(bytes, length);
     }
 
     /** A reader of the bytes so far, which is valid until {@link #clear}. */
     public ByteReader toReader() {
-        return new ByteReader(bytes, length);
+        return new ByteReader(bytes, 0, length);
     }
 
     /** Appends the readable bytes of {@code source}, and consumes them. */
@@ -131,14 +196,17 @@ public final class ByteWriter {
     /** Returns the offset of {@code byteCount} further bytes. It may replace the array. */
     private int reserveBytes(int byteCount) {
         int offset = length;
-        length += byteCount;
-        if (length > bytes.length) {
-            growArray();
+        if (byteCount > bytes.length - offset) {
+            growArray((long) offset + byteCount);
         }
+        length += byteCount;
         return offset;
     }
 
-    private void growArray() {
-        bytes = ByteArrays.grow(bytes, length);
+    private void growArray(long minCapacity) {
+        if (minCapacity > limit.maxLength()) {
+            throw limit.errorFactory().get();
+        }
+        bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, (int) minCapacity, limit.maxLength()));
     }
 }

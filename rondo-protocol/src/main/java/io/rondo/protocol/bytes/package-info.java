@@ -1,2 +1,2 @@
-/** The binary encoding that messages and journal records share. */
+/** The binary encoding that messages, journal records, commands and rows share. */
 package io.rondo.protocol.bytes;

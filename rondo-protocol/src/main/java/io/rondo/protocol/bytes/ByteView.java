@@ -1,4 +1,4 @@
-package io.rondo.cql.bytes;
+package io.rondo.protocol.bytes;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
