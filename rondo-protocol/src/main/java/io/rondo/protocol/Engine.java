@@ -64,6 +64,7 @@ import io.rondo.protocol.message.Scrub;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.read.ReadBatcher;
 import io.rondo.protocol.read.Reader;
+import io.rondo.protocol.recovery.FrontierFetcher;
 import io.rondo.protocol.recovery.OutcomeSearch;
 import io.rondo.protocol.recovery.Resolver;
 import io.rondo.protocol.replica.Acceptor;
@@ -110,6 +111,7 @@ public final class Engine implements Database {
     private final OutcomeReplicator replicator;
     private final Executor executor;
     private final Resolver resolver;
+    private final FrontierFetcher frontierFetcher;
     private final OutcomeSearch outcomeSearch;
     private final Coordinator coordinator;
     private final Batcher batcher;
@@ -136,8 +138,9 @@ public final class Engine implements Database {
         handshake = new RestartHandshake(context, state, watermarks);
         decisions = new DecisionSource(context, state);
         replicator = new OutcomeReplicator(context);
-        resolver = new Resolver(context, state, decisions, watermarks, replicator, this::executeForCoordinator);
-        Waits waits = new Waits(context, state, resolver);
+        resolver = new Resolver(context, state, replicator, this::executeForCoordinator);
+        frontierFetcher = new FrontierFetcher(context, state, decisions, watermarks, resolver);
+        Waits waits = new Waits(context, state, frontierFetcher);
         StallDetector stalls = new StallDetector(context, waits);
         acceptor = new Acceptor(context, state, handshake, decisions, stalls);
         rowSource = new RowSource(context, state, waits, decisions);
@@ -418,7 +421,7 @@ public final class Engine implements Database {
         RangeState range = state.findRangeOfToken(fetch.token());
         if (range != null) {
             decisions.onFetch(sender, range, fetch);
-            resolver.onFetch(sender, fetch);
+            frontierFetcher.onFetch(sender, fetch);
             if (fetch.reachesBelow(range.getWatermarkMicros(fetch.token()))) {
                 watermarks.reportTo(sender.nodeId(), range, false);
             }
@@ -426,8 +429,8 @@ public final class Engine implements Database {
     }
 
     private void onRefusal(Address sender, Refusal refusal) {
-        if (refusal.reason() == Refusal.Reason.STALE_EPOCH) {
-            context.requestEpoch(sender.nodeId(), (int) refusal.value());
+        if (refusal.reason() instanceof Refusal.StaleEpoch reason) {
+            context.requestEpoch(sender.nodeId(), reason.epoch());
         }
         if (refusal.ballot().isZero()) {
             coordinator.onRefusal(sender, refusal);

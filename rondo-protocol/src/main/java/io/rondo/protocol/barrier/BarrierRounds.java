@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts barriers on ranges that have transactions in memory or an undrained epoch, and answers those of others. */
 public final class BarrierRounds {
     private static final long NOT_DUE = Long.MAX_VALUE;
-    private static final int BUSY_ENTRY_COUNT = 8;
+    private static final int BUSY_TXN_COUNT = 64;
 
     private static final class Schedule {
         long dueMicros = NOT_DUE;
@@ -197,7 +197,9 @@ public final class BarrierRounds {
         int rank = Math.floorMod(
                 shards.voters().indexOf(context.getNodeId()) + range.getIndex(),
                 shards.voters().size());
-        double intervals = isUndrained ? 0.1 : range.getTxnCount() < BUSY_ENTRY_COUNT ? 3 : 1;
+        boolean isBusy = range.getTxnCount() >= BUSY_TXN_COUNT
+                || !range.findUnfinished(range.getFenceMicros()).isEmpty();
+        double intervals = isUndrained ? 0.1 : isBusy ? 1 : 3;
         double jitter = context.getHost().random().nextDouble(0.5);
         double staggeredMicros =
                 intervals * context.getSettings().barrierIntervalMicros() * (0.75 * (1 + rank) + jitter);

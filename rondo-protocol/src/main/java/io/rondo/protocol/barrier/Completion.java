@@ -3,8 +3,8 @@ package io.rondo.protocol.barrier;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.StoreOutcome;
+import io.rondo.protocol.recovery.Resolver;
 import io.rondo.protocol.replica.Learner;
-import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
@@ -62,16 +62,15 @@ public final class Completion {
     private final ReplicaState state;
     private final Learner learner;
     private final Watermarks watermarks;
-    private final Waits.Unblocker unblocker;
+    private final Resolver resolver;
     private final Map<BacklogKey, Backlog> backlogs = new LinkedHashMap<>();
 
-    public Completion(
-            Context context, ReplicaState state, Learner learner, Watermarks watermarks, Waits.Unblocker unblocker) {
+    public Completion(Context context, ReplicaState state, Learner learner, Watermarks watermarks, Resolver resolver) {
         this.context = context;
         this.state = state;
         this.learner = learner;
         this.watermarks = watermarks;
-        this.unblocker = unblocker;
+        this.resolver = resolver;
     }
 
     public void onResult(RangeState range, BarrierResult result) {
@@ -116,7 +115,7 @@ public final class Completion {
         List<TxnRef> slice = Stream.generate(refs::remove).limit(count).toList();
         for (TxnRef ref : findUnresolved(backlog.range, slice)) {
             refs.add(ref);
-            unblocker.resolveTransaction(ref.id(), ref.token());
+            resolver.resolveTransaction(ref.id(), ref.token());
         }
         return !refs.isEmpty();
     }

@@ -143,9 +143,12 @@ public final class Coordinator {
     }
 
     public void onRefusal(Address sender, Refusal refusal) {
-        if (refusal.reason() == Refusal.Reason.FENCED || refusal.reason() == Refusal.Reason.NO_RECORD) {
-            knownFencesMicros.mergeLong(context.getRing().getRange(refusal.token()), refusal.value(), Math::max);
-        }
+        long fenceMicros = switch (refusal.reason()) {
+            case Refusal.Fenced reason -> reason.fenceMicros();
+            case Refusal.NoRecord reason -> reason.fenceMicros();
+            default -> 0;
+        };
+        knownFencesMicros.mergeLong(context.getRing().getRange(refusal.token()), fenceMicros, Math::max);
         Proposal proposal = proposals.get(refusal.id());
         if (proposal != null) {
             proposal.onRefusal(sender.nodeId(), refusal);

@@ -1,5 +1,6 @@
 package io.rondo.protocol.coordinator;
 
+import static io.rondo.protocol.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.api.Command;
@@ -17,7 +18,6 @@ import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.recovery.AcceptRound;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
-import io.rondo.protocol.ring.Tally;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.Entry;
@@ -25,12 +25,9 @@ import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
-import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to commit a batch, from {@link PreAccept} until the clients can be answered. */
@@ -59,8 +56,17 @@ final class Proposal {
         ACCEPTING,
         /** This proposal will never commit the transaction, although a recovery may. */
         INVALIDATING,
-        COMMITTED,
-        FINISHED
+        DECIDED,
+        FINISHED;
+
+        boolean canAdvanceTo(Phase next) {
+            return switch (this) {
+                case VOTING, ACCEPTING -> next.compareTo(this) > 0;
+                case SYNCING_COMMIT -> next == DECIDED || next == FINISHED;
+                case INVALIDATING, DECIDED -> next.compareTo(this) >= 0;
+                case FINISHED -> false;
+            };
+        }
     }
 
     private final Coordinator coordinator;
@@ -71,16 +77,14 @@ final class Proposal {
     private final Listener listener;
     private final long startMicros;
     private final Shards[] shards;
-    private final Tally voted;
-    private final Tally votedYes;
-    private final Dependencies[] dependencies;
+    private final VoteCount votes;
     private @Nullable TxnState txn;
-    private @Nullable Tally refused;
+
     private @Nullable AcceptRound acceptRound;
     private Phase phase = Phase.VOTING;
     private Event path = Event.COMMAND_RECOVERED;
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
-    private long highestVoteMicros;
+
     private long preAcceptMicros;
     private long commitMicros;
 
@@ -105,11 +109,7 @@ final class Proposal {
         }
         this.deadlineMicros = oldestMicros + context.getSettings().requestTimeoutMicros();
         this.shards = context.getRing().getShards(definition.tokens(), id.getEpoch());
-        this.voted = new Tally(definition.tokens(), shards);
-        this.votedYes = new Tally(definition.tokens(), shards);
-        this.dependencies = new Dependencies[shards.length];
-        Arrays.fill(dependencies, Dependencies.NONE);
-        this.highestVoteMicros = id.micros();
+        this.votes = new VoteCount(definition, shards);
         this.startMicros = context.getNowMicros();
         this.preAcceptMicros = startMicros;
     }
@@ -121,7 +121,7 @@ final class Proposal {
                 long token = definition.tokens()[index];
                 Entry entry = coordinator.state.castVote(
                         requireNonNull(coordinator.state.findRangeOfToken(token)), id, token);
-                dependencies[index] = entry.getTokenState().getDependencies(id, id.micros());
+                votes.setMemberDependencies(index, entry.getTokenState().getDependencies(id, id.micros()));
                 txn = entry.getTxn();
             }
         }
@@ -140,27 +140,18 @@ final class Proposal {
     }
 
     void onVote(int nodeId, Vote vote) {
-        for (Vote.TokenVote tokenVote : vote.votes()) {
-            int index = voted.add(tokenVote.token(), nodeId);
-            if (index >= 0 && tokenVote.micros() == id.micros()) {
-                votedYes.add(tokenVote.token(), nodeId);
-                dependencies[index] = dependencies[index].merge(tokenVote.dependencies());
-            } else if (index >= 0) {
-                highestVoteMicros = Math.max(highestVoteMicros, tokenVote.micros());
-            }
-        }
+        votes.addVote(nodeId, vote);
         evaluateVotes();
     }
 
     void onRefusal(int nodeId, Refusal refusal) {
-        refused = refused != null ? refused : new Tally(definition.tokens(), shards);
-        int index = refused.add(refusal.token(), nodeId);
+        int index = votes.addRefusal(nodeId, refusal.token());
         if (index >= 0) {
-            isRefusedPermanently |= refusal.reason() != Refusal.Reason.NOT_READY;
-            if (refusal.reason() == Refusal.Reason.BLOCKED && !isMajorityPossible(index)) {
-                coordinator.markBlocked(refusal.token(), refusal.value());
-            } else if (refusal.reason() == Refusal.Reason.FULL && !isMajorityPossible(index)) {
-                coordinator.markFull(refusal.token(), refusal.value());
+            isRefusedPermanently |= !(refusal.reason() instanceof Refusal.NotReady);
+            if (refusal.reason() instanceof Refusal.Blocked reason && !isMajorityPossible(index)) {
+                coordinator.markBlocked(refusal.token(), reason.retryDelayMicros());
+            } else if (refusal.reason() instanceof Refusal.Full reason && !isMajorityPossible(index)) {
+                coordinator.markFull(refusal.token(), reason.retryDelayMicros());
             }
             evaluateVotes();
         }
@@ -180,7 +171,7 @@ final class Proposal {
         if (isUndecided()) {
             commitMicros = context.getNowMicros();
         }
-        phase = Phase.COMMITTED;
+        advanceTo(Phase.DECIDED);
         if (decision instanceof Invalidate) {
             // A replica may have told only this coordinator, and the transaction blocks its other tokens until they
             // know.
@@ -195,7 +186,7 @@ final class Proposal {
     }
 
     private IntSet getMissingVoters() {
-        IntSet nodeIds = voted.getMissingNodes();
+        IntSet nodeIds = votes.getMissingNodes();
         if (!needsOwnVote()) {
             nodeIds.remove(context.getNodeId());
         }
@@ -204,7 +195,7 @@ final class Proposal {
 
     /** Whether this node replicates a token on which this engine has not voted. */
     private boolean needsOwnVote() {
-        return !holdsOnEveryToken(
+        return !votes.holdsOnEveryToken(
                 index -> definition.isMember()[index] || shards[index].getBit(context.getNodeId()) == 0);
     }
 
@@ -213,7 +204,7 @@ final class Proposal {
         long nowMicros = context.getNowMicros();
         if (context.getOutbox().resendToEach(getMissingVoters(), request, preAcceptMicros)) {
             preAcceptMicros = nowMicros;
-            refused = null;
+            votes.clearRefusals();
         }
     }
 
@@ -226,12 +217,7 @@ final class Proposal {
     }
 
     private void countOwnVotes() {
-        for (int index = 0; index < shards.length; index++) {
-            if (definition.isMember()[index]) {
-                voted.add(definition.tokens()[index], context.getNodeId());
-                votedYes.add(definition.tokens()[index], context.getNodeId());
-            }
-        }
+        votes.addMemberVotes();
         evaluateVotes();
     }
 
@@ -239,8 +225,8 @@ final class Proposal {
         if (!isUndecided() || phase == Phase.INVALIDATING) {
             return;
         }
-        if (holdsOnEveryToken(index -> shards[index].hasFastQuorum(votedYes.getMask(index), 0))) {
-            decide(createFastCommit(), Event.COMMIT_UNANIMOUS);
+        if (votes.isUnanimous()) {
+            decide(votes.createFastCommit(), Event.COMMIT_UNANIMOUS);
         } else if (phase == Phase.VOTING && !isChoiceScheduled) {
             // The other votes often arrive in the same loop iteration, which saves the commit record and its sync.
             isChoiceScheduled = true;
@@ -253,7 +239,7 @@ final class Proposal {
         if (phase != Phase.VOTING) {
             return;
         }
-        if (holdsOnEveryToken(index -> shards[index].hasFastQuorum(getYesMask(index), 0))) {
+        if (votes.isUnanimousAfterOwnSync()) {
             return; // Only the own vote's sync is missing, and it comes before that of a commit record.
         }
         // Eviction erases a promise, so it also ends the quorum path.
@@ -261,15 +247,15 @@ final class Proposal {
                 && txn.getEntries().length > 0
                 && !txn.isDecided()
                 && txn.getPromised().isZero();
-        if (txn != null
-                && mayUseQuorumPath
-                && holdsOnEveryToken(index -> shards[index].hasFastQuorum(getYesMask(index), getMemberBit(index)))) {
+        if (txn != null && mayUseQuorumPath && votes.hasFastQuorum()) {
             commitThroughJournal(txn);
-        } else if (voted.hasMajorityOnEveryToken()) {
-            if (timeoutCount > 0 || !holdsOnEveryToken(index -> isFastPathPossible(index, mayUseQuorumPath))) {
-                sendAccept(Phase.ACCEPTING, highestVoteMicros);
+        } else if (votes.hasMajorityOnEveryToken()) {
+            if (timeoutCount > 0
+                    || !votes.holdsOnEveryToken(
+                            index -> votes.isFastPathPossible(index, getLiveMask(index), mayUseQuorumPath))) {
+                sendAccept(Phase.ACCEPTING, votes.getHighestMicros());
             }
-        } else if ((isRefusedPermanently || blocksLiveToken()) && !holdsOnEveryToken(this::isMajorityPossible)) {
+        } else if ((isRefusedPermanently || blocksLiveToken()) && !votes.holdsOnEveryToken(this::isMajorityPossible)) {
             // Waiting would block the transaction's other tokens, or could never succeed.
             context.count(Event.PROPOSAL_ABANDONED);
             sendAccept(Phase.INVALIDATING, Acceptance.INVALID);
@@ -278,8 +264,8 @@ final class Proposal {
 
     /** The quorum fast path: the commit exists once its record is synced, and nothing reveals it earlier. */
     private void commitThroughJournal(TxnState txn) {
-        Commit commit = createFastCommit();
-        phase = Phase.SYNCING_COMMIT;
+        Commit commit = votes.createFastCommit();
+        advanceTo(Phase.SYNCING_COMMIT);
         coordinator.state.saveCommit(txn, commit);
         context.getOutbox().runAfterSync(() -> {
             if (txn.hasUnsyncedCommit()) {
@@ -289,7 +275,7 @@ final class Proposal {
     }
 
     private void sendAccept(Phase nextPhase, long micros) {
-        phase = nextPhase;
+        advanceTo(nextPhase);
         acceptRound = new AcceptRound(
                 context, new Accept(id, definition.tokens(), new Acceptance(Ballot.ZERO, micros), definition), shards);
         acceptRound.send();
@@ -317,10 +303,10 @@ final class Proposal {
         if (!hasTimedOut && context.getNowMicros() >= deadlineMicros) {
             expireRequests();
         }
-        boolean hasLiveMajority = holdsOnEveryToken(this::hasLiveMajority);
+        boolean hasLiveMajority = votes.holdsOnEveryToken(this::hasLiveMajority);
         if (hasTimedOut
                 && (context.getNowMicros() >= deadlineMicros
-                        || !holdsOnEveryToken(
+                        || !votes.holdsOnEveryToken(
                                 index -> !context.getPeers().isMajorityLost(shards[index], startMicros)))) {
             finish();
             listener.onEndAfterTimeout(batch);
@@ -330,12 +316,13 @@ final class Proposal {
         scheduleTimeout();
         if (!hasLiveMajority && blocksLiveToken() && (phase == Phase.ACCEPTING || phase == Phase.INVALIDATING)) {
             // Ballot zero is spent or preempted, and waiting would block the tokens that are still available.
-            phase = Phase.INVALIDATING;
+            advanceTo(Phase.INVALIDATING);
             acceptRound = null;
             coordinator.resolver.resolveAbandoned(definition);
             return;
         }
-        if (hasLiveMajority && !holdsOnEveryToken(index -> !context.getPeers().isCongested(shards[index]))) {
+        if (hasLiveMajority
+                && !votes.holdsOnEveryToken(index -> !context.getPeers().isCongested(shards[index]))) {
             choosePath();
             return;
         }
@@ -346,9 +333,9 @@ final class Proposal {
         if (phase == Phase.VOTING) {
             resendPreAccept();
         } else if (phase != Phase.FINISHED
-                && (phase == Phase.COMMITTED ? !coordinator.executor.isExecuting(id) : isRefusedPermanently)
+                && (phase == Phase.DECIDED ? !coordinator.executor.isExecuting(id) : isRefusedPermanently)
                 && timeoutCount > 1) {
-            coordinator.resolver.resolveOwn(definition, phase == Phase.COMMITTED);
+            coordinator.resolver.resolveOwn(definition, phase == Phase.DECIDED);
         }
     }
 
@@ -376,17 +363,13 @@ final class Proposal {
     }
 
     private void finish() {
-        phase = Phase.FINISHED;
+        advanceTo(Phase.FINISHED);
         timer.cancel();
         coordinator.remove(id);
     }
 
     private boolean isUndecided() {
-        return phase != Phase.COMMITTED && phase != Phase.FINISHED;
-    }
-
-    private Commit createFastCommit() {
-        return new Commit(definition, id.micros(), List.of(dependencies));
+        return phase != Phase.DECIDED && phase != Phase.FINISHED;
     }
 
     /** A short silence is usually a queue at the peers, which invalidations and retries would lengthen. */
@@ -395,44 +378,28 @@ final class Proposal {
                 && context.getNowMicros() - startMicros
                         >= MIN_TIMEOUTS_BEFORE_ABANDONING
                                 * context.getSettings().minRetryMicros()
-                && !holdsOnEveryToken(index -> !hasLiveMajority(index));
+                && !votes.holdsOnEveryToken(index -> !hasLiveMajority(index));
     }
 
     private boolean hasLiveMajority(int index) {
-        return shards[index].hasMajority(context.getPeers().getLiveMask(shards[index]));
+        return shards[index].hasMajority(getLiveMask(index));
     }
 
     private boolean isMajorityPossible(int index) {
-        return shards[index].hasMajority(voted.getMask(index) | getAwaitedMask(index));
+        return votes.isMajorityPossible(index, getLiveMask(index));
     }
 
-    private boolean isFastPathPossible(int index, boolean mayUseQuorumPath) {
-        return shards[index].hasFastQuorum(
-                getYesMask(index) | getAwaitedMask(index), mayUseQuorumPath ? getMemberBit(index) : 0);
+    private int getLiveMask(int index) {
+        return context.getPeers().getLiveMask(shards[index]);
     }
 
-    private int getMemberBit(int index) {
-        return definition.isMember()[index] ? shards[index].getBit(context.getNodeId()) : 0;
+    private void advanceTo(Phase next) {
+        checkState(phase.canAdvanceTo(next), "%s cannot advance to %s", this, next);
+        phase = next;
     }
 
-    /** The yes votes, with the coordinator's own even if it is not yet synced. */
-    private int getYesMask(int index) {
-        return votedYes.getMask(index) | getMemberBit(index);
-    }
-
-    /** The voters from which a vote can still be expected. */
-    private int getAwaitedMask(int index) {
-        return context.getPeers().getLiveMask(shards[index])
-                & ~voted.getMask(index)
-                & ~(refused == null ? 0 : refused.getMask(index));
-    }
-
-    private boolean holdsOnEveryToken(IntPredicate predicate) {
-        for (int index = 0; index < shards.length; index++) {
-            if (!predicate.test(index)) {
-                return false;
-            }
-        }
-        return true;
+    @Override
+    public String toString() {
+        return "the proposal of " + id + " in phase " + phase;
     }
 }

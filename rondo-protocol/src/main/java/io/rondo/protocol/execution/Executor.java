@@ -105,7 +105,7 @@ public final class Executor {
 
     public void onRefusal(Address sender, Refusal refusal) {
         Execution execution = executions.get(refusal.id());
-        if (execution != null && refusal.reason() == Refusal.Reason.NOT_READY) {
+        if (execution != null && refusal.reason() instanceof Refusal.NotReady) {
             execution.onRowsRefused(sender.nodeId(), refusal.token());
         }
     }

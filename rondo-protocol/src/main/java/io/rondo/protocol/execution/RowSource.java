@@ -112,8 +112,7 @@ public final class RowSource {
                     context.getOutbox()
                             .send(
                                     sender,
-                                    new Refusal(
-                                            request.id(), Ballot.ZERO, request.token(), Refusal.Reason.NOT_READY, 0));
+                                    new Refusal(request.id(), Ballot.ZERO, request.token(), new Refusal.NotReady()));
                 }
             }
         });

@@ -74,7 +74,7 @@ public final class MessageCodec {
     public static boolean isSupported(Message message, int version) {
         return version >= 5
                 || (TYPE_INDEXES.get(message.getClass()) <= TYPE_INDEXES.get(Backoff.class)
-                        && !(message instanceof Refusal refusal && refusal.reason() == Refusal.Reason.FULL));
+                        && !(message instanceof Refusal refusal && refusal.reason() instanceof Refusal.Full));
     }
 
     public static void encode(Message message, ByteWriter buffer) {

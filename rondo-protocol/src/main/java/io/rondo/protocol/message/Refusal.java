@@ -6,34 +6,49 @@ import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.TxnId;
 
-/** Says why a replica does not answer {@link PreAccept}, {@link Accept} or {@link Recover} for one token. */
-public record Refusal(TxnId id, Ballot ballot, long token, Reason reason, long value) implements Message.Reply {
-    public enum Reason {
-        /** The replica has promised a higher ballot, whose round is {@code value}. */
-        PREEMPTED,
-        /** The transaction is below the fence {@code value}, or its coordinator has restarted. */
-        FENCED,
-        /** The range has other replicas since the epoch {@code value}. */
-        STALE_EPOCH,
-        /** The replica has not finished its restart handshake, or lacks the rows that {@link ReadRows} asks for. */
-        NOT_READY,
-        /** A command was derived from a schema version below the replica's schema fence. */
-        STALE_SCHEMA,
-        /** The transaction is below the watermark: applied and evicted, or invalid. The fence is {@code value}. */
-        NO_RECORD,
-        /** The token waits for a transaction that is stuck on another range. A retry should wait {@code value} microseconds. */
-        BLOCKED,
-        /** The replica has no memory for the range. A retry should wait {@code value} microseconds. Since version 5. */
-        FULL
-    }
+/** Says why a replica does not serve {@link PreAccept}, {@link Accept}, {@link Recover} or {@link ReadRows} for one token. */
+public record Refusal(TxnId id, Ballot ballot, long token, Reason reason) implements Message.Reply {
+    public sealed interface Reason {}
+
+    /** The replica has promised a higher ballot. */
+    public record Preempted(long promisedRound) implements Reason {}
+
+    /** The transaction is below the fence, or its coordinator has restarted. */
+    public record Fenced(long fenceMicros) implements Reason {}
+
+    /** The range has other replicas since {@code epoch}. */
+    public record StaleEpoch(int epoch) implements Reason {}
+
+    /** The replica has not finished its restart handshake, or lacks the rows. */
+    public record NotReady() implements Reason {}
+
+    /** A command was derived from a schema version below the replica's schema fence. */
+    public record StaleSchema() implements Reason {}
+
+    /** The transaction is below the watermark: applied and evicted, or invalid. */
+    public record NoRecord(long fenceMicros) implements Reason {}
+
+    /** The token waits for a transaction that is stuck on another range. */
+    public record Blocked(long retryDelayMicros) implements Reason {}
+
+    /** The replica has no memory for the range. Requires message version 5. */
+    public record Full(long retryDelayMicros) implements Reason {}
 
     @Override
     public void writeTo(ByteWriter buffer) {
         TxnCodec.writeId(buffer, id);
         TxnCodec.writeBallot(buffer, ballot);
         buffer.writeLong(token);
-        buffer.writeByte(reason.ordinal());
-        buffer.writeLong(value);
+        switch (reason) {
+            case Preempted(long promisedRound) -> buffer.writeByte(0).writeLong(promisedRound);
+            case Fenced(long fenceMicros) -> buffer.writeByte(1).writeLong(fenceMicros);
+            case StaleEpoch(int epoch) -> buffer.writeByte(2).writeLong(epoch);
+            case NotReady _ -> buffer.writeByte(3).writeLong(0);
+            case StaleSchema _ -> buffer.writeByte(4).writeLong(0);
+            case NoRecord(long fenceMicros) -> buffer.writeByte(5).writeLong(fenceMicros);
+            case Blocked(long retryDelayMicros) -> buffer.writeByte(6).writeLong(retryDelayMicros);
+            case Full(long retryDelayMicros) -> buffer.writeByte(7).writeLong(retryDelayMicros);
+        }
     }
 
     static Refusal readFrom(ByteReader buffer) {
@@ -41,7 +56,20 @@ public record Refusal(TxnId id, Ballot ballot, long token, Reason reason, long v
                 TxnCodec.readId(buffer),
                 TxnCodec.readBallot(buffer),
                 buffer.readLong(),
-                Reason.values()[buffer.readByte()],
-                buffer.readLong());
+                decodeReason(buffer.readByte(), buffer.readLong()));
+    }
+
+    private static Reason decodeReason(int type, long value) {
+        return switch (type) {
+            case 0 -> new Preempted(value);
+            case 1 -> new Fenced(value);
+            case 2 -> new StaleEpoch((int) value);
+            case 3 -> new NotReady();
+            case 4 -> new StaleSchema();
+            case 5 -> new NoRecord(value);
+            case 6 -> new Blocked(value);
+            case 7 -> new Full(value);
+            default -> throw new IllegalArgumentException("unknown refusal reason " + type);
+        };
     }
 }

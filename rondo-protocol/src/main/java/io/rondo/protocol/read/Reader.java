@@ -9,6 +9,7 @@ import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.ForwardedResult;
+import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Probe;
 import io.rondo.protocol.message.ProbeReply;
 import io.rondo.protocol.message.ReadRefusal;
@@ -77,7 +78,7 @@ public final class Reader {
 
                     @Override
                     public void onFailure(Failure failure) {
-                        refuse(sender, request.readId());
+                        sendRefusal(sender, request.readId());
                     }
                 },
                 context.getNowMicros());
@@ -87,15 +88,14 @@ public final class Reader {
         RangeState range = state.findRangeOfToken(probe.firstToken());
         Shards shards = context.getRing().getShards(context.getRing().getRange(probe.firstToken()), probe.epoch());
         if (range == null || probe.epoch() < range.getFenceEpoch() || !handshake.isReady(range, shards)) {
-            refuse(sender, probe.readId());
+            sendRefusal(sender, probe.readId());
         } else {
-            context.getOutbox().send(sender, answerProbe(range, probe));
+            context.getOutbox().send(sender, createProbeReply(range, probe));
         }
     }
 
     public void onProbeReply(Address sender, ProbeReply reply) {
-        Read read = reads.get(reply.readId());
-        if (read != null) {
+        if (reads.get(reply.readId()) instanceof LocalRead read) {
             read.countReply(sender.nodeId(), reply);
         }
     }
@@ -128,17 +128,20 @@ public final class Reader {
             context.fail(callback, Failure.OVERLOADED);
             return;
         }
-        Read read = new Read(spans, mayForward, callback, startMicros);
+        RangeState replica = findServingReplica(spans);
+        Read read = replica != null
+                ? new LocalRead(replica, spans, mayForward, callback, startMicros)
+                : new RemoteRead(spans, mayForward, callback, startMicros);
         reads.put(read.id, read);
         read.startUnlessCongested();
     }
 
-    private void refuse(Address receiver, long readId) {
+    private void sendRefusal(Address receiver, long readId) {
         context.getOutbox()
                 .send(receiver, new ReadRefusal(readId, context.getRing().getEpoch()));
     }
 
-    private ProbeReply answerProbe(RangeState range, Probe probe) {
+    private ProbeReply createProbeReply(RangeState range, Probe probe) {
         List<TokenDependencies> dependencies;
         if (probe.firstToken() == probe.lastToken()) {
             Dependencies ofToken = state.findReadDependencies(probe.firstToken());
@@ -155,27 +158,30 @@ public final class Reader {
                 range.getComplete().micros());
     }
 
-    private final class Read {
+    private @Nullable RangeState findServingReplica(List<Span> spans) {
+        RangeState range = state.findRangeOfToken(spans.getFirst().getFirstToken());
+        KeyIntervals damage = state.getDamage();
+        boolean isDamaged = !damage.isEmpty() && spans.stream().anyMatch(damage::intersects);
+        return range != null && range.isCurrent() && handshake.isVoter(range) && !isDamaged ? range : null;
+    }
+
+    /** One attempt, with its deadline and retransmission timer. */
+    private abstract class Read {
         final long id = context.createRequestId();
         final long startMicros;
         final List<Span> spans;
         final boolean mayForward;
         final Callback<ReadResult> callback;
         final int rangeIndex;
-        final List<TokenDependencies> dependencies = new ArrayList<>(0);
+
         final Shards shards;
         final Probe probe;
-        /** The replica that serves this attempt, or null if the attempt is forwarded. */
-        @Nullable
-        RangeState range;
 
         Scheduler.Timer timer = Scheduler.Timer.NONE;
         long requestMicros;
-        long observedMicros;
         int askedMask;
-        int repliedMask;
         int timeoutCount;
-        boolean hasQuorum;
+
         boolean isFinished;
 
         Read(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
@@ -205,33 +211,19 @@ public final class Reader {
             }
         }
 
-        private void startAttempt() {
-            range = findServingReplica();
-            askedMask = getOwnMask();
-            if (range != null) {
-                while (!shards.hasMajority(askedMask)) {
-                    askAnotherReplica();
-                }
-                countReply(context.getNodeId(), answerProbe(range, probe));
-            } else if (mayForward) {
-                askAnotherReplica();
-            } else {
-                finish();
-                callback.onFailure(Failure.UNAVAILABLE);
-            }
-        }
+        abstract void startAttempt();
 
-        private @Nullable RangeState findServingReplica() {
-            RangeState local = state.findRange(rangeIndex);
-            return local != null && local.isCurrent() && handshake.isVoter(local) && !needsDamagedRows() ? local : null;
-        }
+        abstract Message createRequest();
 
-        private boolean needsDamagedRows() {
-            KeyIntervals damage = state.getDamage();
-            return !damage.isEmpty() && spans.stream().anyMatch(damage::intersects);
-        }
+        abstract void repeatRequests();
 
-        private int getOwnMask() {
+        /** Whether the attempt needs no further response of a peer. */
+        abstract boolean hasQuorum();
+
+        /** Whether this engine has lost or gained the ability to serve the read. */
+        abstract boolean isOutdated();
+
+        int getOwnMask() {
             return context.ownsRange(rangeIndex) ? shards.getBit(context.getNodeId()) : 0;
         }
 
@@ -241,34 +233,12 @@ public final class Reader {
             }
         }
 
-        private void askAnotherReplica() {
+        void askAnotherReplica() {
             int candidates = shards.getFullMask() & ~askedMask;
             if (candidates != 0) {
                 int nodeId = context.getPeers().selectNearest(shards, candidates);
                 askedMask |= shards.getBit(nodeId);
-                context.getOutbox().send(nodeId, range != null ? probe : new ForwardedRead(id, spans, probe.epoch()));
-            }
-        }
-
-        void countReply(int nodeId, ProbeReply reply) {
-            RangeState replica = range;
-            if (replica == null || hasQuorum) {
-                return;
-            }
-            if (!replica.getComplete().covers(reply.watermark())) {
-                watermarks.adopt(replica, reply.watermark());
-            }
-            observedMicros = Math.max(observedMicros, reply.completeMicros());
-            for (int index = 0; index < reply.dependencies().size(); index++) {
-                TokenDependencies element = reply.dependencies().get(index);
-                if (!waits.isSatisfied(replica, element.token(), element.dependencies(), null)) {
-                    dependencies.add(element);
-                }
-            }
-            repliedMask |= shards.getBit(nodeId);
-            hasQuorum = shards.hasMajority(repliedMask);
-            if (hasQuorum) {
-                awaitDependencies(replica);
+                context.getOutbox().send(nodeId, createRequest());
             }
         }
 
@@ -294,13 +264,136 @@ public final class Reader {
                             this::onTimeout);
         }
 
-        private void awaitDependencies(RangeState replica) {
+        /** Continues under a new ID, so that no reply to this attempt is counted. */
+        void restart() {
+            if (!isFinished) {
+                finish();
+                startRead(spans, mayForward, callback, startMicros);
+            }
+        }
+
+        private boolean failIfExpired() {
+            boolean isMajorityLost = !hasQuorum() && context.getPeers().isMajorityLost(shards, startMicros);
+            if (isMajorityLost
+                    || context.getNowMicros() - startMicros
+                            >= context.getSettings().requestTimeoutMicros()) {
+                finish();
+                context.fail(callback, isMajorityLost ? Failure.UNAVAILABLE : Failure.TIMEOUT);
+            }
+            return isFinished;
+        }
+
+        private void onTimeout() {
+            if (failIfExpired()) {
+                return;
+            }
+            timeoutCount++;
+            if (isOutdated()) {
+                restart();
+                return;
+            }
+            scheduleTimeout();
+            if (!hasQuorum() && !context.getPeers().isCongested(shards)) {
+                repeatRequests();
+            }
+        }
+
+        private int getPlacementEpoch() {
+            return context.getRing().getPlacementEpoch(rangeIndex);
+        }
+
+        void finish() {
+            isFinished = true;
+            timer.cancel();
+            reads.remove(id);
+        }
+    }
+
+    /** Probes a majority, waits for the dependencies, and reads this replica's rows. */
+    private final class LocalRead extends Read {
+        final RangeState replica;
+        final List<TokenDependencies> dependencies = new ArrayList<>(0);
+        long observedMicros;
+        int repliedMask;
+        boolean hasQuorum;
+
+        LocalRead(
+                RangeState replica,
+                List<Span> spans,
+                boolean mayForward,
+                Callback<ReadResult> callback,
+                long startMicros) {
+            super(spans, mayForward, callback, startMicros);
+            this.replica = replica;
+        }
+
+        @Override
+        void startAttempt() {
+            askedMask = getOwnMask();
+            while (!shards.hasMajority(askedMask)) {
+                askAnotherReplica();
+            }
+            countReply(context.getNodeId(), createProbeReply(replica, probe));
+        }
+
+        @Override
+        Message createRequest() {
+            return probe;
+        }
+
+        @Override
+        boolean hasQuorum() {
+            return hasQuorum;
+        }
+
+        @Override
+        boolean isOutdated() {
+            return !replica.isCurrent();
+        }
+
+        /** Asks the replicas that were not asked yet, and those that should have answered by now. */
+        @Override
+        void repeatRequests() {
+            long nowMicros = context.getNowMicros();
+            int mask = shards.getFullMask()
+                    & ~repliedMask
+                    & (~askedMask | context.getPeers().getProcessedMask(shards, requestMicros));
+            if (mask != 0) {
+                context.count(Event.READ_HEDGED);
+                askedMask |= mask;
+                requestMicros = nowMicros;
+                context.getOutbox().sendToVoters(shards, mask, probe);
+            }
+        }
+
+        void countReply(int nodeId, ProbeReply reply) {
+            if (hasQuorum) {
+                return;
+            }
+            if (!replica.getComplete().covers(reply.watermark())) {
+                watermarks.adopt(replica, reply.watermark());
+            }
+            observedMicros = Math.max(observedMicros, reply.completeMicros());
+            for (int index = 0; index < reply.dependencies().size(); index++) {
+                TokenDependencies element = reply.dependencies().get(index);
+                if (!waits.isSatisfied(replica, element.token(), element.dependencies(), null)) {
+                    dependencies.add(element);
+                }
+            }
+            repliedMask |= shards.getBit(nodeId);
+            hasQuorum = shards.hasMajority(repliedMask);
+            if (hasQuorum) {
+                awaitDependencies();
+            }
+        }
+
+        private void awaitDependencies() {
             while (!dependencies.isEmpty()) {
                 TokenDependencies next = dependencies.removeLast();
                 if (!waits.isSatisfied(replica, next.token(), next.dependencies(), null)) {
                     waits.await(replica, next.token(), next.dependencies(), null, isSatisfied -> {
                         if (isSatisfied && !isFinished) {
-                            awaitDependencies(replica);
+                            awaitDependencies();
                         } else {
                             restart();
                         }
@@ -324,48 +417,43 @@ public final class Reader {
                 succeed(new ReadResult(pages, committedMicros, upperMicros), Event.READ_LOCAL);
             });
         }
+    }
 
-        /** Continues under a new ID, so that no reply to this attempt is counted. */
-        private void restart() {
-            if (!isFinished) {
-                finish();
-                startRead(spans, mayForward, callback, startMicros);
-            }
+    /** Has a replica perform the read. */
+    private final class RemoteRead extends Read {
+        RemoteRead(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
+            super(spans, mayForward, callback, startMicros);
         }
 
-        private boolean failIfExpired() {
-            boolean isMajorityLost = !hasQuorum && context.getPeers().isMajorityLost(shards, startMicros);
-            if (isMajorityLost
-                    || context.getNowMicros() - startMicros
-                            >= context.getSettings().requestTimeoutMicros()) {
-                finish();
-                context.fail(callback, isMajorityLost ? Failure.UNAVAILABLE : Failure.TIMEOUT);
-            }
-            return isFinished;
-        }
-
-        private void onTimeout() {
-            if (failIfExpired()) {
-                return;
-            }
-            timeoutCount++;
-            if (range == null ? findServingReplica() != null : !range.isCurrent()) {
-                restart();
-                return;
-            }
-            scheduleTimeout();
-            if (hasQuorum || context.getPeers().isCongested(shards)) {
-                return;
-            }
-            if (range == null) {
-                forwardAgain();
+        @Override
+        void startAttempt() {
+            askedMask = getOwnMask();
+            if (mayForward) {
+                askAnotherReplica();
             } else {
-                sendFurtherProbes();
+                finish();
+                callback.onFailure(Failure.UNAVAILABLE);
             }
+        }
+
+        @Override
+        Message createRequest() {
+            return new ForwardedRead(id, spans, probe.epoch());
+        }
+
+        @Override
+        boolean hasQuorum() {
+            return false;
+        }
+
+        @Override
+        boolean isOutdated() {
+            return findServingReplica(spans) != null;
         }
 
         /** Once every replica has been asked, asks again those that should have answered by now. */
-        private void forwardAgain() {
+        @Override
+        void repeatRequests() {
             if (askedMask == shards.getFullMask()) {
                 askedMask &= getOwnMask() | ~context.getPeers().getProcessedMask(shards, requestMicros);
             }
@@ -373,30 +461,6 @@ public final class Reader {
                 requestMicros = context.getNowMicros();
                 askAnotherReplica();
             }
-        }
-
-        /** Asks the replicas that were not asked yet, and those that should have answered by now. */
-        private void sendFurtherProbes() {
-            long nowMicros = context.getNowMicros();
-            int mask = shards.getFullMask()
-                    & ~repliedMask
-                    & (~askedMask | context.getPeers().getProcessedMask(shards, requestMicros));
-            if (mask != 0) {
-                context.count(Event.READ_HEDGED);
-                askedMask |= mask;
-                requestMicros = nowMicros;
-                context.getOutbox().sendToVoters(shards, mask, probe);
-            }
-        }
-
-        private int getPlacementEpoch() {
-            return context.getRing().getPlacementEpoch(rangeIndex);
-        }
-
-        private void finish() {
-            isFinished = true;
-            timer.cancel();
-            reads.remove(id);
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.rondo.protocol.recovery;
 
-import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.execution.OutcomeReplicator;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accepted;
@@ -14,26 +13,20 @@ import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.StoreOutcome;
-import io.rondo.protocol.replica.DecisionSource;
-import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.Entry;
-import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Ballot;
-import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -51,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Its traffic is bounded whatever the backlog: requests pass through an {@link AttemptWindow}, and of the committed
  * transactions on a token only the lowest is executed, whose outcome then starts the next.
  */
-public final class Resolver implements Waits.Unblocker {
+public final class Resolver {
     private static final int TIMEOUTS_BEFORE_PREEMPTING = 6;
     private static final int TIMEOUTS_BEFORE_PREEMPTING_LAGGING = 2;
     private static final int TIMEOUTS_PER_RECOVERY = 3;
@@ -106,32 +99,23 @@ public final class Resolver implements Waits.Unblocker {
 
     private final Context context;
     private final ReplicaState state;
-    private final DecisionSource decisions;
-    private final Watermarks watermarks;
+
     private final OutcomeReplicator replicator;
     private final Consumer<Commit> executor;
     private final AttemptWindow window;
     private final Map<TxnId, Resolution> resolutions = new HashMap<>();
-    private final Long2ObjectMap<Timestamp> recentlyFetchedFrontiers = new Long2ObjectOpenHashMap<>();
 
-    public Resolver(
-            Context context,
-            ReplicaState state,
-            DecisionSource decisions,
-            Watermarks watermarks,
-            OutcomeReplicator replicator,
-            Consumer<Commit> executor) {
+    public Resolver(Context context, ReplicaState state, OutcomeReplicator replicator, Consumer<Commit> executor) {
+
         this.context = context;
         this.state = state;
-        this.decisions = decisions;
-        this.watermarks = watermarks;
+
         this.replicator = replicator;
         this.executor = executor;
         this.window = new AttemptWindow(
                 context.getScheduler(), 4 * context.getSettings().minRetryMicros());
     }
 
-    @Override
     public void resolveTransaction(TxnId id, long token) {
         TxnState txn = state.findTxn(id);
         Entry entry = txn == null ? null : txn.findEntry(token);
@@ -141,21 +125,21 @@ public final class Resolver implements Waits.Unblocker {
         if (txn != null && entry != null && (entry.isApplied() || entry.getOutcome() != null)) {
             // The learner is already waiting for the predecessor, if anything.
             if (entry.isApplied() && txn.getUnreplicatedOutcome() != null) {
-                Resolution resolution = track(id, token);
+                Resolution resolution = trackTransaction(id, token);
                 resolution.isCommitted = true;
                 resolution.hasWholeOutcome = true;
                 requestIfDue(resolution);
             }
             return;
         }
-        Resolution resolution = track(id, token);
+        Resolution resolution = trackTransaction(id, token);
         resolution.isCommitted |= txn != null && txn.isCommitted();
         requestIfDue(resolution);
     }
 
     /** Helps the coordinator of {@code definition}, whose own ballot can no longer succeed or whose outcome is overdue. */
     public void resolveOwn(Definition definition, boolean isCommitted) {
-        Resolution resolution = track(definition.id(), definition.tokens()[0]);
+        Resolution resolution = trackTransaction(definition.id(), definition.tokens()[0]);
         resolution.definition = definition;
         resolution.isCoordinatorWaiting = true;
         resolution.isCommitted |= isCommitted;
@@ -164,63 +148,13 @@ public final class Resolver implements Waits.Unblocker {
 
     /** Recovers {@code definition} for its coordinator, which has not committed it and never will. */
     public void resolveAbandoned(Definition definition) {
-        Resolution resolution = track(definition.id(), definition.tokens()[0]);
+        Resolution resolution = trackTransaction(definition.id(), definition.tokens()[0]);
         if (!resolution.isAbandoned) {
             resolution.isAbandoned = true;
             resolution.nextRecoveryMicros = 0;
             resolution.recovery = null;
         }
         resolveOwn(definition, false);
-    }
-
-    @Override
-    public void fetchThrough(RangeState range, long token, Timestamp frontier) {
-        if (frontier.isBound()) {
-            watermarks.adopt(range, Bound.of(0, Map.of(token, frontier.micros())));
-            return;
-        }
-        // Waits for higher frontiers must not starve the lowest, on which they all depend.
-        Timestamp fetched = recentlyFetchedFrontiers.get(token);
-        if (fetched != null && !fetched.isAfter(frontier)) {
-            return;
-        }
-        recentlyFetchedFrontiers.put(token, frontier);
-        Shards shards = context.getRing().getBarrierShards(range.getIndex());
-        context.getScheduler()
-                .schedule(
-                        context.getPeers().getTimeoutMicros(shards) / 2,
-                        () -> recentlyFetchedFrontiers.remove(token, frontier));
-        sendFetch(shards, new Fetch(token, List.of(), state.getFrontier(range, token), frontier));
-        // The peers that applied the missing transactions may have crashed before anything was synced.
-        List<TxnId> candidates = new ArrayList<>();
-        TokenState tokenState = state.findToken(token);
-        for (Entry entry = tokenState == null ? null : tokenState.getFirstPending();
-                entry != null;
-                entry = entry.getNextPending()) {
-            if (entry.getTxn().getId().micros() <= frontier.micros()) {
-                candidates.add(entry.getTxn().getId());
-            }
-        }
-        candidates.forEach(id -> resolveTransaction(id, token));
-    }
-
-    /**
-     * The sender may know the transaction at its frontier only by that timestamp, while everyone who applied it is down.
-     * So a replica that has witnessed it passes on the decision, or obtains one.
-     */
-    public void onFetch(Address sender, Fetch fetch) {
-        TokenState token = fetch.through().isBound() ? null : state.findToken(fetch.token());
-        for (Entry entry = token == null ? null : token.getFirstPending();
-                entry != null;
-                entry = entry.getNextPending()) {
-            TxnId id = entry.getTxn().getId();
-            if (fetch.through().belongsTo(id)) {
-                if (!decisions.sendDecision(sender, id, fetch.tokens())) {
-                    resolveTransaction(id, fetch.token());
-                }
-                return;
-            }
-        }
     }
 
     public void onPromise(Address sender, Promise promise) {
@@ -235,22 +169,22 @@ public final class Resolver implements Waits.Unblocker {
             resolution.definition = promise.definition();
             startRecovery(promise.id(), promise.definition().tokens(), resolution);
         } else {
-            announce(resolution, resolution.recovery.countPromise(sender.nodeId(), promise));
+            announceDecision(resolution, resolution.recovery.countPromise(sender.nodeId(), promise));
         }
     }
 
     public void onAccepted(Address sender, Accepted accepted) {
         Resolution resolution = resolutions.get(accepted.id());
         if (resolution != null && resolution.recovery != null) {
-            announce(resolution, resolution.recovery.countAcceptance(sender.nodeId(), accepted));
+            announceDecision(resolution, resolution.recovery.countAcceptance(sender.nodeId(), accepted));
         }
     }
 
     public void onRefusal(Refusal refusal) {
         Resolution resolution = resolutions.get(refusal.id());
-        if (resolution != null && refusal.reason() == Refusal.Reason.PREEMPTED) {
-            resolution.highestRound = Math.max(resolution.highestRound, refusal.value());
-        } else if (resolution != null && refusal.reason() == Refusal.Reason.NO_RECORD) {
+        if (resolution != null && refusal.reason() instanceof Refusal.Preempted reason) {
+            resolution.highestRound = Math.max(resolution.highestRound, reason.promisedRound());
+        } else if (resolution != null && refusal.reason() instanceof Refusal.NoRecord) {
             resolution.hasSeenNoRecord = true;
         }
     }
@@ -273,7 +207,7 @@ public final class Resolver implements Waits.Unblocker {
         } else if (decision instanceof OutcomeReplicated && !resolution.hasWholeOutcome) {
             return;
         } else {
-            remove(resolution);
+            removeResolution(resolution);
         }
         context.getScheduler().defer(() -> advanceTokens(decision.tokens()));
     }
@@ -288,7 +222,7 @@ public final class Resolver implements Waits.Unblocker {
                     && !isCoordinatorExecuting(lowest.getTxn().getId(), token)
                     && isAwaited(lowest.getTokenState())
                     && findBlockers(lowest.getTxn().getId()).isEmpty()) {
-                Resolution resolution = track(lowest.getTxn().getId(), token);
+                Resolution resolution = trackTransaction(lowest.getTxn().getId(), token);
                 resolution.isCommitted = true;
                 if (resolution.advancedTokens.add(token)) {
                     resolution.nextFetchMicros = 0;
@@ -318,7 +252,7 @@ public final class Resolver implements Waits.Unblocker {
         return false;
     }
 
-    private Resolution track(TxnId id, long token) {
+    private Resolution trackTransaction(TxnId id, long token) {
         Resolution resolution = resolutions.get(id);
         if (resolution == null) {
             resolution = new Resolution(id, token);
@@ -331,7 +265,7 @@ public final class Resolver implements Waits.Unblocker {
         return resolution;
     }
 
-    private void remove(Resolution resolution) {
+    private void removeResolution(Resolution resolution) {
         resolution.expiry.cancel();
         resolution.task.reset();
         resolutions.remove(resolution.id);
@@ -404,7 +338,7 @@ public final class Resolver implements Waits.Unblocker {
                 executor.accept(txn.getCommit());
             }
         } else if ((txn == null || !txn.isDecided()) && isRecoveryDue(resolution)) {
-            recover(resolution, txn);
+            recoverTransaction(resolution, txn);
         }
         return context.getPeers().getTimeoutMicros(shards);
     }
@@ -415,7 +349,7 @@ public final class Resolver implements Waits.Unblocker {
                 context.getNowMicros() + context.getPeers().getBackoffMicros(timeoutMicros, resolution.fetchCount++);
     }
 
-    private void sendFetch(Shards shards, Fetch fetch) {
+    void sendFetch(Shards shards, Fetch fetch) {
         context.count(Event.FETCH_SENT);
         boolean isOwnLoop = context.ownsRange(context.getRing().getRange(fetch.token()));
         context.getOutbox()
@@ -438,7 +372,7 @@ public final class Resolver implements Waits.Unblocker {
         return timeoutMicros * (rank + (isOverdue ? 0 : TIMEOUTS_BEFORE_PREEMPTING));
     }
 
-    private void recover(Resolution resolution, @Nullable TxnState txn) {
+    private void recoverTransaction(Resolution resolution, @Nullable TxnState txn) {
         TxnId id = resolution.id;
         if (id.getEpoch() > context.getRing().getEpoch()) {
             resolution.getShards().voters().stream().forEach(nodeId -> context.requestEpoch(nodeId, id.getEpoch()));
@@ -481,7 +415,7 @@ public final class Resolver implements Waits.Unblocker {
         resolution.recovery.start();
     }
 
-    private void announce(Resolution resolution, Message.@Nullable ForTransaction decision) {
+    private void announceDecision(Resolution resolution, Message.@Nullable ForTransaction decision) {
         if (decision != null) {
             resolution.recovery = null;
             context.broadcast(decision);
@@ -493,7 +427,7 @@ public final class Resolver implements Waits.Unblocker {
         long lifetimeMicros = context.getSettings().requestTimeoutMicros();
         resolution.expiry = context.getScheduler().schedule(lifetimeMicros, () -> {
             if (context.getNowMicros() - resolution.lastCallMicros >= lifetimeMicros) {
-                remove(resolution);
+                removeResolution(resolution);
             } else {
                 scheduleExpiry(resolution);
             }

@@ -56,7 +56,7 @@ public final class Acceptor {
         Definition definition = request.definition();
         TxnId id = definition.id();
         reportPassedFences(sender, definition);
-        if (answerIfDecided(sender, request, () -> onPreAccept(sender, request))) {
+        if (respondIfDecided(sender, request, () -> onPreAccept(sender, request))) {
             return;
         }
         List<Vote.TokenVote> votes = new ArrayList<>(1);
@@ -64,7 +64,7 @@ public final class Acceptor {
         for (int index = 0; index < definition.tokens().length; index++) {
             long token = definition.tokens()[index];
             boolean hasVotedAsMember = definition.isMember()[index] && id.getNodeId() == context.getNodeId();
-            RangeState range = hasVotedAsMember ? null : admit(sender, id, Ballot.ZERO, token, true);
+            RangeState range = hasVotedAsMember ? null : admitToken(sender, id, Ballot.ZERO, token, true);
             Entry entry = range == null ? null : findOrCastVote(sender, range, request, token);
             if (entry != null) {
                 txn = entry.getTxn();
@@ -79,7 +79,7 @@ public final class Acceptor {
     }
 
     public void onAccept(Address sender, Accept request) {
-        if (answerIfDecided(sender, request, () -> onAccept(sender, request))) {
+        if (respondIfDecided(sender, request, () -> onAccept(sender, request))) {
             return;
         }
         Acceptance value = request.value();
@@ -104,7 +104,7 @@ public final class Acceptor {
     }
 
     public void onRecover(Address sender, Recover request) {
-        if (answerIfDecided(sender, request, () -> onRecover(sender, request))) {
+        if (respondIfDecided(sender, request, () -> onRecover(sender, request))) {
             return;
         }
         TxnId id = request.id();
@@ -131,7 +131,7 @@ public final class Acceptor {
     }
 
     /** A replica that holds a decision answers with it. While its own commit record is unsynced, the request waits. */
-    private boolean answerIfDecided(Address sender, Message.ForTransaction request, Runnable retry) {
+    private boolean respondIfDecided(Address sender, Message.ForTransaction request, Runnable retry) {
         TxnState txn = state.findTxn(request.id());
         if (txn != null && txn.hasUnsyncedCommit()) {
             context.getOutbox().runAfterSync(retry);
@@ -176,10 +176,10 @@ public final class Acceptor {
 
     private void refuseFenced(Address sender, RangeState range, TxnId id, long token) {
         if (id.getEpoch() < range.getFenceEpoch()) {
-            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.STALE_EPOCH, range.getFenceEpoch());
+            sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.StaleEpoch(range.getFenceEpoch()));
         } else {
             context.count(Event.VOTE_FENCED);
-            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.FENCED, range.getFenceMicros());
+            sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.Fenced(range.getFenceMicros()));
         }
     }
 
@@ -196,18 +196,17 @@ public final class Acceptor {
             return null;
         }
         if (context.isSchemaStale(request.schemaVersion())) {
-            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.STALE_SCHEMA, 0);
+            sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.StaleSchema());
             return null;
         }
         if (memoryGuard.isFull(token)) {
             context.count(Event.VOTE_MEMORY_FULL);
-            refuse(
+            sendRefusal(
                     sender,
                     id,
                     Ballot.ZERO,
                     token,
-                    Refusal.Reason.FULL,
-                    context.getSettings().barrierIntervalMicros());
+                    new Refusal.Full(context.getSettings().barrierIntervalMicros()));
             return null;
         }
         boolean isMultiToken = request.tokens().length > 1;
@@ -217,7 +216,7 @@ public final class Acceptor {
             long retryMicros = tokenState.isBlocked()
                     ? context.getSettings().barrierIntervalMicros() / 4
                     : stalls.getTimeoutMicros(tokenState);
-            refuse(sender, id, Ballot.ZERO, token, Refusal.Reason.BLOCKED, retryMicros);
+            sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.Blocked(retryMicros));
             return null;
         }
         return state.castVote(range, id, token);
@@ -227,7 +226,7 @@ public final class Acceptor {
             Address sender, Message.ForTransaction request, Ballot ballot, boolean needsHandshake) {
         List<Entry> entries = new ArrayList<>(1);
         for (long token : request.tokens()) {
-            RangeState range = admit(sender, request.id(), ballot, token, needsHandshake);
+            RangeState range = admitToken(sender, request.id(), ballot, token, needsHandshake);
             if (range != null) {
                 entries.add(state.witness(range, request.id(), token));
             }
@@ -236,7 +235,8 @@ public final class Acceptor {
     }
 
     /** The range of {@code token} if this engine may answer for it. If it should but may not, it sends the reason. */
-    private @Nullable RangeState admit(Address sender, TxnId id, Ballot ballot, long token, boolean needsHandshake) {
+    private @Nullable RangeState admitToken(
+            Address sender, TxnId id, Ballot ballot, long token, boolean needsHandshake) {
         Ring ring = context.getRing();
         int rangeIndex = ring.getRange(token);
         if (!context.ownsRange(rangeIndex)) {
@@ -248,27 +248,26 @@ public final class Acceptor {
         if (range == null || !shards.voters().contains(context.getNodeId()) || ring.predatesLoss(id, token)) {
             int placementEpoch = ring.getPlacement(rangeIndex).epoch();
             if (placementEpoch > id.getEpoch()) {
-                refuse(sender, id, ballot, token, Refusal.Reason.STALE_EPOCH, ring.getEpoch());
+                sendRefusal(sender, id, ballot, token, new Refusal.StaleEpoch(ring.getEpoch()));
             }
         } else if (state.hasNoRecord(range, id, token)) {
-            refuse(sender, id, ballot, token, Refusal.Reason.NO_RECORD, range.getFenceMicros());
+            sendRefusal(sender, id, ballot, token, new Refusal.NoRecord(range.getFenceMicros()));
         } else if (txn != null && txn.getPromised().isAfter(ballot)) {
-            refuse(
+            sendRefusal(
                     sender,
                     id,
                     ballot,
                     token,
-                    Refusal.Reason.PREEMPTED,
-                    txn.getPromised().round());
+                    new Refusal.Preempted(txn.getPromised().round()));
         } else if (needsHandshake && !handshake.isReady(range, shards)) {
-            refuse(sender, id, ballot, token, Refusal.Reason.NOT_READY, 0);
+            sendRefusal(sender, id, ballot, token, new Refusal.NotReady());
         } else {
             return range;
         }
         return null;
     }
 
-    private void refuse(Address sender, TxnId id, Ballot ballot, long token, Refusal.Reason reason, long value) {
-        context.getOutbox().send(sender, new Refusal(id, ballot, token, reason, value));
+    private void sendRefusal(Address sender, TxnId id, Ballot ballot, long token, Refusal.Reason reason) {
+        context.getOutbox().send(sender, new Refusal(id, ballot, token, reason));
     }
 }

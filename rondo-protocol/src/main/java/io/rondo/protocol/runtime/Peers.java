@@ -21,44 +21,19 @@ public final class Peers {
     private static final int PING_INTERVAL_IN_TIMEOUTS = 2;
     private static final int OUTLIER_FACTOR = 2;
 
-    private static final long MINIMUM_WINDOW_MICROS = 5_000_000;
-
     private static final class Peer {
         final RequestWindow window;
+        final RoundTripEstimator roundTrip;
         long unansweredSinceMicros = NEVER;
         long lastPingMicros;
         long nextPingMicros;
-        long lastPongMicros;
+
         long lastAnsweredPingMicros = Long.MIN_VALUE;
-        long roundTripMicros;
-        /** The round trip without queueing: it falls to a lower sample at once, and rises slowly. */
-        long baseRoundTripMicros;
-
-        /** The lowest sample of this window and the previous one. Unlike the base, it hardly rises under a steady load. */
-        long minRoundTripMicros;
-
-        long windowMinRoundTripMicros;
-        long windowEndMicros;
-        long deviationMicros;
-        long timeoutMicros;
         int incarnation;
 
-        Peer(RequestWindow window) {
+        Peer(RequestWindow window, RoundTripEstimator roundTrip) {
             this.window = window;
-        }
-
-        void updateMinimum(long sampleMicros, long nowMicros) {
-            if (nowMicros >= windowEndMicros) {
-                minRoundTripMicros = windowEndMicros == 0 ? sampleMicros : windowMinRoundTripMicros;
-                windowMinRoundTripMicros = sampleMicros;
-                windowEndMicros = nowMicros + MINIMUM_WINDOW_MICROS;
-            }
-            windowMinRoundTripMicros = Math.min(windowMinRoundTripMicros, sampleMicros);
-            minRoundTripMicros = Math.min(minRoundTripMicros, sampleMicros);
-        }
-
-        long getExpectedMicros() {
-            return roundTripMicros == 0 ? timeoutMicros : roundTripMicros;
+            this.roundTrip = roundTrip;
         }
     }
 
@@ -102,30 +77,15 @@ public final class Peers {
         getPeer(nodeId).unansweredSinceMicros = NEVER;
     }
 
-    /** Updates the timeout as TCP does. A sample is capped, so that one long pause does not inflate it for long. */
     public void onPong(int nodeId, Pong pong) {
         Peer peer = getPeer(nodeId);
         long nowMicros = clock.getMonotonicMicros();
         peer.window.acknowledgePing(pong.sentMicros(), nowMicros);
-        long sampleMicros = Math.clamp(nowMicros - pong.sentMicros(), 1, 3 * peer.timeoutMicros);
-        if (peer.roundTripMicros == 0) {
-            peer.roundTripMicros = sampleMicros;
-            peer.baseRoundTripMicros = sampleMicros;
-        }
-        // The pongs of a backlog arrive in a burst, and must not raise the base once each.
-        long baseMicros = peer.baseRoundTripMicros;
-        long increaseMicros = Math.min(baseMicros / 8 + 1, (nowMicros - peer.lastPongMicros) / 64);
-        peer.baseRoundTripMicros = Math.min(sampleMicros, baseMicros + increaseMicros);
-        peer.lastPongMicros = nowMicros;
+        peer.roundTrip.addSample(pong.sentMicros(), nowMicros);
         peer.lastAnsweredPingMicros = Math.max(peer.lastAnsweredPingMicros, pong.sentMicros());
-        peer.updateMinimum(sampleMicros, nowMicros);
-        peer.deviationMicros += (Math.abs(sampleMicros - peer.roundTripMicros) - peer.deviationMicros) / 4;
-        peer.roundTripMicros += (sampleMicros - peer.roundTripMicros) / 8;
         // A peer that answers is sampled often, so that a timeout inflated by a fault recovers within a second.
         peer.nextPingMicros =
                 Math.min(peer.nextPingMicros, pong.sentMicros() + PING_INTERVAL_IN_TIMEOUTS * minTimeoutMicros);
-        peer.timeoutMicros =
-                Math.clamp(2 * peer.roundTripMicros + 4 * peer.deviationMicros, minTimeoutMicros, maxTimeoutMicros);
     }
 
     public void onBackoff(int nodeId, Backoff backoff) {
@@ -134,7 +94,7 @@ public final class Peers {
 
     public void onUnreachable(int nodeId) {
         Peer peer = getPeer(nodeId);
-        long suspectedSinceMicros = clock.getMonotonicMicros() - peer.timeoutMicros - 1;
+        long suspectedSinceMicros = clock.getMonotonicMicros() - peer.roundTrip.getTimeoutMicros() - 1;
         peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, suspectedSinceMicros);
     }
 
@@ -182,7 +142,8 @@ public final class Peers {
         for (int index = 0; index < shards.voters().size(); index++) {
             confirmationMicros = Math.max(
                     confirmationMicros,
-                    (PING_INTERVAL_IN_TIMEOUTS + 2) * getPeer(shards.voters().get(index)).timeoutMicros);
+                    (PING_INTERVAL_IN_TIMEOUTS + 2)
+                            * getPeer(shards.voters().get(index)).roundTrip.getTimeoutMicros());
         }
         return !shards.hasMajority(getResponsiveMask(shards, maxTimeoutMicros))
                 && clock.getMonotonicMicros() - sinceMicros >= Math.min(confirmationMicros, 3 * maxTimeoutMicros / 2);
@@ -233,9 +194,9 @@ public final class Peers {
                 Peer peer = getPeer(nodeId);
                 timeoutMicros = Math.max(
                         timeoutMicros,
-                        hasMajorityWithin(shards, peer.timeoutMicros / OUTLIER_FACTOR)
-                                ? Math.min(peer.timeoutMicros, 2 * peer.baseRoundTripMicros)
-                                : peer.timeoutMicros);
+                        hasMajorityWithin(shards, peer.roundTrip.getTimeoutMicros() / OUTLIER_FACTOR)
+                                ? Math.min(peer.roundTrip.getTimeoutMicros(), 2 * peer.roundTrip.getBaseMicros())
+                                : peer.roundTrip.getTimeoutMicros());
             }
         }
         return timeoutMicros;
@@ -245,8 +206,8 @@ public final class Peers {
     public boolean isLagging(int nodeId, Shards shards) {
         Peer peer = findPeer(nodeId);
         return peer != null
-                && peer.roundTripMicros > OUTLIER_FACTOR * peer.baseRoundTripMicros
-                && hasMajorityWithin(shards, peer.timeoutMicros / OUTLIER_FACTOR);
+                && peer.roundTrip.getMeanMicros() > OUTLIER_FACTOR * peer.roundTrip.getBaseMicros()
+                && hasMajorityWithin(shards, peer.roundTrip.getTimeoutMicros() / OUTLIER_FACTOR);
     }
 
     /** The lowest recent round trip to any other voter of {@code shards}, or 0 if none is measured. */
@@ -254,8 +215,8 @@ public final class Peers {
         long roundTripMicros = Long.MAX_VALUE;
         for (int index = 0; index < shards.voters().size(); index++) {
             Peer peer = findPeer(shards.voters().get(index));
-            if (peer != null && peer.minRoundTripMicros > 0) {
-                roundTripMicros = Math.min(roundTripMicros, peer.minRoundTripMicros);
+            if (peer != null && peer.roundTrip.getMinimumMicros() > 0) {
+                roundTripMicros = Math.min(roundTripMicros, peer.roundTrip.getMinimumMicros());
             }
         }
         return roundTripMicros == Long.MAX_VALUE ? 0 : roundTripMicros;
@@ -305,7 +266,7 @@ public final class Peers {
         Peer peer = getPeer(nodeId);
         return peer.window.isFull(clock.getMonotonicMicros(), shards.getBit(self.nodeId()) != 0)
                 ? Long.MAX_VALUE - 2
-                : peer.getExpectedMicros();
+                : peer.roundTrip.getExpectedMicros();
     }
 
     /** Whether a majority has a timeout of at most {@code limitMicros}. One late reply does not exclude a voter. */
@@ -316,7 +277,7 @@ public final class Peers {
         int mask = getResponsiveMask(shards, maxTimeoutMicros / 2);
         for (int index = 0; index < shards.voters().size(); index++) {
             int nodeId = shards.voters().get(index);
-            if (nodeId != self.nodeId() && getPeer(nodeId).timeoutMicros > limitMicros) {
+            if (nodeId != self.nodeId() && getPeer(nodeId).roundTrip.getTimeoutMicros() > limitMicros) {
                 mask &= ~(1 << index);
             }
         }
@@ -337,7 +298,7 @@ public final class Peers {
             return false;
         }
         long nowMicros = clock.getMonotonicMicros();
-        if (nowMicros - peer.unansweredSinceMicros <= Math.max(peer.timeoutMicros, minSilenceMicros)) {
+        if (nowMicros - peer.unansweredSinceMicros <= Math.max(peer.roundTrip.getTimeoutMicros(), minSilenceMicros)) {
             return false;
         }
         pingIfDue(nodeId, peer, nowMicros);
@@ -346,7 +307,7 @@ public final class Peers {
 
     private void pingIfDue(int nodeId, Peer peer, long nowMicros) {
         if (nowMicros >= peer.nextPingMicros) {
-            peer.nextPingMicros = nowMicros + PING_INTERVAL_IN_TIMEOUTS * peer.timeoutMicros;
+            peer.nextPingMicros = nowMicros + PING_INTERVAL_IN_TIMEOUTS * peer.roundTrip.getTimeoutMicros();
             peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, nowMicros);
             peer.lastPingMicros = nowMicros;
             peer.window.addPing(nowMicros);
@@ -364,8 +325,8 @@ public final class Peers {
     }
 
     private Peer addPeer(int nodeId) {
-        Peer peer = new Peer(new RequestWindow(maxTimeoutMicros));
-        peer.timeoutMicros = Math.min(5 * minTimeoutMicros, maxTimeoutMicros);
+        Peer peer = new Peer(
+                new RequestWindow(maxTimeoutMicros), new RoundTripEstimator(minTimeoutMicros, maxTimeoutMicros));
         peersByNodeId = Arrays.copyOf(peersByNodeId, Math.max(peersByNodeId.length, nodeId + 1));
         peersByNodeId[nodeId] = peer;
         return peer;

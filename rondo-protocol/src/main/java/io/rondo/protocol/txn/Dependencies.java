@@ -14,6 +14,9 @@ public record Dependencies(Timestamp frontier, List<TxnId> pending) {
     public static final Dependencies NONE = new Dependencies(Timestamp.ZERO, List.of());
 
     public Dependencies merge(Dependencies other) {
+        if (other.pending.isEmpty() && !other.frontier.isAfter(frontier)) {
+            return this;
+        }
         List<TxnId> union = pending.isEmpty() ? other.pending : pending;
         if (!pending.isEmpty() && !pending.containsAll(other.pending)) {
             union = new ArrayList<>(pending);

@@ -71,7 +71,7 @@ final class QuorumChecker implements ClaimChecker {
                         .forEach(token ->
                                 storedOutcomes.add(new NodeRef(sender.getNodeId(), new TxnRef(reply.id(), token))));
             case Refusal refusal
-            when refusal.reason() == Refusal.Reason.NO_RECORD -> idsWithoutRecord.add(refusal.id());
+            when refusal.reason() instanceof Refusal.NoRecord -> idsWithoutRecord.add(refusal.id());
             // A replica also infers this from its completeness, without a quorum.
             case Invalidate invalidate -> decisions.checkInvalidation(invalidate.id());
             default -> {}

@@ -54,7 +54,7 @@ final class WatermarkChecker implements ClaimChecker {
             case BarrierResult result -> isValidWatermark(result.range(), result.watermark());
             case NoticeStored reply -> isValidWatermark(reply.range(), reply.watermark());
             case Refusal refusal
-            when refusal.reason() == Refusal.Reason.NO_RECORD ->
+            when refusal.reason() instanceof Refusal.NoRecord ->
                 isValidFrontier(
                         refusal.token(), Timestamp.createBound(refusal.id().micros() + 1));
             case Vote vote ->

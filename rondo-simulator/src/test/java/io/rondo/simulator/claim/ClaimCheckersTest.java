@@ -265,7 +265,7 @@ class ClaimCheckersTest {
 
     @Test
     void rejectsWatermarkAndNoRecordUntilAMajorityIsComplete() {
-        Refusal noRecord = new Refusal(FIRST, RECOVERY, TOKEN, Refusal.Reason.NO_RECORD, 15);
+        Refusal noRecord = new Refusal(FIRST, RECOVERY, TOKEN, new Refusal.NoRecord(15));
 
         assertRejected(Invariant.WATERMARKS, voter, createProgress(BOUND));
         assertRejected(Invariant.WATERMARKS, voter, noRecord);

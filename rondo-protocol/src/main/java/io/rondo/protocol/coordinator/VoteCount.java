@@ -1,0 +1,139 @@
+package io.rondo.protocol.coordinator;
+
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.ring.Tally;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Dependencies;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The votes and refusals that one {@link Proposal} has received, and the quorums that they form. It reads no clock. */
+final class VoteCount {
+    private final Definition definition;
+    private final Shards[] shards;
+    private final int coordinatorNodeId;
+    private final Tally voted;
+    private final Tally votedYes;
+    private final Dependencies[] dependencies;
+    private @Nullable Tally refused;
+    private long highestMicros;
+
+    /** {@code shards} has an element for each token of {@code definition}. */
+    VoteCount(Definition definition, Shards[] shards) {
+        this.definition = definition;
+        this.shards = shards;
+        this.coordinatorNodeId = definition.id().getNodeId();
+        this.voted = new Tally(definition.tokens(), shards);
+        this.votedYes = new Tally(definition.tokens(), shards);
+        this.dependencies = new Dependencies[shards.length];
+        Arrays.fill(dependencies, Dependencies.NONE);
+        this.highestMicros = definition.id().micros();
+    }
+
+    /** Notes the dependencies of the coordinator's own vote on the token at {@code index}. */
+    void setMemberDependencies(int index, Dependencies own) {
+        dependencies[index] = own;
+    }
+
+    /** Counts the coordinator's own votes, once they are synced. */
+    void addMemberVotes() {
+        for (int index = 0; index < shards.length; index++) {
+            if (definition.isMember()[index]) {
+                voted.add(definition.tokens()[index], coordinatorNodeId);
+                votedYes.add(definition.tokens()[index], coordinatorNodeId);
+            }
+        }
+    }
+
+    void addVote(int nodeId, Vote vote) {
+        for (int voteIndex = 0; voteIndex < vote.votes().size(); voteIndex++) {
+            Vote.TokenVote tokenVote = vote.votes().get(voteIndex);
+            int index = voted.add(tokenVote.token(), nodeId);
+            if (index >= 0 && tokenVote.micros() == definition.id().micros()) {
+                votedYes.add(tokenVote.token(), nodeId);
+                dependencies[index] = dependencies[index].merge(tokenVote.dependencies());
+            } else if (index >= 0) {
+                highestMicros = Math.max(highestMicros, tokenVote.micros());
+            }
+        }
+    }
+
+    /** Returns the index of {@code token}, or -1 if {@code nodeId} does not vote on it. */
+    int addRefusal(int nodeId, long token) {
+        refused = refused != null ? refused : new Tally(definition.tokens(), shards);
+        return refused.add(token, nodeId);
+    }
+
+    void clearRefusals() {
+        refused = null;
+    }
+
+    IntSet getMissingNodes() {
+        return voted.getMissingNodes();
+    }
+
+    /** The timestamp of the slow path. */
+    long getHighestMicros() {
+        return highestMicros;
+    }
+
+    Commit createFastCommit() {
+        return new Commit(definition, definition.id().micros(), List.of(dependencies));
+    }
+
+    /** Whether every replica has voted yes durably. */
+    boolean isUnanimous() {
+        return holdsOnEveryToken(index -> shards[index].hasFastQuorum(votedYes.getMask(index), 0));
+    }
+
+    boolean isUnanimousAfterOwnSync() {
+        return holdsOnEveryToken(index -> shards[index].hasFastQuorum(getYesMask(index), 0));
+    }
+
+    /** Whether each member shard lacks at most one yes, and the other shards none. */
+    boolean hasFastQuorum() {
+        return holdsOnEveryToken(index -> shards[index].hasFastQuorum(getYesMask(index), getMemberBit(index)));
+    }
+
+    boolean hasMajorityOnEveryToken() {
+        return voted.hasMajorityOnEveryToken();
+    }
+
+    /** Whether the token at {@code index} can still get a majority of votes, if only the voters in {@code liveMask} respond. */
+    boolean isMajorityPossible(int index, int liveMask) {
+        return shards[index].hasMajority(voted.getMask(index) | getAwaitedMask(index, liveMask));
+    }
+
+    /** The same for the yes votes of a fast path. */
+    boolean isFastPathPossible(int index, int liveMask, boolean mayUseQuorumPath) {
+        return shards[index].hasFastQuorum(
+                getYesMask(index) | getAwaitedMask(index, liveMask), mayUseQuorumPath ? getMemberBit(index) : 0);
+    }
+
+    boolean holdsOnEveryToken(IntPredicate indexPredicate) {
+        for (int index = 0; index < shards.length; index++) {
+            if (!indexPredicate.test(index)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int getMemberBit(int index) {
+        return definition.isMember()[index] ? shards[index].getBit(coordinatorNodeId) : 0;
+    }
+
+    /** The yes votes, with the coordinator's own even if it is not yet synced. */
+    private int getYesMask(int index) {
+        return votedYes.getMask(index) | getMemberBit(index);
+    }
+
+    private int getAwaitedMask(int index, int liveMask) {
+        return liveMask & ~voted.getMask(index) & ~(refused == null ? 0 : refused.getMask(index));
+    }
+}
