@@ -2,6 +2,7 @@ package io.rondo.protocol;
 
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.backup.BackupSource;
@@ -20,6 +21,9 @@ import io.rondo.protocol.execution.Program;
 import io.rondo.protocol.execution.RowSource;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Host;
+import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Apply;
@@ -77,16 +81,27 @@ import io.rondo.protocol.replica.StorageGuard;
 import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.BackoffSource;
+import io.rondo.protocol.runtime.CachedClock;
+import io.rondo.protocol.runtime.CongestionQueues;
 import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.ResumeGuard;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.scrub.Scrubber;
 import io.rondo.protocol.state.CachePrefetcher;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /**
  * The protocol of one event loop: coordinator for the requests given to it, and replica for the ranges that the loop
@@ -100,7 +115,15 @@ public final class Engine implements Database {
     /** A message that names an epoch which this engine does not know yet. */
     private record Parked(Address sender, Message message) {}
 
-    private final Context context;
+    private final Identity self;
+    private final Observer observer;
+    private final CachedClock clock;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Outbox outbox;
+    private final ResumeGuard resumeGuard;
+    private final BackoffSource backoffSource;
     private final ReplicaState state;
     private final RestartHandshake handshake;
     private final Watermarks watermarks;
@@ -131,42 +154,120 @@ public final class Engine implements Database {
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
 
     public Engine(Host host, Settings settings, Topology topology) {
-        context = new Context(host, settings, topology, this::dispatch);
-        state = new ReplicaState(context);
+        observer = host.observer();
+        Journal journal = host.journal();
+        RowStore rowStore = host.rowStore();
+        RandomGenerator random = host.random();
+        CommandDecoder commandDecoder = host.commandDecoder();
+        LongSupplier schemaFence = host.schemaFence();
+        self = new Identity(new Address(host.nodeId(), host.loopIndex()), host.incarnation(), host.loopCount());
+        clock = new CachedClock(host.clock());
+        ring = new Ring(topology);
+        scheduler = new Scheduler(clock);
+        peers = new Peers(self.getAddress(), self.getIncarnation(), clock, host.network(), settings);
+        outbox = new Outbox(host, self, settings, ring, scheduler, peers, this::dispatch);
+        resumeGuard = new ResumeGuard(self, ring, scheduler, peers, settings.requestTimeoutMicros());
+        backoffSource = new BackoffSource(settings, scheduler, outbox);
+        CongestionQueues congestionQueues = new CongestionQueues(settings, scheduler, peers);
+        Context context = new Context(host, self, settings, ring, scheduler, peers, outbox);
+
+        state = new ReplicaState(self, settings, ring, scheduler, outbox, observer, clock, journal, rowStore);
         prefetcher = state.createPrefetcher();
-        watermarks = new Watermarks(context, state);
-        handshake = new RestartHandshake(context, state, watermarks);
-        decisions = new DecisionSource(context, state);
-        replicator = new OutcomeReplicator(context);
-        resolver = new Resolver(context, state, replicator, this::executeForCoordinator);
-        frontierFetcher = new FrontierFetcher(context, state, decisions, watermarks, resolver);
-        Waits waits = new Waits(context, state, frontierFetcher);
-        StallDetector stalls = new StallDetector(context, waits);
-        acceptor = new Acceptor(context, state, handshake, decisions, stalls);
-        rowSource = new RowSource(context, state, waits, decisions);
-        reader = new Reader(context, state, handshake, waits, watermarks);
+        watermarks = new Watermarks(self, settings, ring, scheduler, peers, outbox, observer, state);
+        handshake = new RestartHandshake(self, ring, scheduler, peers, outbox, observer, state, watermarks);
+        decisions = new DecisionSource(ring, outbox, state);
+        replicator = new OutcomeReplicator(ring, scheduler, peers, outbox, observer);
+        resolver = new Resolver(
+                self,
+                settings,
+                ring,
+                scheduler,
+                peers,
+                outbox,
+                observer,
+                random,
+                state,
+                replicator,
+                this::executeForCoordinator);
+        frontierFetcher = new FrontierFetcher(ring, scheduler, peers, state, decisions, watermarks, resolver);
+        Waits waits = new Waits(settings, ring, scheduler, peers, state, frontierFetcher);
+        StallDetector stalls = new StallDetector(settings, ring, scheduler, peers, waits);
+        acceptor = new Acceptor(
+                self, settings, ring, scheduler, outbox, observer, schemaFence, state, handshake, decisions, stalls);
+        rowSource = new RowSource(self, settings, ring, scheduler, outbox, commandDecoder, state, waits, decisions);
+        reader = new Reader(
+                self,
+                settings,
+                ring,
+                scheduler,
+                peers,
+                outbox,
+                observer,
+                backoffSource,
+                congestionQueues,
+                state,
+                handshake,
+                waits,
+                watermarks);
         rowRepair = new RowRepair(context, state, watermarks, waits);
-        learner = new Learner(context, state, waits, effect -> {
+        learner = new Learner(self, ring, outbox, observer, state, waits, effect -> {
             rowSource.onApplied(effect);
             rowRepair.onApplied(effect);
         });
-        executor = new Executor(context, state, rowSource, replicator);
-        outcomeSearch = new OutcomeSearch(context, state, decisions, executor::dropCommands);
-        coordinator = new Coordinator(context, state, handshake, stalls, executor, resolver);
-        batcher = new Batcher(context, state, coordinator);
-        completion = new Completion(context, state, learner, watermarks, resolver);
-        readBatcher = new ReadBatcher(context, state, reader);
-        barriers = new BarrierRounds(context, state, handshake, watermarks, completion);
+        executor = new Executor(
+                self, settings, ring, scheduler, peers, outbox, observer, commandDecoder, state, rowSource, replicator);
+        outcomeSearch = new OutcomeSearch(settings, ring, scheduler, outbox, state, decisions, executor::dropCommands);
+        coordinator = new Coordinator(
+                self, settings, ring, scheduler, peers, outbox, observer, state, handshake, stalls, executor, resolver);
+        batcher = new Batcher(
+                self,
+                settings,
+                ring,
+                scheduler,
+                peers,
+                observer,
+                journal,
+                rowStore,
+                schemaFence,
+                resumeGuard,
+                backoffSource,
+                congestionQueues,
+                state,
+                coordinator);
+        completion = new Completion(self, ring, observer, state, learner, watermarks, resolver);
+        readBatcher = new ReadBatcher(settings, scheduler, observer, state, reader);
+        barriers = new BarrierRounds(
+                self,
+                settings,
+                ring,
+                scheduler,
+                peers,
+                outbox,
+                observer,
+                random,
+                state,
+                handshake,
+                watermarks,
+                completion);
         catchUpSource = new CatchUpSource(context, state);
         catchUp = new CatchUp(context, state, learner, watermarks);
 
-        backupSource = new BackupSource(context, state);
+        backupSource = new BackupSource(settings, ring, scheduler, state);
         scrubber = new Scrubber(context, state);
-        storageGuard = new StorageGuard(context);
-        memoryGuard = new MemoryGuard(context, state);
-        Checkpointer checkpointer = new Checkpointer(context, state, catchUpSource);
+        storageGuard = new StorageGuard(settings, journal, rowStore);
+        memoryGuard = new MemoryGuard(self, settings, ring, scheduler, state);
+        Checkpointer checkpointer = new Checkpointer(self, settings, outbox, observer, journal, state, catchUpSource);
         maintenance = new Maintenance(
-                context, state, barriers, completion, watermarks, catchUp, rowRepair, checkpointer, storageGuard);
+                settings,
+                scheduler,
+                state,
+                barriers,
+                completion,
+                watermarks,
+                catchUp,
+                rowRepair,
+                checkpointer,
+                storageGuard);
     }
 
     /** Replays the journal and starts the restart handshake. */
@@ -174,23 +275,23 @@ public final class Engine implements Database {
         state.replayJournal();
         reconcileRanges();
         state.getRanges().forEach(learner::advanceRange);
-        context.getScheduler().finishStep();
+        scheduler.finishStep();
     }
 
     /** Installs a newer topology, which the host has made durable. */
     public void setTopology(Topology topology) {
-        if (topology.epoch() <= context.getRing().getEpoch()) {
+        if (topology.epoch() <= ring.getEpoch()) {
             return;
         }
-        context.getScheduler().finishStep();
+        scheduler.finishStep();
         for (RangeState range : state.getRanges()) {
             Placement placement = topology.getPlacement(range.getIndex());
-            if (!placement.equals(context.getRing().getPlacement(range.getIndex()))) {
+            if (!placement.equals(ring.getPlacement(range.getIndex()))) {
                 watermarks.onPlacementChange(range.getIndex(), placement);
                 barriers.reschedule(range.getIndex());
             }
         }
-        context.getRing().setTopology(topology);
+        ring.setTopology(topology);
         reconcileRanges();
         reader.onTopologyChange();
         List<Parked> waiting = List.copyOf(parked);
@@ -211,7 +312,7 @@ public final class Engine implements Database {
     public void receive(int senderNodeId, int senderLoopIndex, Message message) {
         prefetcher.loadBatch();
         if (message instanceof Message.Reply) {
-            context.getPeers().onReply(senderNodeId);
+            peers.onReply(senderNodeId);
         }
         if (!(message instanceof Ping || message instanceof Pong || message instanceof Scrub)) {
             maintenance.wake();
@@ -223,7 +324,7 @@ public final class Engine implements Database {
 
     /** A hint that the connection to {@code nodeId} was refused or reset. */
     public void onPeerUnreachable(int nodeId) {
-        context.getPeers().onUnreachable(nodeId);
+        peers.onUnreachable(nodeId);
     }
 
     /**
@@ -233,17 +334,17 @@ public final class Engine implements Database {
      */
     public long poll() {
         prefetcher.loadBatch();
-        context.getClock().expireReading();
-        context.getResumeGuard().startPoll();
-        context.getScheduler().finishStep();
-        context.getOutbox().releaseSynced();
+        clock.expireReading();
+        resumeGuard.startPoll();
+        scheduler.finishStep();
+        outbox.releaseSynced();
         do {
-            context.getScheduler().runDueTasks();
-        } while (context.getOutbox().releaseSynced());
-        context.getOutbox().requestSync();
-        long deadlineMicros = context.getScheduler().getNextDeadlineMicros();
-        context.getResumeGuard().finishPoll(deadlineMicros);
-        context.getClock().expireReading();
+            scheduler.runDueTasks();
+        } while (outbox.releaseSynced());
+        outbox.requestSync();
+        long deadlineMicros = scheduler.getNextDeadlineMicros();
+        resumeGuard.finishPoll(deadlineMicros);
+        clock.expireReading();
         return deadlineMicros;
     }
 
@@ -296,14 +397,14 @@ public final class Engine implements Database {
 
     /** The callback of a storage read may have left a step unfinished. */
     private void runStep(Address sender, Message message) {
-        context.getScheduler().finishStep();
+        scheduler.finishStep();
         dispatch(sender, message);
-        context.getScheduler().finishStep();
+        scheduler.finishStep();
     }
 
     private void dispatch(Address sender, Message message) {
-        if (message.epoch() > context.getRing().getEpoch()) {
-            context.requestEpoch(sender.nodeId(), message.epoch());
+        if (message.epoch() > ring.getEpoch()) {
+            outbox.requestEpoch(sender.nodeId(), message.epoch());
             if (parked.size() == MAX_PARKED_MESSAGES) {
                 parked.remove();
             }
@@ -316,7 +417,7 @@ public final class Engine implements Database {
             case Message.ForTransaction forTransaction -> dispatchToTransaction(sender, forTransaction);
             case ForwardedRead forwarded -> reader.onForwardedRead(sender, forwarded);
             case Fetch fetch -> onFetch(sender, fetch);
-            case Ping ping -> context.getOutbox().runAfterPendingSync(() -> answerPing(sender, ping));
+            case Ping ping -> outbox.runAfterPendingSync(() -> answerPing(sender, ping));
             case Message.ForRange forRange -> dispatchToRange(sender, forRange);
         }
     }
@@ -352,12 +453,11 @@ public final class Engine implements Database {
     private void dispatchToRange(Address sender, Message.ForRange message) {
         RangeState range = state.findRange(message.range());
         if (range == null) {
-            context.getOutbox()
-                    .send(
-                            sender,
-                            message instanceof CatchUpRequest request
-                                    ? new CatchUpRefusal(request.sessionId())
-                                    : new NewerEpoch(context.getRing().getEpoch()));
+            outbox.send(
+                    sender,
+                    message instanceof CatchUpRequest request
+                            ? new CatchUpRefusal(request.sessionId())
+                            : new NewerEpoch(ring.getEpoch()));
             return;
         }
         switch (message) {
@@ -367,7 +467,7 @@ public final class Engine implements Database {
             case RepairRequest request -> rowRepair.onRequest(sender, range, request);
             case Scrub scrub -> scrubber.onScrub(sender, range, scrub);
             case RestartNotice notice -> {
-                context.getPeers().onRestart(notice.notice());
+                peers.onRestart(notice.notice());
                 handshake.onNotice(sender, range, notice.notice());
                 watermarks.reportTo(sender.nodeId(), range, false);
             }
@@ -398,17 +498,17 @@ public final class Engine implements Database {
             case CatchUpChunk chunk -> catchUp.onChunk(chunk);
             case CatchUpRefusal refusal -> catchUp.onRefusal(refusal);
             case Pong pong -> {
-                context.getPeers().onPong(sender.nodeId(), pong);
-                context.getResumeGuard().onPong(sender.nodeId(), pong);
+                peers.onPong(sender.nodeId(), pong);
+                resumeGuard.onPong(sender.nodeId(), pong);
             }
-            case Backoff backoff -> context.getPeers().onBackoff(sender.nodeId(), backoff);
-            case NewerEpoch newer -> context.requestEpoch(sender.nodeId(), newer.topologyEpoch());
+            case Backoff backoff -> peers.onBackoff(sender.nodeId(), backoff);
+            case NewerEpoch newer -> outbox.requestEpoch(sender.nodeId(), newer.topologyEpoch());
         }
     }
 
     private void answerPing(Address sender, Ping ping) {
-        context.getBackoffSource().sendIfOverloaded(sender);
-        context.getOutbox().send(sender, new Pong(ping.sentMicros()));
+        backoffSource.sendIfOverloaded(sender);
+        outbox.send(sender, new Pong(ping.sentMicros()));
     }
 
     private void announceDecision(Message.ForTransaction decision) {
@@ -430,7 +530,7 @@ public final class Engine implements Database {
 
     private void onRefusal(Address sender, Refusal refusal) {
         if (refusal.reason() instanceof Refusal.StaleEpoch reason) {
-            context.requestEpoch(sender.nodeId(), reason.epoch());
+            outbox.requestEpoch(sender.nodeId(), reason.epoch());
         }
         if (refusal.ballot().isZero()) {
             coordinator.onRefusal(sender, refusal);
@@ -440,7 +540,7 @@ public final class Engine implements Database {
     }
 
     private void executeForCoordinator(Commit commit) {
-        if (context.getRing().predatesLoss(commit.id(), commit.tokens())) {
+        if (ring.predatesLoss(commit.id(), commit.tokens())) {
             outcomeSearch.start(commit);
         } else {
             executor.execute(commit);
@@ -449,15 +549,13 @@ public final class Engine implements Database {
 
     /** Creates the ranges that the topology gives to this engine, and drops those that it takes away. */
     private void reconcileRanges() {
-        Host host = context.getHost();
-        for (int index = host.loopIndex();
-                index < context.getRing().getRanges().getCount();
-                index += host.loopCount()) {
-            Placement placement = context.getRing().getPlacement(index);
+
+        for (int index = self.getLoopIndex(); index < ring.getRanges().getCount(); index += self.getLoopCount()) {
+            Placement placement = ring.getPlacement(index);
             RangeState range = state.findRange(index);
-            int lossEpoch = context.getRing().getLossEpoch(index);
+            int lossEpoch = ring.getLossEpoch(index);
             if (range != null && range.getFenceEpoch() < lossEpoch) {
-                if (placement.source().contains(host.nodeId())) {
+                if (placement.source().contains(self.getNodeId())) {
                     rowRepair.deleteDamagedRows(index);
                     state.acceptLoss(range, lossEpoch);
                 } else {
@@ -466,10 +564,10 @@ public final class Engine implements Database {
                     range = null;
                 }
             }
-            if (range == null && placement.isHolder(host.nodeId())) {
+            if (range == null && placement.isHolder(self.getNodeId())) {
                 state.createRange(index, placement);
-            } else if (range != null && !placement.isHolder(host.nodeId())) {
-                context.count(Event.RANGE_DROPPED);
+            } else if (range != null && !placement.isHolder(self.getNodeId())) {
+                observer.countEvent(Event.RANGE_DROPPED);
                 state.dropRange(range);
             }
         }

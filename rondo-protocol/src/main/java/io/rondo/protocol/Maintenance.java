@@ -7,7 +7,6 @@ import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.catchup.CatchUp;
 import io.rondo.protocol.catchup.RowRepair;
 import io.rondo.protocol.replica.StorageGuard;
-import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -21,7 +20,8 @@ final class Maintenance {
     private static final int TICKS_PER_BARRIER_INTERVAL = 100;
     private static final int TICKS_PER_PASS = 10;
 
-    private final Context context;
+    private final Settings settings;
+    private final Scheduler scheduler;
     private final ReplicaState state;
     private final BarrierRounds barriers;
     private final Completion completion;
@@ -36,7 +36,8 @@ final class Maintenance {
     private int activeTickCount;
 
     Maintenance(
-            Context context,
+            Settings settings,
+            Scheduler scheduler,
             ReplicaState state,
             BarrierRounds barriers,
             Completion completion,
@@ -45,7 +46,8 @@ final class Maintenance {
             RowRepair rowRepair,
             Checkpointer checkpointer,
             StorageGuard storageGuard) {
-        this.context = context;
+        this.settings = settings;
+        this.scheduler = scheduler;
         this.state = state;
         this.barriers = barriers;
         this.completion = completion;
@@ -66,7 +68,7 @@ final class Maintenance {
     }
 
     private void runTick() {
-        long nowMicros = context.getNowMicros();
+        long nowMicros = scheduler.getNowMicros();
         storageGuard.update(nowMicros);
         boolean hasWork = completion.retry();
         boolean needsCatchUp = false;
@@ -89,10 +91,8 @@ final class Maintenance {
     }
 
     private void scheduleTick() {
-        long intervalMicros = context.getSettings().barrierIntervalMicros();
-        timer = context.getScheduler()
-                .schedule(
-                        activeTickCount == 0 ? intervalMicros : intervalMicros / TICKS_PER_BARRIER_INTERVAL,
-                        this::runTick);
+        long intervalMicros = settings.barrierIntervalMicros();
+        timer = scheduler.schedule(
+                activeTickCount == 0 ? intervalMicros : intervalMicros / TICKS_PER_BARRIER_INTERVAL, this::runTick);
     }
 }

@@ -1,11 +1,12 @@
 package io.rondo.protocol.backup;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
-import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.History;
 import io.rondo.protocol.state.RangeState;
@@ -65,12 +66,16 @@ public final class BackupSource {
         Scheduler.Timer expiry = Scheduler.Timer.NONE;
     }
 
-    private final Context context;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
     private final ReplicaState state;
     private final Map<Long, Lease> leasesByBackupId = new LinkedHashMap<>();
 
-    public BackupSource(Context context, ReplicaState state) {
-        this.context = context;
+    public BackupSource(Settings settings, Ring ring, Scheduler scheduler, ReplicaState state) {
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
         this.state = state;
     }
 
@@ -131,7 +136,7 @@ public final class BackupSource {
 
     private void scheduleExpiry(long backupId, Lease lease) {
         lease.expiry.cancel();
-        lease.expiry = context.getScheduler().schedule(LEASE_MICROS, () -> releaseLease(backupId));
+        lease.expiry = scheduler.schedule(LEASE_MICROS, () -> releaseLease(backupId));
     }
 
     private void updatePinnedMicros(RangeState range) {
@@ -164,7 +169,7 @@ public final class BackupSource {
         if (request.pointMicros() == BackupRequest.NO_POINT) {
             return cursor.length > Keys.TOKEN_LENGTH
                     && cursor[Keys.TOKEN_LENGTH] != (byte) 0xFF
-                    && context.getRing().getRange(Keys.getToken(cursor)) == request.range();
+                    && ring.getRange(Keys.getToken(cursor)) == request.range();
         }
         return cursor.length == OutcomeCursor.LENGTH
                 && OutcomeCursor.decode(cursor).startMicros() >= pin.micros()
@@ -172,13 +177,13 @@ public final class BackupSource {
     }
 
     private void readRows(RangeState range, byte[] cursor, Consumer<BackupChunk> callback) {
-        Ranges ranges = context.getRing().getRanges();
+        Ranges ranges = ring.getRanges();
         Span span = new Span(
                 cursor.length == 0 ? Keys.getTokenStart(ranges.getFirstToken(range.getIndex())) : cursor,
                 Keys.getTokenEnd(ranges.getLastToken(range.getIndex())),
                 false,
                 Span.UNLIMITED,
-                context.getSettings().chunkBytes());
+                settings.chunkBytes());
         state.readRows(range, List.of(span), pages -> {
             if (pages == null) {
                 callback.accept(BackupChunk.UNAVAILABLE);

@@ -1,15 +1,20 @@
 package io.rondo.protocol.barrier;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
-import io.rondo.protocol.host.Network;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.BarrierScope;
 import io.rondo.protocol.replica.RestartHandshake;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.AppliedDigest;
@@ -19,6 +24,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Starts barriers on ranges that have transactions in memory or an undrained epoch, and answers those of others. */
@@ -61,7 +67,14 @@ public final class BarrierRounds {
         }
     }
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Outbox outbox;
+    private final Observer observer;
+    private final RandomGenerator random;
     private final ReplicaState state;
     private final RestartHandshake handshake;
     private final Watermarks watermarks;
@@ -69,24 +82,38 @@ public final class BarrierRounds {
     private final Schedule[] schedules;
 
     public BarrierRounds(
-            Context context,
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            Outbox outbox,
+            Observer observer,
+            RandomGenerator random,
             ReplicaState state,
             RestartHandshake handshake,
             Watermarks watermarks,
             Completion completion) {
-        this.context = context;
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.random = random;
         this.state = state;
         this.handshake = handshake;
         this.watermarks = watermarks;
         this.completion = completion;
-        this.schedules = new Schedule[context.getRing().getRanges().getCount()];
+        this.schedules = new Schedule[ring.getRanges().getCount()];
         Arrays.setAll(schedules, _ -> new Schedule());
     }
 
     /** Starts a barrier if one is due, and returns whether {@code range} needs any. */
     public boolean startIfDue(RangeState range, long nowMicros) {
         Schedule schedule = schedules[range.getIndex()];
-        boolean isUndrained = range.getDrainedEpoch() < context.getRing().getPlacementEpoch(range.getIndex());
+        boolean isUndrained = range.getDrainedEpoch() < ring.getPlacementEpoch(range.getIndex());
         boolean hasTransactions =
                 range.getHighestMicros() >= Math.max(1, range.getWatermark().micros())
                         || range.getWatermark().hasExceptions()
@@ -114,18 +141,16 @@ public final class BarrierRounds {
     public void onBarrier(Address sender, RangeState range, Barrier barrier) {
         if (barrier.epoch() < range.getFenceEpoch()) {
             watermarks.reportTo(sender.nodeId(), range, false);
-        } else if (handshake.isReady(range, context.getRing().getBarrierShards(range.getIndex()))) {
+        } else if (handshake.isReady(range, ring.getBarrierShards(range.getIndex()))) {
             state.raiseFence(range, barrier.micros(), barrier.epoch());
             boolean isMatch = matchesDigest(range, barrier.scope(), barrier.micros());
             List<TxnRef> witnessed = isMatch
                     ? range.findUnfinished(barrier.micros())
                     : range.findWitnessed(id -> id.micros() < barrier.micros() || id.getEpoch() < barrier.epoch());
             BarrierScope scope = isMatch ? barrier.scope() : barrier.scope().withoutDigest();
-            context.getOutbox()
-                    .send(
-                            sender,
-                            new BarrierReply(
-                                    scope, barrier.micros(), range.getFenceMicros(), range.getWatermark(), witnessed));
+            outbox.send(
+                    sender,
+                    new BarrierReply(scope, barrier.micros(), range.getFenceMicros(), range.getWatermark(), witnessed));
         }
     }
 
@@ -149,7 +174,7 @@ public final class BarrierRounds {
             List<TxnRef> witnessed = List.copyOf(round.witnessed);
             Bound bound = completion.excludeStuckTokens(reply.range(), reply.micros(), witnessed, round.overdueMicros);
             BarrierResult result = new BarrierResult(scope, bound, drainedEpoch, round.watermark, witnessed);
-            context.getOutbox().sendToVoters(round.shards, round.shards.getFullMask(), result);
+            outbox.sendToVoters(round.shards, round.shards.getFullMask(), result);
         }
     }
 
@@ -163,8 +188,8 @@ public final class BarrierRounds {
             schedule.dueMicros = NOT_DUE;
             completion.onResult(range, result);
         } else {
-            context.count(Event.BARRIER_DIGEST_DIFFERED);
-            schedule.dueMicros = context.getNowMicros();
+            observer.countEvent(Event.BARRIER_DIGEST_DIFFERED);
+            schedule.dueMicros = scheduler.getNowMicros();
             schedule.needsList = true;
         }
     }
@@ -180,53 +205,49 @@ public final class BarrierRounds {
 
     /** Null unless the other replicas probably have the same transactions below {@code micros}, and can decode a digest. */
     private @Nullable AppliedDigest createDigest(RangeState range, Shards shards, long micros) {
-        Network network = context.getHost().network();
-        boolean isSettled = range.getDrainedEpoch() >= context.getRing().getPlacementEpoch(range.getIndex())
+
+        boolean isSettled = range.getDrainedEpoch() >= ring.getPlacementEpoch(range.getIndex())
                 && range.findUnfinished(micros).isEmpty();
         return isSettled
                         && shards.voters().stream()
-                                .allMatch(nodeId -> nodeId == context.getNodeId()
-                                        || network.getMessageVersion(nodeId) >= BarrierScope.DIGEST_VERSION)
+                                .allMatch(nodeId -> nodeId == self.getNodeId()
+                                        || outbox.getMessageVersion(nodeId) >= BarrierScope.DIGEST_VERSION)
                 ? range.computeDigest(range.getComplete().getLowestMicros(), micros)
                 : null;
     }
 
     /** One replica of each range goes first. The others start only if its barrier does not arrive. */
     private long chooseDelayMicros(RangeState range, boolean isUndrained) {
-        Shards shards = context.getRing().getShards(range.getIndex());
+        Shards shards = ring.getShards(range.getIndex());
         int rank = Math.floorMod(
-                shards.voters().indexOf(context.getNodeId()) + range.getIndex(),
+                shards.voters().indexOf(self.getNodeId()) + range.getIndex(),
                 shards.voters().size());
         boolean isBusy = range.getTxnCount() >= BUSY_TXN_COUNT
                 || !range.findUnfinished(range.getFenceMicros()).isEmpty();
         double intervals = isUndrained ? 0.1 : isBusy ? 1 : 3;
-        double jitter = context.getHost().random().nextDouble(0.5);
-        double staggeredMicros =
-                intervals * context.getSettings().barrierIntervalMicros() * (0.75 * (1 + rank) + jitter);
+        double jitter = random.nextDouble(0.5);
+        double staggeredMicros = intervals * settings.barrierIntervalMicros() * (0.75 * (1 + rank) + jitter);
         // A round must have time to finish. The rank does not multiply that, since an idle engine's timeouts can be
         // outdated.
-        return (long)
-                Math.max(staggeredMicros, 4 * (1 + jitter) * context.getPeers().getTimeoutMicros(shards));
+        return (long) Math.max(staggeredMicros, 4 * (1 + jitter) * peers.getTimeoutMicros(shards));
     }
 
     private void startRound(RangeState range, Schedule schedule) {
-        Shards shards = context.getRing().getBarrierShards(range.getIndex());
-        long intervalMicros = context.getSettings().barrierIntervalMicros();
+        Shards shards = ring.getBarrierShards(range.getIndex());
+        long intervalMicros = settings.barrierIntervalMicros();
         long clusterMicros = state.getCurrentMicros(range);
         // The barrier stays behind the transactions in flight. If timestamps have run far ahead of the clock, it
         // follows them.
         long micros = schedule.previousHighestMicros > clusterMicros + intervalMicros
                 ? schedule.previousHighestMicros + 1
-                : clusterMicros
-                        - Math.max(intervalMicros / 4, 4 * context.getPeers().getTimeoutMicros(shards));
+                : clusterMicros - Math.max(intervalMicros / 4, 4 * peers.getTimeoutMicros(shards));
         micros = Math.max(micros, Math.max(range.getFenceMicros(), schedule.highestFenceMicros));
         schedule.previousHighestMicros = range.getHighestMicros();
         AppliedDigest digest = schedule.needsList ? null : createDigest(range, shards, micros);
         schedule.needsList = false;
         Barrier barrier = new Barrier(
-                new BarrierScope(range.getIndex(), context.getRing().getPlacementEpoch(range.getIndex()), digest),
-                micros);
+                new BarrierScope(range.getIndex(), ring.getPlacementEpoch(range.getIndex()), digest), micros);
         schedule.round = new Round(barrier, shards, range.getFenceMicros());
-        context.getOutbox().sendToVoters(shards, context.getPeers().getLiveMask(shards), barrier);
+        outbox.sendToVoters(shards, peers.getLiveMask(shards), barrier);
     }
 }

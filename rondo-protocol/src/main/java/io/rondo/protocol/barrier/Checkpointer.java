@@ -1,9 +1,12 @@
 package io.rondo.protocol.barrier;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.catchup.CatchUpSource;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Journal;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.state.AppliedTxn;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -17,7 +20,10 @@ import java.util.ArrayDeque;
 public final class Checkpointer {
     private record Mark(long nodeBytes, long position) {}
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Outbox outbox;
+    private final Observer observer;
     private final Journal journal;
     private final ReplicaState state;
     private final CatchUpSource catchUpSource;
@@ -28,9 +34,19 @@ public final class Checkpointer {
     private long releasedPosition;
     private boolean hasRelocated;
 
-    public Checkpointer(Context context, ReplicaState state, CatchUpSource catchUpSource) {
-        this.context = context;
-        this.journal = context.getHost().journal();
+    public Checkpointer(
+            Identity self,
+            Settings settings,
+            Outbox outbox,
+            Observer observer,
+            Journal journal,
+            ReplicaState state,
+            CatchUpSource catchUpSource) {
+        this.self = self;
+        this.settings = settings;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.journal = journal;
         this.state = state;
         this.catchUpSource = catchUpSource;
     }
@@ -41,12 +57,12 @@ public final class Checkpointer {
         if (nodeBytes < dueNodeBytes && !(isIdle && (hasRelocated || findNeededPosition() > releasedPosition))) {
             return;
         }
-        context.count(Event.CHECKPOINT);
+        observer.countEvent(Event.CHECKPOINT);
         checkpointPosition = journal.getEndPosition();
         advanceLimit(new Mark(nodeBytes, checkpointPosition));
         catchUpSource.trimSessions(limitPosition);
         hasRelocated = false;
-        dueNodeBytes = nodeBytes + context.getSettings().checkpointBytes();
+        dueNodeBytes = nodeBytes + settings.checkpointBytes();
         for (RangeState range : state.getRanges()) {
             range.getHistory().forgetRecordsBelow(limitPosition);
             if (range.getOldestPosition() < limitPosition) {
@@ -60,7 +76,7 @@ public final class Checkpointer {
         excludeOwnWrites(checkpointPosition);
         long neededPosition = findNeededPosition();
         releasedPosition = neededPosition;
-        context.getOutbox().runAfterSync(() -> journal.release(neededPosition));
+        outbox.runAfterSync(() -> journal.release(neededPosition));
     }
 
     /** The first record that a replay from the last checkpoint, a copy in progress or a lagging replica needs. */
@@ -75,7 +91,7 @@ public final class Checkpointer {
     }
 
     private void advanceLimit(Mark newest) {
-        long historyBytes = context.getSettings().historyBytes();
+        long historyBytes = settings.historyBytes();
         marks.add(newest);
         limitPosition = Math.max(limitPosition, newest.position() - historyBytes);
         while (!marks.isEmpty() && marks.element().nodeBytes() < newest.nodeBytes() - historyBytes) {
@@ -99,8 +115,6 @@ public final class Checkpointer {
 
     /** Keeps the checkpoints of the node's engines from triggering each other without end. */
     private void excludeOwnWrites(long startPosition) {
-        dueNodeBytes += 2
-                * (journal.getEndPosition() - startPosition)
-                * context.getHost().loopCount();
+        dueNodeBytes += 2 * (journal.getEndPosition() - startPosition) * self.getLoopCount();
     }
 }

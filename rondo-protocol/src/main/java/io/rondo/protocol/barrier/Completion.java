@@ -1,11 +1,13 @@
 package io.rondo.protocol.barrier;
 
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.recovery.Resolver;
 import io.rondo.protocol.replica.Learner;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -58,15 +60,26 @@ public final class Completion {
 
     private record BacklogKey(int range, boolean hasExceptions) {}
 
-    private final Context context;
+    private final Identity self;
+    private final Ring ring;
+    private final Observer observer;
     private final ReplicaState state;
     private final Learner learner;
     private final Watermarks watermarks;
     private final Resolver resolver;
     private final Map<BacklogKey, Backlog> backlogs = new LinkedHashMap<>();
 
-    public Completion(Context context, ReplicaState state, Learner learner, Watermarks watermarks, Resolver resolver) {
-        this.context = context;
+    public Completion(
+            Identity self,
+            Ring ring,
+            Observer observer,
+            ReplicaState state,
+            Learner learner,
+            Watermarks watermarks,
+            Resolver resolver) {
+        this.self = self;
+        this.ring = ring;
+        this.observer = observer;
         this.state = state;
         this.learner = learner;
         this.watermarks = watermarks;
@@ -145,7 +158,7 @@ public final class Completion {
         Definition definition = txn == null ? null : txn.getDefinition();
         StoreOutcome outcome = txn == null ? null : txn.getUnreplicatedOutcome();
         long[] tokens = outcome != null ? outcome.tokens() : definition != null ? definition.tokens() : new long[0];
-        return LongStream.of(tokens).anyMatch(token -> context.getRing().getRange(token) != rangeIndex);
+        return LongStream.of(tokens).anyMatch(token -> ring.getRange(token) != rangeIndex);
     }
 
     private void addTarget(RangeState range, Target target) {
@@ -169,7 +182,7 @@ public final class Completion {
         boolean hasExceptions =
                 target.bound().hasExceptions() || range.getComplete().hasExceptions();
         return range.isCurrent()
-                && context.getRing().getShards(range.getIndex()).voters().contains(context.getNodeId())
+                && ring.getShards(range.getIndex()).voters().contains(self.getNodeId())
                 && (!hasExceptions || target.bound().covers(range.getComplete()));
     }
 
@@ -195,9 +208,9 @@ public final class Completion {
 
     private void complete(RangeState range, Target target) {
         if (target.bound().hasExceptions()) {
-            context.count(Event.BARRIER_EXCEPTED);
+            observer.countEvent(Event.BARRIER_EXCEPTED);
         } else {
-            context.count(
+            observer.countEvent(
                     target.drainedEpoch() > range.getDrainedEpoch() ? Event.EPOCH_DRAINED : Event.BARRIER_COMPLETED);
         }
         learner.markComplete(range, target.bound(), target.drainedEpoch());

@@ -1,12 +1,18 @@
 package io.rondo.protocol.barrier;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Bound;
@@ -56,23 +62,43 @@ public final class Watermarks {
         }
     }
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Outbox outbox;
+    private final Observer observer;
     private final ReplicaState state;
     private final @Nullable Reports[] reportsByRange;
 
-    public Watermarks(Context context, ReplicaState state) {
-        this.context = context;
+    public Watermarks(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            Outbox outbox,
+            Observer observer,
+            ReplicaState state) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.observer = observer;
         this.state = state;
-        this.reportsByRange = new Reports[context.getRing().getRanges().getCount()];
+        this.reportsByRange = new Reports[ring.getRanges().getCount()];
     }
 
     public void reportToAll(RangeState range) {
-        Shards shards = context.getRing().getBarrierShards(range.getIndex());
-        context.getOutbox().sendToVoters(shards, shards.getFullMask(), createProgress(range, false));
+        Shards shards = ring.getBarrierShards(range.getIndex());
+        outbox.sendToVoters(shards, shards.getFullMask(), createProgress(range, false));
     }
 
     public void reportTo(int nodeId, RangeState range, boolean isReplyExpected) {
-        context.getOutbox().send(nodeId, createProgress(range, isReplyExpected));
+        outbox.send(nodeId, createProgress(range, isReplyExpected));
     }
 
     public void onProgress(Address sender, RangeState range, Progress progress) {
@@ -101,17 +127,15 @@ public final class Watermarks {
         if (nowMicros < reports.nextResendMicros || !range.isCurrent()) {
             return;
         }
-        reports.nextResendMicros = nowMicros + context.getSettings().barrierIntervalMicros();
+        reports.nextResendMicros = nowMicros + settings.barrierIntervalMicros();
         advance(range, reports);
         if (range.getHistory().getOldestPosition() != ReplicaState.NO_POSITION) {
             trimHistory(range); // The replica that needed it may have left.
         }
-        Shards shards = context.getRing().getShards(range.getIndex());
+        Shards shards = ring.getShards(range.getIndex());
         int behindMask = reports.getMask(shards, report -> !report.complete().covers(range.getWatermark()));
         if (behindMask != 0) {
-            context.getOutbox()
-                    .sendToVoters(
-                            shards, behindMask & context.getPeers().getLiveMask(shards), createProgress(range, true));
+            outbox.sendToVoters(shards, behindMask & peers.getLiveMask(shards), createProgress(range, true));
         }
     }
 
@@ -124,7 +148,7 @@ public final class Watermarks {
     }
 
     private void advance(RangeState range, Reports reports) {
-        Shards shards = context.getRing().getShards(range.getIndex());
+        Shards shards = ring.getShards(range.getIndex());
         Bound majority = Bound.ZERO;
         for (int index = 0; index < shards.voters().size(); index++) {
             Bound candidate = reports.get(shards.voters().get(index)).complete();
@@ -136,11 +160,10 @@ public final class Watermarks {
                 majority = candidate;
             }
         }
-        long nowMicros = context.getNowMicros();
+        long nowMicros = scheduler.getNowMicros();
         if (!range.getWatermark().covers(reports.majority)
-                && nowMicros - reports.laggingSinceMicros
-                        >= context.getSettings().maxLagMicros()) {
-            context.count(Event.REPLICA_LEFT_OUT);
+                && nowMicros - reports.laggingSinceMicros >= settings.maxLagMicros()) {
+            observer.countEvent(Event.REPLICA_LEFT_OUT);
             adopt(range, reports.majority);
         }
         if (range.getWatermark().covers(reports.majority)) {
@@ -161,14 +184,14 @@ public final class Watermarks {
      */
     private long getNeededMicros(RangeState range) {
         long floorMicros = range.getHistory().getFloorMicros();
-        Placement placement = context.getRing().getPlacement(range.getIndex());
+        Placement placement = ring.getPlacement(range.getIndex());
         NodeSet holders = placement.phase() == Placement.Phase.CLEANUP
                 ? placement.target()
                 : placement.source().union(placement.target());
         long neededMicros = range.getHistory().getPinnedMicros();
         for (int index = 0; index < holders.size(); index++) {
             long micros = getReports(range).get(holders.get(index)).complete().getLowestMicros();
-            if (holders.get(index) != context.getNodeId() && (micros == 0 || micros >= floorMicros)) {
+            if (holders.get(index) != self.getNodeId() && (micros == 0 || micros >= floorMicros)) {
                 neededMicros = Math.min(neededMicros, Math.max(micros, floorMicros));
             }
         }
@@ -176,7 +199,7 @@ public final class Watermarks {
     }
 
     private Progress createProgress(RangeState range, boolean isReplyExpected) {
-        int epoch = context.getRing().getPlacementEpoch(range.getIndex());
+        int epoch = ring.getPlacementEpoch(range.getIndex());
         return new Progress(
                 range.getIndex(),
                 epoch,

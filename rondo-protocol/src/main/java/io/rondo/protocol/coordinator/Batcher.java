@@ -1,17 +1,28 @@
 package io.rondo.protocol.coordinator;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.replica.MemoryGuard;
 import io.rondo.protocol.replica.StorageGuard;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.BackoffSource;
+import io.rondo.protocol.runtime.CongestionQueues;
+import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.LoadShedder;
+import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.ResumeGuard;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Admits client commands, puts each into the {@link CommandQueue} of its first token, and knows when one may start. */
@@ -20,7 +31,16 @@ public final class Batcher {
     /** Commands wait while a token has this many overdue transactions, whose backlog they could only lengthen. */
     private static final int MAX_OVERDUE_TXNS = 4;
 
-    final Context context;
+    final Settings settings;
+    private final Ring ring;
+    final Scheduler scheduler;
+    final Peers peers;
+    final Observer observer;
+    private final Journal journal;
+    private final RowStore rowStore;
+    final LongSupplier schemaFence;
+    private final ResumeGuard resumeGuard;
+    final CongestionQueues congestionQueues;
     final Coordinator coordinator;
     final TokenClaims claims = new TokenClaims();
     final ByteWindow byteWindow;
@@ -32,13 +52,36 @@ public final class Batcher {
     private long createdQueueCount;
     private int requestCount;
 
-    public Batcher(Context context, ReplicaState state, Coordinator coordinator) {
-        this.context = context;
+    public Batcher(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            Observer observer,
+            Journal journal,
+            RowStore rowStore,
+            LongSupplier schemaFence,
+            ResumeGuard resumeGuard,
+            BackoffSource backoffSource,
+            CongestionQueues congestionQueues,
+            ReplicaState state,
+            Coordinator coordinator) {
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.observer = observer;
+        this.journal = journal;
+        this.rowStore = rowStore;
+        this.schemaFence = schemaFence;
+        this.resumeGuard = resumeGuard;
+        this.congestionQueues = congestionQueues;
         this.state = state;
         this.coordinator = coordinator;
-        this.shedder = new LoadShedder(context);
-        this.memoryGuard = new MemoryGuard(context, state);
-        this.byteWindow = new ByteWindow(context);
+        this.shedder = new LoadShedder(self, settings, ring, scheduler, peers, backoffSource);
+        this.memoryGuard = new MemoryGuard(self, settings, ring, scheduler, state);
+        this.byteWindow = new ByteWindow(settings, scheduler);
     }
 
     public void submit(Command command, Callback<byte[]> callback) {
@@ -47,11 +90,11 @@ public final class Batcher {
         CommandQueue queue = getQueues(isMultiToken).get(token);
         // A hot token may fill only part of the capacity, which leaves room for the others.
         int usedCount = requestCount + (queue == null ? 0 : queue.getWaitingCount() / 3);
-        if (usedCount >= context.getSettings().maxRequests()
+        if (usedCount >= settings.maxRequests()
                 || (queue == null && shedder.shouldRefuse(token, singleTokenQueues.size() + multiTokenQueues.size()))
                 || coordinator.isFull(token)
-                || StorageGuard.isBacklogged(context.getHost().journal())) {
-            context.fail(callback, Failure.OVERLOADED);
+                || StorageGuard.isBacklogged(journal)) {
+            observer.failRequest(callback, Failure.OVERLOADED);
             return;
         }
         if (queue == null) {
@@ -59,7 +102,7 @@ public final class Batcher {
             getQueues(isMultiToken).put(token, queue);
         }
         requestCount++;
-        queue.add(new Request(command, callback, context.getNowMicros()));
+        queue.add(new Request(command, callback, scheduler.getNowMicros()));
     }
 
     public boolean isContended(long[] tokens) {
@@ -78,12 +121,12 @@ public final class Batcher {
 
     void fail(Request request, Failure failure) {
         markAnswered(request);
-        context.fail(request.callback, failure);
+        observer.failRequest(request.callback, failure);
     }
 
     boolean hasStalledToken(Command command) {
         // A burst of large writes outruns the row store for a moment. Only a long stall fails the writers.
-        if (context.getHost().rowStore().isBacklogged()) {
+        if (rowStore.isBacklogged()) {
             return true;
         }
         for (long token : command.getTokens()) {
@@ -95,7 +138,7 @@ public final class Batcher {
                     || (tokenState != null
                             && tokenState.getRange().isCurrent()
                             && tokenState.countOverdue() >= MAX_OVERDUE_TXNS)
-                    || context.getResumeGuard().isHolding(token)) {
+                    || resumeGuard.isHolding(token)) {
                 return true;
             }
         }
@@ -107,7 +150,7 @@ public final class Batcher {
     Shards findSuspectedShards(Command command) {
         for (long token : command.getTokens()) {
             Shards shards = getShards(token);
-            if (!shards.hasMajority(context.getPeers().getLiveMask(shards))) {
+            if (!shards.hasMajority(peers.getLiveMask(shards))) {
                 return shards;
             }
         }
@@ -115,7 +158,7 @@ public final class Batcher {
     }
 
     Shards getShards(long token) {
-        return context.getRing().getShards(context.getRing().getRange(token));
+        return ring.getShards(ring.getRange(token));
     }
 
     private Long2ObjectMap<CommandQueue> getQueues(boolean isMultiToken) {

@@ -1,8 +1,9 @@
 package io.rondo.protocol.coordinator;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.row.Write;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.txn.TokenOutcome;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +24,8 @@ final class ByteWindow {
 
     private record Admission(long startMicros, long byteCount) {}
 
-    private final Context context;
+    private final Settings settings;
+    private final Scheduler scheduler;
     /** Oldest first. */
     private final LinkedHashMap<Request, Admission> admitted = new LinkedHashMap<>();
 
@@ -32,8 +34,9 @@ final class ByteWindow {
     /** The bytes by which recent outcomes exceeded their commands. A short update of a large row writes all of it. */
     private long meanGrowthBytes;
 
-    ByteWindow(Context context) {
-        this.context = context;
+    ByteWindow(Settings settings, Scheduler scheduler) {
+        this.settings = settings;
+        this.scheduler = scheduler;
     }
 
     /** Whether {@code request} may start. If not, {@code queue} is flushed once it may. */
@@ -77,13 +80,13 @@ final class ByteWindow {
 
     private void admitWaitingRequests() {
         // A request that may be stuck must not hold up those on other tokens.
-        long overdueMicros = context.getNowMicros() - context.getSettings().requestTimeoutMicros() / 3;
+        long overdueMicros = scheduler.getNowMicros() - settings.requestTimeoutMicros() / 3;
         while (!admitted.isEmpty() && admitted.firstEntry().getValue().startMicros() < overdueMicros) {
             byteCount -= admitted.pollFirstEntry().getValue().byteCount();
         }
         while (!waiting.isEmpty() && byteCount < CAPACITY_BYTES) {
             Map.Entry<Request, CommandQueue> next = waiting.pollFirstEntry();
-            Admission admission = new Admission(context.getNowMicros(), estimateBytes(next.getKey()));
+            Admission admission = new Admission(scheduler.getNowMicros(), estimateBytes(next.getKey()));
             admitted.put(next.getKey(), admission);
             byteCount += admission.byteCount();
             next.getValue().scheduleFlush();

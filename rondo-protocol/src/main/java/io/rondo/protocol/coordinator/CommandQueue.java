@@ -4,7 +4,6 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.ring.Shards;
-import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -40,7 +39,6 @@ final class CommandQueue implements Proposal.Listener {
     final long token;
     final boolean isMultiToken;
     private final Batcher batcher;
-    private final Context context;
     private final long sequence;
     private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
     private final List<Proposed> inFlight = new ArrayList<>(1);
@@ -51,7 +49,6 @@ final class CommandQueue implements Proposal.Listener {
 
     CommandQueue(Batcher batcher, long token, boolean isMultiToken, long sequence) {
         this.batcher = batcher;
-        this.context = batcher.context;
         this.token = token;
         this.isMultiToken = isMultiToken;
         this.sequence = sequence;
@@ -85,7 +82,7 @@ final class CommandQueue implements Proposal.Listener {
         for (int index = 0; index < results.size(); index++) {
             Request request = batch.get(index);
             if (!request.isAnswered) {
-                context.count(request.isRetry && path == Event.COMMAND_FAST ? Event.COMMAND_SLOW : path);
+                batcher.observer.countEvent(request.isRetry && path == Event.COMMAND_FAST ? Event.COMMAND_SLOW : path);
                 batcher.succeed(request, results.get(index));
             }
         }
@@ -95,12 +92,12 @@ final class CommandQueue implements Proposal.Listener {
     public void onInvalidated(List<Request> batch) {
         if (batch.getFirst().isRetry) {
             // Whatever invalidates attempts may do so at once, and retries must not spin on it.
-            context.getScheduler().schedule(context.getSettings().minRetryMicros() / 2, () -> finishTransaction(batch));
+            batcher.scheduler.schedule(batcher.settings.minRetryMicros() / 2, () -> finishTransaction(batch));
         } else {
             finishTransaction(batch);
         }
         for (Request request : batch) {
-            context.count(Event.COMMAND_RETRIED);
+            batcher.observer.countEvent(Event.COMMAND_RETRIED);
             request.isRetry = true;
         }
         requeue(batch);
@@ -113,7 +110,7 @@ final class CommandQueue implements Proposal.Listener {
 
     @Override
     public void onEndAfterTimeout(List<Request> batch) {
-        lastWaitMicros = context.getSettings().requestTimeoutMicros();
+        lastWaitMicros = batcher.settings.requestTimeoutMicros();
         finishTransaction(batch);
     }
 
@@ -140,7 +137,7 @@ final class CommandQueue implements Proposal.Listener {
         if (isMultiToken && isWaitLong()) {
             // The chain runs through other coordinators, so these tokens conflict with more than is in flight here.
             extendedClaimCount++;
-            context.getScheduler().schedule(context.getSettings().requestTimeoutMicros(), () -> {
+            batcher.scheduler.schedule(batcher.settings.requestTimeoutMicros(), () -> {
                 extendedClaimCount--;
                 batcher.claims.remove(batch);
             });
@@ -154,7 +151,7 @@ final class CommandQueue implements Proposal.Listener {
     void scheduleFlush() {
         if (!isFlushScheduled) {
             isFlushScheduled = true;
-            context.getScheduler().defer(this::flush);
+            batcher.scheduler.defer(this::flush);
         }
     }
 
@@ -166,7 +163,7 @@ final class CommandQueue implements Proposal.Listener {
             if (batch.isEmpty()) {
                 break;
             }
-            inFlight.add(new Proposed(batch, context.getNowMicros()));
+            inFlight.add(new Proposed(batch, batcher.scheduler.getNowMicros()));
             if (isMultiToken) {
                 batcher.claims.add(batch, this);
             }
@@ -179,8 +176,8 @@ final class CommandQueue implements Proposal.Listener {
                 batcher.removeQueue(this);
             }
         } else if (!timer.isScheduled()) {
-            timer = context.getCongestionQueues()
-                    .scheduleRetry(batcher.getShards(token), waiting.element().arrivalMicros, this::scheduleFlush);
+            timer = batcher.congestionQueues.scheduleRetry(
+                    batcher.getShards(token), waiting.element().arrivalMicros, this::scheduleFlush);
         }
     }
 
@@ -192,7 +189,7 @@ final class CommandQueue implements Proposal.Listener {
     /** Whether the transactions in flight may be stuck, and must not hold up commands on other tokens any longer. */
     private boolean isOverdue() {
         return isMultiToken
-                && context.getNowMicros() - inFlight.getLast().startMicros()
+                && batcher.scheduler.getNowMicros() - inFlight.getLast().startMicros()
                         >= LONG_WAITS_UNTIL_OVERDUE * getLongWaitMicros();
     }
 
@@ -207,13 +204,12 @@ final class CommandQueue implements Proposal.Listener {
     }
 
     private long getLongWaitMicros() {
-        return context.getSettings().requestTimeoutMicros() / LONG_WAIT_DIVISOR;
+        return batcher.settings.requestTimeoutMicros() / LONG_WAIT_DIVISOR;
     }
 
     /** A request that starts late would end in an indefinite timeout, so it gets a definite error instead. */
     private void refuseExpiredRequests() {
-        long oldestArrivalMicros =
-                context.getNowMicros() - context.getSettings().requestTimeoutMicros() * 2 / 3;
+        long oldestArrivalMicros = batcher.scheduler.getNowMicros() - batcher.settings.requestTimeoutMicros() * 2 / 3;
         while (!waiting.isEmpty() && waiting.element().arrivalMicros < oldestArrivalMicros) {
             Request request = waiting.remove();
             boolean isSuspected = batcher.findSuspectedShards(request.command) != null;
@@ -225,25 +221,26 @@ final class CommandQueue implements Proposal.Listener {
         if (waiting.size() == 1) {
             return MIN_BATCH_MICROS;
         }
-        long roundTripMicros = context.getPeers().getMinRoundTripMicros(batcher.getShards(token));
+        long roundTripMicros = batcher.peers.getMinRoundTripMicros(batcher.getShards(token));
         return Math.max(Math.max(MIN_BATCH_MICROS, roundTripMicros), lastWaitMicros / WAIT_PER_BATCH_TIME);
     }
 
     /** Takes requests in arrival order. Those on a suspected range stay out, so that they cannot stall the others. */
     private List<Request> takeBatch(LongSet excludedTokens) {
-        BatchBuilder batch = new BatchBuilder(
-                Math.min(waiting.size(), context.getSettings().maxBatchCommands()), getBatchBudgetMicros());
+        BatchBuilder batch =
+                new BatchBuilder(Math.min(waiting.size(), batcher.settings.maxBatchCommands()), getBatchBudgetMicros());
         List<Request> held = new ArrayList<>(0);
         while (!waiting.isEmpty() && batch.hasRoomFor(waiting.element())) {
             Request request = waiting.remove();
             CommandQueue claimant = isMultiToken ? batcher.claims.findOldestQueue(request.command.getTokens()) : null;
-            if (context.isSchemaStale(request.command.getSchemaVersion())) {
+            if (request.command.getSchemaVersion() < batcher.schemaFence.getAsLong()) {
                 batcher.fail(request, Failure.STALE_SCHEMA);
             } else if (claimant != null
                     && !claimant.equals(this)
                     && (!request.hasMoved || claimant.isOlderThan(this))) {
                 // After its first move a request only yields to older queues, so it cannot starve between two.
-                if (claimant.isContended() || context.getNowMicros() - request.arrivalMicros >= getLongWaitMicros()) {
+                if (claimant.isContended()
+                        || batcher.scheduler.getNowMicros() - request.arrivalMicros >= getLongWaitMicros()) {
                     claimant.addMoved(request);
                 } else {
                     held.add(request);
@@ -258,7 +255,7 @@ final class CommandQueue implements Proposal.Listener {
                         && !batcher.hasStalledToken(request.command)
                         && batcher.byteWindow.tryAcquire(request, this)) {
                     batch.add(request);
-                } else if (suspected != null && context.getPeers().isMajorityLost(suspected, request.arrivalMicros)) {
+                } else if (suspected != null && batcher.peers.isMajorityLost(suspected, request.arrivalMicros)) {
                     batcher.fail(request, Failure.UNAVAILABLE);
                 } else {
                     held.add(request);

@@ -1,8 +1,10 @@
 package io.rondo.protocol.coordinator;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.execution.Executor;
 import io.rondo.protocol.execution.Program;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
@@ -13,8 +15,12 @@ import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.recovery.Resolver;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.StallDetector;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
@@ -33,7 +39,13 @@ import java.util.Map;
 
 /** Proposes transactions, and passes each message about one to its {@link Proposal}. */
 public final class Coordinator {
-    final Context context;
+    final Identity self;
+    final Settings settings;
+    final Ring ring;
+    final Scheduler scheduler;
+    final Peers peers;
+    final Outbox outbox;
+    final Observer observer;
     final ReplicaState state;
     final Executor executor;
     final Resolver resolver;
@@ -49,13 +61,25 @@ public final class Coordinator {
     private final IntSet fullRanges = new IntOpenHashSet();
 
     public Coordinator(
-            Context context,
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            Outbox outbox,
+            Observer observer,
             ReplicaState state,
             RestartHandshake handshake,
             StallDetector stalls,
             Executor executor,
             Resolver resolver) {
-        this.context = context;
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.observer = observer;
         this.state = state;
         this.handshake = handshake;
         this.stalls = stalls;
@@ -73,9 +97,9 @@ public final class Coordinator {
         Program program = new Program(commands);
         long[] tokens = program.getTokens();
         boolean[] isMember = new boolean[tokens.length];
-        long micros = Math.max(1, context.getClusterMicros());
+        long micros = Math.max(1, scheduler.getClusterMicros());
         for (int index = 0; index < tokens.length; index++) {
-            int rangeIndex = context.getRing().getRange(tokens[index]);
+            int rangeIndex = ring.getRange(tokens[index]);
             RangeState range = state.findRange(rangeIndex);
 
             isMember[index] = range != null && handshake.isVoter(range);
@@ -84,10 +108,9 @@ public final class Coordinator {
                     micros, range == null ? 0 : Math.max(range.getFenceMicros(), state.getCurrentMicros(range)));
             micros = Math.max(micros, state.getHighestMicros(tokens[index]) + 1);
         }
-        int epoch = context.getRing().getEpoch(tokens);
-        TxnId id = TxnId.create(
-                micros, context.getNodeId(), context.getHost().incarnation(), epoch, context.createSequence());
-        context.getObserver().onProposed(id, tokens, batch.size());
+        int epoch = ring.getEpoch(tokens);
+        TxnId id = TxnId.create(micros, self.getNodeId(), self.getIncarnation(), epoch, self.createSequence());
+        observer.onProposed(id, tokens, batch.size());
         Proposal proposal = new Proposal(this, new Definition(id, tokens, isMember, encoded), batch, listener);
         proposals.put(id, proposal);
         proposal.start(program);
@@ -107,19 +130,19 @@ public final class Coordinator {
     /** Keeps commands on {@code token} out of batches for {@code durationMicros}. */
     void markBlocked(long token, long durationMicros) {
         if (blockedTokens.add(token)) {
-            context.getScheduler().schedule(durationMicros, () -> blockedTokens.remove(token));
+            scheduler.schedule(durationMicros, () -> blockedTokens.remove(token));
         }
     }
 
     boolean isFull(long token) {
-        return !fullRanges.isEmpty() && fullRanges.contains(context.getRing().getRange(token));
+        return !fullRanges.isEmpty() && fullRanges.contains(ring.getRange(token));
     }
 
     /** Refuses commands on the range of {@code token} for {@code durationMicros}. */
     void markFull(long token, long durationMicros) {
-        int range = context.getRing().getRange(token);
+        int range = ring.getRange(token);
         if (fullRanges.add(range)) {
-            context.getScheduler().schedule(durationMicros, () -> fullRanges.remove(range));
+            scheduler.schedule(durationMicros, () -> fullRanges.remove(range));
         }
     }
 
@@ -148,7 +171,7 @@ public final class Coordinator {
             case Refusal.NoRecord reason -> reason.fenceMicros();
             default -> 0;
         };
-        knownFencesMicros.mergeLong(context.getRing().getRange(refusal.token()), fenceMicros, Math::max);
+        knownFencesMicros.mergeLong(ring.getRange(refusal.token()), fenceMicros, Math::max);
         Proposal proposal = proposals.get(refusal.id());
         if (proposal != null) {
             proposal.onRefusal(sender.nodeId(), refusal);
@@ -157,7 +180,7 @@ public final class Coordinator {
 
     /** Handles a {@link Commit}, {@link Invalidate} or {@link Outcome}, whoever made it. */
     public void onDecision(Message.ForTransaction decision) {
-        Proposal proposal = decision.id().getNodeId() == context.getNodeId() ? proposals.get(decision.id()) : null;
+        Proposal proposal = decision.id().getNodeId() == self.getNodeId() ? proposals.get(decision.id()) : null;
         if (proposal != null) {
             proposal.onDecision(decision);
         }

@@ -18,7 +18,6 @@ import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.recovery.AcceptRound;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
-import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.TxnState;
@@ -70,7 +69,6 @@ final class Proposal {
     }
 
     private final Coordinator coordinator;
-    private final Context context;
     private final Definition definition;
     private final TxnId id;
     private final List<Request> batch;
@@ -98,7 +96,6 @@ final class Proposal {
 
     Proposal(Coordinator coordinator, Definition definition, List<Request> batch, Listener listener) {
         this.coordinator = coordinator;
-        this.context = coordinator.context;
         this.definition = definition;
         this.id = definition.id();
         this.batch = batch;
@@ -107,10 +104,10 @@ final class Proposal {
         for (int index = 0; index < batch.size(); index++) {
             oldestMicros = Math.min(oldestMicros, batch.get(index).arrivalMicros);
         }
-        this.deadlineMicros = oldestMicros + context.getSettings().requestTimeoutMicros();
-        this.shards = context.getRing().getShards(definition.tokens(), id.getEpoch());
+        this.deadlineMicros = oldestMicros + coordinator.settings.requestTimeoutMicros();
+        this.shards = coordinator.ring.getShards(definition.tokens(), id.getEpoch());
         this.votes = new VoteCount(definition, shards);
-        this.startMicros = context.getNowMicros();
+        this.startMicros = coordinator.scheduler.getNowMicros();
         this.preAcceptMicros = startMicros;
     }
 
@@ -127,15 +124,15 @@ final class Proposal {
         }
         if (txn != null) {
             coordinator.state.saveVotes(txn, definition);
-            context.getOutbox().runAfterSync(this::countOwnVotes);
+            coordinator.outbox.runAfterSync(this::countOwnVotes);
         }
         long[] readerNodeIds = coordinator.executor.prepare(id, program, shards);
         NodeSet voters = NodeSet.EMPTY;
         for (Shards element : shards) {
             voters = voters.union(element.voters());
         }
-        context.getOutbox()
-                .sendToEach(voters, needsOwnVote(), new PreAccept(definition, readerNodeIds, getSchemaVersion()));
+        coordinator.outbox.sendToEach(
+                voters, needsOwnVote(), new PreAccept(definition, readerNodeIds, getSchemaVersion()));
         scheduleTimeout();
     }
 
@@ -169,26 +166,26 @@ final class Proposal {
     /** Stops counting votes for good. */
     void onDecision(Message.ForTransaction decision) {
         if (isUndecided()) {
-            commitMicros = context.getNowMicros();
+            commitMicros = coordinator.scheduler.getNowMicros();
         }
         advanceTo(Phase.DECIDED);
         if (decision instanceof Invalidate) {
             // A replica may have told only this coordinator, and the transaction blocks its other tokens until they
             // know.
-            context.broadcast(new Invalidate(id, definition.tokens()));
+            coordinator.outbox.broadcast(new Invalidate(id, definition.tokens()));
             finish();
             listener.onInvalidated(batch);
         } else if (decision instanceof Outcome outcome
                 && (hasTimedOut || !outcome.results().isEmpty())) {
             finish();
-            listener.onExecuted(batch, outcome, path, context.getNowMicros() - commitMicros);
+            listener.onExecuted(batch, outcome, path, coordinator.scheduler.getNowMicros() - commitMicros);
         }
     }
 
     private IntSet getMissingVoters() {
         IntSet nodeIds = votes.getMissingNodes();
         if (!needsOwnVote()) {
-            nodeIds.remove(context.getNodeId());
+            nodeIds.remove(coordinator.self.getNodeId());
         }
         return nodeIds;
     }
@@ -196,13 +193,13 @@ final class Proposal {
     /** Whether this node replicates a token on which this engine has not voted. */
     private boolean needsOwnVote() {
         return !votes.holdsOnEveryToken(
-                index -> definition.isMember()[index] || shards[index].getBit(context.getNodeId()) == 0);
+                index -> definition.isMember()[index] || shards[index].getBit(coordinator.self.getNodeId()) == 0);
     }
 
     private void resendPreAccept() {
         PreAccept request = new PreAccept(definition, new long[0], getSchemaVersion());
-        long nowMicros = context.getNowMicros();
-        if (context.getOutbox().resendToEach(getMissingVoters(), request, preAcceptMicros)) {
+        long nowMicros = coordinator.scheduler.getNowMicros();
+        if (coordinator.outbox.resendToEach(getMissingVoters(), request, preAcceptMicros)) {
             preAcceptMicros = nowMicros;
             votes.clearRefusals();
         }
@@ -230,7 +227,7 @@ final class Proposal {
         } else if (phase == Phase.VOTING && !isChoiceScheduled) {
             // The other votes often arrive in the same loop iteration, which saves the commit record and its sync.
             isChoiceScheduled = true;
-            context.getScheduler().defer(this::choosePath);
+            coordinator.scheduler.defer(this::choosePath);
         }
     }
 
@@ -257,7 +254,7 @@ final class Proposal {
             }
         } else if ((isRefusedPermanently || blocksLiveToken()) && !votes.holdsOnEveryToken(this::isMajorityPossible)) {
             // Waiting would block the transaction's other tokens, or could never succeed.
-            context.count(Event.PROPOSAL_ABANDONED);
+            coordinator.observer.countEvent(Event.PROPOSAL_ABANDONED);
             sendAccept(Phase.INVALIDATING, Acceptance.INVALID);
         }
     }
@@ -267,7 +264,7 @@ final class Proposal {
         Commit commit = votes.createFastCommit();
         advanceTo(Phase.SYNCING_COMMIT);
         coordinator.state.saveCommit(txn, commit);
-        context.getOutbox().runAfterSync(() -> {
+        coordinator.outbox.runAfterSync(() -> {
             if (txn.hasUnsyncedCommit()) {
                 decide(commit, Event.COMMIT_QUORUM);
             }
@@ -277,37 +274,40 @@ final class Proposal {
     private void sendAccept(Phase nextPhase, long micros) {
         advanceTo(nextPhase);
         acceptRound = new AcceptRound(
-                context, new Accept(id, definition.tokens(), new Acceptance(Ballot.ZERO, micros), definition), shards);
+                coordinator.scheduler,
+                coordinator.outbox,
+                new Accept(id, definition.tokens(), new Acceptance(Ballot.ZERO, micros), definition),
+                shards);
         acceptRound.send();
     }
 
     private void decide(Message.ForTransaction decision, Event event) {
         if (decision instanceof Commit) {
-            context.count(event);
+            coordinator.observer.countEvent(event);
             path = event == Event.COMMIT_SLOW ? Event.COMMAND_SLOW : Event.COMMAND_FAST;
         }
-        context.deliverDecision(decision);
+        coordinator.outbox.deliverDecision(decision);
         if (decision instanceof Commit commit) {
-            context.getScheduler().runNext(() -> announceIfExecuting(commit));
+            coordinator.scheduler.runNext(() -> announceIfExecuting(commit));
         }
     }
 
     /** If the execution has already finished, its outcome carries the decision. */
     private void announceIfExecuting(Commit commit) {
         if (coordinator.executor.isExecuting(id)) {
-            context.broadcast(commit);
+            coordinator.outbox.broadcast(commit);
         }
     }
 
     private void onTimeout() {
-        if (!hasTimedOut && context.getNowMicros() >= deadlineMicros) {
+        if (!hasTimedOut && coordinator.scheduler.getNowMicros() >= deadlineMicros) {
             expireRequests();
         }
         boolean hasLiveMajority = votes.holdsOnEveryToken(this::hasLiveMajority);
         if (hasTimedOut
-                && (context.getNowMicros() >= deadlineMicros
+                && (coordinator.scheduler.getNowMicros() >= deadlineMicros
                         || !votes.holdsOnEveryToken(
-                                index -> !context.getPeers().isMajorityLost(shards[index], startMicros)))) {
+                                index -> !coordinator.peers.isMajorityLost(shards[index], startMicros)))) {
             finish();
             listener.onEndAfterTimeout(batch);
             return;
@@ -321,8 +321,7 @@ final class Proposal {
             coordinator.resolver.resolveAbandoned(definition);
             return;
         }
-        if (hasLiveMajority
-                && !votes.holdsOnEveryToken(index -> !context.getPeers().isCongested(shards[index]))) {
+        if (hasLiveMajority && !votes.holdsOnEveryToken(index -> !coordinator.peers.isCongested(shards[index]))) {
             choosePath();
             return;
         }
@@ -340,17 +339,16 @@ final class Proposal {
     }
 
     private void scheduleTimeout() {
-        long delayMicros =
-                context.getPeers().getBackoffMicros(context.getPeers().getTimeoutMicros(shards), timeoutCount);
-        timer = context.getScheduler()
-                .schedule(Math.min(delayMicros, deadlineMicros - context.getNowMicros()), this::onTimeout);
+        long delayMicros = coordinator.peers.getBackoffMicros(coordinator.peers.getTimeoutMicros(shards), timeoutCount);
+        timer = coordinator.scheduler.schedule(
+                Math.min(delayMicros, deadlineMicros - coordinator.scheduler.getNowMicros()), this::onTimeout);
     }
 
     /** Requests that are within a tenth of their timeout expire too, which bounds the number of these calls. */
     private void expireRequests() {
-        long timeoutMicros = context.getSettings().requestTimeoutMicros();
-        long nowMicros = context.getNowMicros();
-        deadlineMicros = startMicros + context.getSettings().getProposalLifetimeMicros();
+        long timeoutMicros = coordinator.settings.requestTimeoutMicros();
+        long nowMicros = coordinator.scheduler.getNowMicros();
+        deadlineMicros = startMicros + coordinator.settings.getProposalLifetimeMicros();
         hasTimedOut = true;
         for (Request request : batch) {
             if (nowMicros - request.arrivalMicros < timeoutMicros * 9 / 10) {
@@ -375,9 +373,8 @@ final class Proposal {
     /** A short silence is usually a queue at the peers, which invalidations and retries would lengthen. */
     private boolean blocksLiveToken() {
         return shards.length > 1
-                && context.getNowMicros() - startMicros
-                        >= MIN_TIMEOUTS_BEFORE_ABANDONING
-                                * context.getSettings().minRetryMicros()
+                && coordinator.scheduler.getNowMicros() - startMicros
+                        >= MIN_TIMEOUTS_BEFORE_ABANDONING * coordinator.settings.minRetryMicros()
                 && !votes.holdsOnEveryToken(index -> !hasLiveMajority(index));
     }
 
@@ -390,7 +387,7 @@ final class Proposal {
     }
 
     private int getLiveMask(int index) {
-        return context.getPeers().getLiveMask(shards[index]);
+        return coordinator.peers.getLiveMask(shards[index]);
     }
 
     private void advanceTo(Phase next) {

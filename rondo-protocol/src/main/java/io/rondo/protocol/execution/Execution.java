@@ -11,7 +11,6 @@ import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Row;
-import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Dependencies;
@@ -36,7 +35,6 @@ final class Execution {
     }
 
     private final Executor executor;
-    private final Context context;
     private final RowSource rowSource;
     private final TxnId id;
     private final Program program;
@@ -65,7 +63,6 @@ final class Execution {
 
     Execution(Executor executor, TxnId id, Program program, Role role) {
         this.executor = executor;
-        this.context = executor.context;
         this.rowSource = executor.rowSource;
         this.id = id;
         this.program = program;
@@ -142,7 +139,7 @@ final class Execution {
             }
         }
         if (missingCount == 0) {
-            context.count(Event.ROWS_READ_EARLY);
+            executor.observer.countEvent(Event.ROWS_READ_EARLY);
             evaluate(decision);
         } else {
             requestMissingRows();
@@ -160,7 +157,7 @@ final class Execution {
         inputs[index] = rows;
         inputBytes += Row.countBytes(rows.rows());
         if (commandIndex == Program.ALL_COMMANDS
-                && (rows.isTooLarge() || inputBytes > context.getSettings().maxInputBytes())) {
+                && (rows.isTooLarge() || inputBytes > executor.settings.maxInputBytes())) {
             gatherRowsOfCommand(0);
         } else if (commit != null && --missingCount == 0) {
             evaluate(commit);
@@ -192,7 +189,7 @@ final class Execution {
                 missingCount++;
             }
         }
-        context.getScheduler().defer(() -> {
+        executor.scheduler.defer(() -> {
             if (isFinished || commandIndex != nextIndex) {
                 return;
             }
@@ -205,7 +202,7 @@ final class Execution {
     }
 
     private boolean isDropped(long token) {
-        return role == Role.DROPPER && context.getRing().predatesLoss(id, token);
+        return role == Role.DROPPER && executor.ring.predatesLoss(id, token);
     }
 
     /** Whether each dependency is the label, or is known to be invalid, below the label or above the transaction. */
@@ -241,15 +238,12 @@ final class Execution {
         }
         retry.cancel();
         if (!isFinished && role != Role.COORDINATOR) {
-            retry = context.getScheduler()
-                    .schedule(context.getSettings().requestTimeoutMicros(), this::cancelUnlessReading);
+            retry = executor.scheduler.schedule(executor.settings.requestTimeoutMicros(), this::cancelUnlessReading);
         } else if (!isFinished) {
-            long timeoutMicros = context.getPeers()
-                    .getTimeoutMicros(context.getRing().getShards(program.getTokens(), id.getEpoch()));
-            retry = context.getScheduler()
-                    .schedule(
-                            context.getPeers().getBackoffMicros(timeoutMicros, retryCount / 2),
-                            this::requestMissingRows);
+            long timeoutMicros =
+                    executor.peers.getTimeoutMicros(executor.ring.getShards(program.getTokens(), id.getEpoch()));
+            retry = executor.scheduler.schedule(
+                    executor.peers.getBackoffMicros(timeoutMicros, retryCount / 2), this::requestMissingRows);
         }
         retryCount++;
     }
@@ -260,7 +254,7 @@ final class Execution {
         if (commit == null || index < 0 || inputs[index] != null) {
             return;
         }
-        Shards shards = context.getRing().getShards(context.getRing().getRange(token));
+        Shards shards = executor.ring.getShards(executor.ring.getRange(token));
         int refusedMask = refusedMasks[index] | shards.getBit(nodeId);
         if (refusedMask != refusedMasks[index] && selectReader(token, shards, refusedMask) != 0) {
             refusedMasks[index] = refusedMask;
@@ -272,8 +266,7 @@ final class Execution {
     /** A large read can queue for longer than a timeout, and the next execution would queue behind the others again. */
     private void cancelUnlessReading() {
         if (IntStream.range(0, inputs.length).anyMatch(index -> isReadingLocally[index])) {
-            retry = context.getScheduler()
-                    .schedule(context.getSettings().requestTimeoutMicros(), this::cancelUnlessReading);
+            retry = executor.scheduler.schedule(executor.settings.requestTimeoutMicros(), this::cancelUnlessReading);
         } else {
             executor.cancel(id);
         }
@@ -302,34 +295,33 @@ final class Execution {
         if (role != Role.REPLICA
                 && inputs[index] == null
                 && (!isReadable || (retryCount > 0 && !rowSource.isAdvancing(token)))) {
-            Shards shards = context.getRing().getShards(context.getRing().getRange(token));
+            Shards shards = executor.ring.getShards(executor.ring.getRange(token));
             if (selectReader(token, shards, triedMasks[index]) == 0) {
                 triedMasks[index] = 0;
             }
             int nodeId = selectReader(token, shards, triedMasks[index]);
             triedMasks[index] |= shards.getBit(nodeId);
             if (nodeId != 0) {
-                context.count(Event.ROWS_REQUESTED);
-                context.getOutbox()
-                        .send(
-                                nodeId,
-                                requestedIndex == Program.ALL_COMMANDS
-                                        ? request
-                                        : new ReadCommandRows(requestedIndex, request));
+                executor.observer.countEvent(Event.ROWS_REQUESTED);
+                executor.outbox.send(
+                        nodeId,
+                        requestedIndex == Program.ALL_COMMANDS
+                                ? request
+                                : new ReadCommandRows(requestedIndex, request));
             }
         }
     }
 
     /** Another event loop of this node if it has the token, or else the nearest replica not in {@code triedMask}. */
     private int selectReader(long token, Shards shards, int triedMask) {
-        boolean isOwnLoop = context.ownsRange(context.getRing().getRange(token));
-        int untried = shards.getFullMask() & ~triedMask & ~(isOwnLoop ? shards.getBit(context.getNodeId()) : 0);
-        int live = untried & context.getPeers().getLiveMask(shards);
-        return live == 0 ? 0 : context.getPeers().selectNearest(shards, live);
+        boolean isOwnLoop = executor.self.ownsRange(executor.ring.getRange(token));
+        int untried = shards.getFullMask() & ~triedMask & ~(isOwnLoop ? shards.getBit(executor.self.getNodeId()) : 0);
+        int live = untried & executor.peers.getLiveMask(shards);
+        return live == 0 ? 0 : executor.peers.selectNearest(shards, live);
     }
 
     private void evaluate(Commit decision) {
-        if (role != Role.DROPPER && context.getRing().predatesLoss(id, decision.tokens())) {
+        if (role != Role.DROPPER && executor.ring.predatesLoss(id, decision.tokens())) {
             executor.cancel(id);
             return; // This engine may have answered an OutcomeQuery since it read the rows.
         }
@@ -338,7 +330,7 @@ final class Execution {
             rows.add(requireNonNull(input));
         }
         if (evaluation == null) {
-            evaluation = new Evaluation(program, decision, context.getRing(), role == Role.DROPPER);
+            evaluation = new Evaluation(program, decision, executor.ring, role == Role.DROPPER);
         }
         evaluation.runCommands(rows, commandIndex == Program.ALL_COMMANDS ? Integer.MAX_VALUE : 1);
         if (evaluation.isComplete()) {
@@ -350,15 +342,15 @@ final class Execution {
 
     private void finish(Commit decision, Outcome outcome) {
         executor.cancel(id);
-        context.getObserver().onExecuted(outcome);
+        executor.observer.onExecuted(outcome);
         if (outcome instanceof StoreOutcome whole) {
             executor.replicator.replicate(whole);
             return;
         }
-        context.deliverLocally(outcome);
+        executor.outbox.deliverLocally(outcome);
         // A coordinator without the rows cannot get them any more, and the outcome may be evicted before it asks.
         if (role != Role.REPLICA || !decision.definition().isMember()[0]) {
-            context.broadcast(
+            executor.outbox.broadcast(
                     role == Role.COORDINATOR && outcome instanceof Apply apply ? apply.withoutResults() : outcome);
         }
     }

@@ -1,13 +1,20 @@
 package io.rondo.protocol.execution;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.execution.Execution.Role;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Rows;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.TokenRows;
@@ -28,14 +35,39 @@ public final class Executor {
     /** The approximate delay of a message between the event loops of two nodes without network distance. */
     private static final long MIN_HOP_MICROS = 200;
 
-    final Context context;
+    final Identity self;
+    final Settings settings;
+    final Ring ring;
+    final Scheduler scheduler;
+    final Peers peers;
+    final Outbox outbox;
+    final Observer observer;
+    private final CommandDecoder commandDecoder;
     final ReplicaState state;
     final RowSource rowSource;
     final OutcomeReplicator replicator;
     private final Map<TxnId, Execution> executions = new HashMap<>();
 
-    public Executor(Context context, ReplicaState state, RowSource rowSource, OutcomeReplicator replicator) {
-        this.context = context;
+    public Executor(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            Outbox outbox,
+            Observer observer,
+            CommandDecoder commandDecoder,
+            ReplicaState state,
+            RowSource rowSource,
+            OutcomeReplicator replicator) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.commandDecoder = commandDecoder;
         this.state = state;
         this.rowSource = rowSource;
         this.replicator = replicator;
@@ -126,16 +158,15 @@ public final class Executor {
         if (!commit.definition().isMember()[0]) {
             return true;
         }
-        Shards shards = context.getRing().getShards(context.getRing().getRange(commit.tokens()[0]));
-        long hopMicros = Math.max(MIN_HOP_MICROS, context.getPeers().getMinRoundTripMicros(shards) / 2);
+        Shards shards = ring.getShards(ring.getRange(commit.tokens()[0]));
+        long hopMicros = Math.max(MIN_HOP_MICROS, peers.getMinRoundTripMicros(shards) / 2);
         return commit.definition().commands().size() * REPLICA_MICROS_PER_COMMAND <= hopMicros;
     }
 
     private void execute(Commit commit, Role role) {
         TxnState txn = state.findTxn(commit.id());
         if (txn != null && !txn.hasOutcome() && !executions.containsKey(commit.id())) {
-            Program program =
-                    Program.decode(commit.definition(), context.getHost().commandDecoder());
+            Program program = Program.decode(commit.definition(), commandDecoder);
             Execution execution = new Execution(this, commit.id(), program, role);
             executions.put(commit.id(), execution);
             execution.start(commit);

@@ -1,12 +1,15 @@
 package io.rondo.protocol.execution;
 
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.OutcomeReplicated;
 import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.StoreOutcome;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.txn.TxnId;
 import java.util.HashMap;
@@ -19,24 +22,31 @@ import java.util.Map;
 public final class OutcomeReplicator {
     private record Replication(StoreOutcome outcome, Tally stored, Scheduler.Timer expiry) {}
 
-    private final Context context;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Outbox outbox;
+    private final Observer observer;
     private final Map<TxnId, Replication> replications = new HashMap<>();
 
-    public OutcomeReplicator(Context context) {
-        this.context = context;
+    public OutcomeReplicator(Ring ring, Scheduler scheduler, Peers peers, Outbox outbox, Observer observer) {
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.observer = observer;
     }
 
     /** Sends {@code outcome}, unless that was just done. There is no retry: a barrier that waits for it calls again. */
     public void replicate(StoreOutcome outcome) {
         TxnId id = outcome.id();
         if (!replications.containsKey(id)) {
-            Shards[] shards = context.getRing().getShards(outcome.tokens(), id.getEpoch());
-            long lifetimeMicros =
-                    context.getPeers().getBackoffMicros(context.getPeers().getTimeoutMicros(shards), 10) * 2;
-            Scheduler.Timer expiry = context.getScheduler().schedule(lifetimeMicros, () -> replications.remove(id));
+            Shards[] shards = ring.getShards(outcome.tokens(), id.getEpoch());
+            long lifetimeMicros = peers.getBackoffMicros(peers.getTimeoutMicros(shards), 10) * 2;
+            Scheduler.Timer expiry = scheduler.schedule(lifetimeMicros, () -> replications.remove(id));
             replications.put(id, new Replication(outcome, new Tally(outcome.tokens(), shards), expiry));
-            context.deliverLocally(outcome);
-            context.broadcast(outcome);
+            outbox.deliverLocally(outcome);
+            outbox.broadcast(outcome);
         }
     }
 
@@ -52,10 +62,10 @@ public final class OutcomeReplicator {
             replications.remove(reply.id());
             replication.expiry().cancel();
             StoreOutcome outcome = replication.outcome();
-            context.getObserver().onReplicated(outcome.id());
+            observer.onReplicated(outcome.id());
             OutcomeReplicated announcement = new OutcomeReplicated(outcome.id(), outcome.micros(), outcome.tokens());
-            context.deliverLocally(announcement);
-            context.broadcast(announcement);
+            outbox.deliverLocally(announcement);
+            outbox.broadcast(announcement);
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.rondo.protocol.execution;
 
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.ReadRows;
@@ -8,11 +10,14 @@ import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.RowsTooLarge;
 import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -43,7 +48,12 @@ public final class RowSource {
     /** An input is small up to {@code maxInputBytes} divided by this. Any number of those are read early and concurrently. */
     private static final int SMALL_INPUT_DIVISOR = 64;
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Outbox outbox;
+    private final CommandDecoder commandDecoder;
     private final ReplicaState state;
     private final Waits waits;
     private final DecisionSource decisions;
@@ -53,8 +63,22 @@ public final class RowSource {
     /** The reads of large inputs, at most one for each awaited {@link #readExactly}. Only the first has started. */
     private final ArrayDeque<Runnable> largeReads = new ArrayDeque<>();
 
-    public RowSource(Context context, ReplicaState state, Waits waits, DecisionSource decisions) {
-        this.context = context;
+    public RowSource(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Outbox outbox,
+            CommandDecoder commandDecoder,
+            ReplicaState state,
+            Waits waits,
+            DecisionSource decisions) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.outbox = outbox;
+        this.commandDecoder = commandDecoder;
         this.state = state;
         this.waits = waits;
         this.decisions = decisions;
@@ -67,10 +91,7 @@ public final class RowSource {
         return range != null
                         && range.isCurrent()
                         && !state.getDamage().intersectsToken(token)
-                        && context.getRing()
-                                .getShards(range.getIndex())
-                                .voters()
-                                .contains(context.getNodeId())
+                        && ring.getShards(range.getIndex()).voters().contains(self.getNodeId())
                 ? range
                 : null;
     }
@@ -80,10 +101,8 @@ public final class RowSource {
         Program program = null;
         for (int index = 0; index < request.readerNodeIds().length; index++) {
             long token = request.tokens()[index];
-            if (request.readerNodeIds()[index] == context.getNodeId() && findReadableRange(token) != null) {
-                program = program != null
-                        ? program
-                        : Program.decode(request.definition(), context.getHost().commandDecoder());
+            if (request.readerNodeIds()[index] == self.getNodeId() && findReadableRange(token) != null) {
+                program = program != null ? program : Program.decode(request.definition(), commandDecoder);
                 readEarly(
                         request.id(),
                         token,
@@ -109,10 +128,8 @@ public final class RowSource {
                 // Without this, each link of a chain of conflicts would wait a timeout for a replica that is catching
                 // up.
                 if (findReadableRange(request.token()) == null) {
-                    context.getOutbox()
-                            .send(
-                                    sender,
-                                    new Refusal(request.id(), Ballot.ZERO, request.token(), new Refusal.NotReady()));
+                    outbox.send(
+                            sender, new Refusal(request.id(), Ballot.ZERO, request.token(), new Refusal.NotReady()));
                 }
             }
         });
@@ -175,7 +192,7 @@ public final class RowSource {
         long token = request.token();
         RangeState range = findReadableRange(token);
         Timestamp timestamp = request.id().toTimestamp(request.micros());
-        if (range == null || context.getRing().predatesLoss(request.id(), token)) {
+        if (range == null || ring.predatesLoss(request.id(), token)) {
             consumer.accept(null);
             return;
         }
@@ -228,7 +245,7 @@ public final class RowSource {
             consumer.accept(rows);
             largeReads.remove();
             if (!largeReads.isEmpty()) {
-                context.getScheduler().defer(largeReads.element());
+                scheduler.defer(largeReads.element());
             }
         };
         if (request.id().toTimestamp(request.micros()).isAfter(state.getFrontier(range, request.token()))) {
@@ -243,7 +260,7 @@ public final class RowSource {
     }
 
     private long getMaxSmallBytes() {
-        return context.getSettings().maxInputBytes() / SMALL_INPUT_DIVISOR;
+        return settings.maxInputBytes() / SMALL_INPUT_DIVISOR;
     }
 
     private long getMaxEarlyBytes(int tokenCount) {
@@ -262,7 +279,7 @@ public final class RowSource {
 
     /** The tokens of a transaction are read at the same time, so they share the limit. */
     private long getMaxBytesPerToken(int tokenCount) {
-        return context.getSettings().maxInputBytes() / tokenCount;
+        return settings.maxInputBytes() / tokenCount;
     }
 
     /** Labels the rows with the frontier at the end of the read. */
@@ -292,12 +309,11 @@ public final class RowSource {
     private void sendRows(Address receiver, TxnId id, int commandIndex, TokenRows rows, boolean isExact) {
         Rows message = new Rows(id, rows.token(), rows.label(), rows.rows(), isExact);
         if (commandIndex != Program.ALL_COMMANDS) {
-            context.getOutbox().send(receiver, new CommandRows(commandIndex, message));
-        } else if (rows.isTooLarge()
-                || Row.countBytes(rows.rows()) > context.getSettings().maxInputBytes()) {
-            context.getOutbox().send(receiver, new RowsTooLarge(id));
+            outbox.send(receiver, new CommandRows(commandIndex, message));
+        } else if (rows.isTooLarge() || Row.countBytes(rows.rows()) > settings.maxInputBytes()) {
+            outbox.send(receiver, new RowsTooLarge(id));
         } else {
-            context.getOutbox().send(receiver, message);
+            outbox.send(receiver, message);
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.rondo.protocol.host;
 
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
@@ -11,6 +13,22 @@ import java.util.List;
 /** Receives an engine's events, for metrics and for the simulator's invariant checks. */
 public interface Observer {
     default void onEvent(Event event, int count) {}
+
+    default void countEvent(Event event) {
+        onEvent(event, 1);
+    }
+
+    /** Counts {@code failure} and reports it. */
+    default void failRequest(Callback<?> callback, Failure failure) {
+        countEvent(
+                switch (failure) {
+                    case UNAVAILABLE -> Event.REQUEST_UNAVAILABLE;
+                    case OVERLOADED -> Event.REQUEST_OVERLOADED;
+                    case TIMEOUT -> Event.REQUEST_TIMED_OUT;
+                    case STALE_SCHEMA -> Event.REQUEST_STALE_SCHEMA;
+                });
+        callback.onFailure(failure);
+    }
 
     /** This engine proposes a transaction. */
     default void onProposed(TxnId id, long[] tokens, int commandCount) {}

@@ -1,11 +1,13 @@
 package io.rondo.protocol.read;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.row.Span;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -28,7 +30,9 @@ public final class ReadBatcher {
             @Nullable Request previous,
             int count) {}
 
-    private final Context context;
+    private final Settings settings;
+    private final Scheduler scheduler;
+    private final Observer observer;
     private final ReplicaState state;
     private final Reader reader;
     private final Long2ObjectLinkedOpenHashMap<Request> lastRequests = new Long2ObjectLinkedOpenHashMap<>();
@@ -37,8 +41,10 @@ public final class ReadBatcher {
     /** The unanswered reads in batches. The reader limits only its own reads, each of which can be a batch. */
     private int batchedCount;
 
-    public ReadBatcher(Context context, ReplicaState state, Reader reader) {
-        this.context = context;
+    public ReadBatcher(Settings settings, Scheduler scheduler, Observer observer, ReplicaState state, Reader reader) {
+        this.settings = settings;
+        this.scheduler = scheduler;
+        this.observer = observer;
         this.state = state;
         this.reader = reader;
     }
@@ -52,7 +58,7 @@ public final class ReadBatcher {
             return;
         }
         if (lastRequests.isEmpty()) {
-            context.getScheduler().defer(startTask);
+            scheduler.defer(startTask);
         }
         Request previous = lastRequests.get(token);
         Request request = new Request(spans, callback, previous, previous == null ? 1 : previous.count() + 1);
@@ -77,10 +83,10 @@ public final class ReadBatcher {
         }
         Batch batch = new Batch(last);
         batchedCount += last.count();
-        if (batchedCount > context.getSettings().maxRequests()) {
-            context.fail(batch, Failure.OVERLOADED);
+        if (batchedCount > settings.maxRequests()) {
+            observer.failRequest(batch, Failure.OVERLOADED);
         } else {
-            context.getObserver().onEvent(Event.READ_MERGED, last.count() - 1);
+            observer.onEvent(Event.READ_MERGED, last.count() - 1);
             reader.read(batch.distinctSpans, batch);
         }
     }

@@ -2,11 +2,13 @@ package io.rondo.protocol.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.ForwardedResult;
 import io.rondo.protocol.message.Message;
@@ -15,12 +17,17 @@ import io.rondo.protocol.message.ProbeReply;
 import io.rondo.protocol.message.ReadRefusal;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.BackoffSource;
+import io.rondo.protocol.runtime.CongestionQueues;
+import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.LoadShedder;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -38,7 +45,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Reader {
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Outbox outbox;
+    private final Observer observer;
+    private final CongestionQueues congestionQueues;
     private final ReplicaState state;
     private final RestartHandshake handshake;
     private final Waits waits;
@@ -46,17 +60,37 @@ public final class Reader {
     private final LoadShedder shedder;
     private final Long2ObjectMap<Read> reads = new Long2ObjectOpenHashMap<>();
 
-    public Reader(Context context, ReplicaState state, RestartHandshake handshake, Waits waits, Watermarks watermarks) {
-        this.context = context;
+    public Reader(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            Outbox outbox,
+            Observer observer,
+            BackoffSource backoffSource,
+            CongestionQueues congestionQueues,
+            ReplicaState state,
+            RestartHandshake handshake,
+            Waits waits,
+            Watermarks watermarks) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.congestionQueues = congestionQueues;
         this.state = state;
         this.handshake = handshake;
         this.waits = waits;
         this.watermarks = watermarks;
-        this.shedder = new LoadShedder(context);
+        this.shedder = new LoadShedder(self, settings, ring, scheduler, peers, backoffSource);
     }
 
     public void read(List<Span> spans, Callback<ReadResult> callback) {
-        startRead(spans, true, callback, context.getNowMicros());
+        startRead(spans, true, callback, scheduler.getNowMicros());
     }
 
     public void onForwardedRead(Address sender, ForwardedRead request) {
@@ -66,14 +100,13 @@ public final class Reader {
                 new Callback<>() {
                     @Override
                     public void onSuccess(ReadResult result) {
-                        context.getOutbox()
-                                .send(
-                                        sender,
-                                        new ForwardedResult(
-                                                request.readId(),
-                                                result.pages(),
-                                                result.committedMicros(),
-                                                result.observedMicros()));
+                        outbox.send(
+                                sender,
+                                new ForwardedResult(
+                                        request.readId(),
+                                        result.pages(),
+                                        result.committedMicros(),
+                                        result.observedMicros()));
                     }
 
                     @Override
@@ -81,16 +114,16 @@ public final class Reader {
                         sendRefusal(sender, request.readId());
                     }
                 },
-                context.getNowMicros());
+                scheduler.getNowMicros());
     }
 
     public void onProbe(Address sender, Probe probe) {
         RangeState range = state.findRangeOfToken(probe.firstToken());
-        Shards shards = context.getRing().getShards(context.getRing().getRange(probe.firstToken()), probe.epoch());
+        Shards shards = ring.getShards(ring.getRange(probe.firstToken()), probe.epoch());
         if (range == null || probe.epoch() < range.getFenceEpoch() || !handshake.isReady(range, shards)) {
             sendRefusal(sender, probe.readId());
         } else {
-            context.getOutbox().send(sender, createProbeReply(range, probe));
+            outbox.send(sender, createProbeReply(range, probe));
         }
     }
 
@@ -110,7 +143,7 @@ public final class Reader {
     }
 
     public void onRefusal(Address sender, ReadRefusal refusal) {
-        context.requestEpoch(sender.nodeId(), refusal.topologyEpoch());
+        outbox.requestEpoch(sender.nodeId(), refusal.topologyEpoch());
         Read read = reads.get(refusal.readId());
         if (read != null) {
             read.onRefusal();
@@ -123,9 +156,9 @@ public final class Reader {
     }
 
     private void startRead(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
-        if (reads.size() >= context.getSettings().maxRequests()
+        if (reads.size() >= settings.maxRequests()
                 || shedder.shouldRefuse(spans.getFirst().getFirstToken(), reads.size())) {
-            context.fail(callback, Failure.OVERLOADED);
+            observer.failRequest(callback, Failure.OVERLOADED);
             return;
         }
         RangeState replica = findServingReplica(spans);
@@ -137,8 +170,7 @@ public final class Reader {
     }
 
     private void sendRefusal(Address receiver, long readId) {
-        context.getOutbox()
-                .send(receiver, new ReadRefusal(readId, context.getRing().getEpoch()));
+        outbox.send(receiver, new ReadRefusal(readId, ring.getEpoch()));
     }
 
     private ProbeReply createProbeReply(RangeState range, Probe probe) {
@@ -167,7 +199,7 @@ public final class Reader {
 
     /** One attempt, with its deadline and retransmission timer. */
     private abstract class Read {
-        final long id = context.createRequestId();
+        final long id = self.createRequestId();
         final long startMicros;
         final List<Span> spans;
         final boolean mayForward;
@@ -190,15 +222,15 @@ public final class Reader {
             this.spans = spans;
             this.mayForward = mayForward;
             this.callback = callback;
-            this.rangeIndex = context.getRing().getRange(spans.getFirst().getFirstToken());
-            this.shards = context.getRing().getShards(rangeIndex);
+            this.rangeIndex = ring.getRange(spans.getFirst().getFirstToken());
+            this.shards = ring.getShards(rangeIndex);
             this.probe = new Probe(
                     id, spans.getFirst().getFirstToken(), spans.getFirst().getLastToken(), getPlacementEpoch());
         }
 
         void startUnlessCongested() {
             if (shedder.shouldHold(probe.firstToken(), shards)) {
-                timer = context.getCongestionQueues().scheduleRetry(shards, startMicros, this::resumeAfterCongestion);
+                timer = congestionQueues.scheduleRetry(shards, startMicros, this::resumeAfterCongestion);
             } else {
                 scheduleTimeout();
                 startAttempt();
@@ -224,11 +256,11 @@ public final class Reader {
         abstract boolean isOutdated();
 
         int getOwnMask() {
-            return context.ownsRange(rangeIndex) ? shards.getBit(context.getNodeId()) : 0;
+            return self.ownsRange(rangeIndex) ? shards.getBit(self.getNodeId()) : 0;
         }
 
         void onRefusal() {
-            if (!context.getPeers().isCongested(shards)) {
+            if (!peers.isCongested(shards)) {
                 askAnotherReplica();
             }
         }
@@ -236,9 +268,9 @@ public final class Reader {
         void askAnotherReplica() {
             int candidates = shards.getFullMask() & ~askedMask;
             if (candidates != 0) {
-                int nodeId = context.getPeers().selectNearest(shards, candidates);
+                int nodeId = peers.selectNearest(shards, candidates);
                 askedMask |= shards.getBit(nodeId);
-                context.getOutbox().send(nodeId, createRequest());
+                outbox.send(nodeId, createRequest());
             }
         }
 
@@ -251,17 +283,14 @@ public final class Reader {
         void succeed(ReadResult result, Event event) {
             if (!isFinished) {
                 finish();
-                context.count(event);
+                observer.countEvent(event);
                 callback.onSuccess(result);
             }
         }
 
         void scheduleTimeout() {
-            timer = context.getScheduler()
-                    .schedule(
-                            context.getPeers()
-                                    .getBackoffMicros(context.getPeers().getTimeoutMicros(shards), timeoutCount / 2),
-                            this::onTimeout);
+            timer = scheduler.schedule(
+                    peers.getBackoffMicros(peers.getTimeoutMicros(shards), timeoutCount / 2), this::onTimeout);
         }
 
         /** Continues under a new ID, so that no reply to this attempt is counted. */
@@ -273,12 +302,10 @@ public final class Reader {
         }
 
         private boolean failIfExpired() {
-            boolean isMajorityLost = !hasQuorum() && context.getPeers().isMajorityLost(shards, startMicros);
-            if (isMajorityLost
-                    || context.getNowMicros() - startMicros
-                            >= context.getSettings().requestTimeoutMicros()) {
+            boolean isMajorityLost = !hasQuorum() && peers.isMajorityLost(shards, startMicros);
+            if (isMajorityLost || scheduler.getNowMicros() - startMicros >= settings.requestTimeoutMicros()) {
                 finish();
-                context.fail(callback, isMajorityLost ? Failure.UNAVAILABLE : Failure.TIMEOUT);
+                observer.failRequest(callback, isMajorityLost ? Failure.UNAVAILABLE : Failure.TIMEOUT);
             }
             return isFinished;
         }
@@ -293,13 +320,13 @@ public final class Reader {
                 return;
             }
             scheduleTimeout();
-            if (!hasQuorum() && !context.getPeers().isCongested(shards)) {
+            if (!hasQuorum() && !peers.isCongested(shards)) {
                 repeatRequests();
             }
         }
 
         private int getPlacementEpoch() {
-            return context.getRing().getPlacementEpoch(rangeIndex);
+            return ring.getPlacementEpoch(rangeIndex);
         }
 
         void finish() {
@@ -333,7 +360,7 @@ public final class Reader {
             while (!shards.hasMajority(askedMask)) {
                 askAnotherReplica();
             }
-            countReply(context.getNodeId(), createProbeReply(replica, probe));
+            countReply(self.getNodeId(), createProbeReply(replica, probe));
         }
 
         @Override
@@ -354,15 +381,14 @@ public final class Reader {
         /** Asks the replicas that were not asked yet, and those that should have answered by now. */
         @Override
         void repeatRequests() {
-            long nowMicros = context.getNowMicros();
-            int mask = shards.getFullMask()
-                    & ~repliedMask
-                    & (~askedMask | context.getPeers().getProcessedMask(shards, requestMicros));
+            long nowMicros = scheduler.getNowMicros();
+            int mask =
+                    shards.getFullMask() & ~repliedMask & (~askedMask | peers.getProcessedMask(shards, requestMicros));
             if (mask != 0) {
-                context.count(Event.READ_HEDGED);
+                observer.countEvent(Event.READ_HEDGED);
                 askedMask |= mask;
                 requestMicros = nowMicros;
-                context.getOutbox().sendToVoters(shards, mask, probe);
+                outbox.sendToVoters(shards, mask, probe);
             }
         }
 
@@ -455,10 +481,10 @@ public final class Reader {
         @Override
         void repeatRequests() {
             if (askedMask == shards.getFullMask()) {
-                askedMask &= getOwnMask() | ~context.getPeers().getProcessedMask(shards, requestMicros);
+                askedMask &= getOwnMask() | ~peers.getProcessedMask(shards, requestMicros);
             }
             if (askedMask != shards.getFullMask()) {
-                requestMicros = context.getNowMicros();
+                requestMicros = scheduler.getNowMicros();
                 askAnotherReplica();
             }
         }

@@ -9,7 +9,8 @@ import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenDependencies;
@@ -19,14 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The second phase of the slow path and of recovery: has one value accepted in one ballot. */
 public final class AcceptRound {
-    private final Context context;
+    private final Scheduler scheduler;
+    private final Outbox outbox;
     private final Accept request;
     private final Tally accepted;
     private final Dependencies[] dependencies;
     private long sentMicros;
 
-    public AcceptRound(Context context, Accept request, Shards[] shards) {
-        this.context = context;
+    public AcceptRound(Scheduler scheduler, Outbox outbox, Accept request, Shards[] shards) {
+        this.scheduler = scheduler;
+        this.outbox = outbox;
         this.request = request;
         this.accepted = new Tally(request.tokens(), shards);
         this.dependencies = new Dependencies[shards.length];
@@ -34,14 +37,14 @@ public final class AcceptRound {
     }
 
     public void send() {
-        sentMicros = context.getNowMicros();
-        context.getOutbox().sendToEach(accepted.getMissingNodes(), request);
+        sentMicros = scheduler.getNowMicros();
+        outbox.sendToEach(accepted.getMissingNodes(), request);
     }
 
     /** Repeats the request to each replica that should have answered it by now. */
     public void resend() {
-        long nowMicros = context.getNowMicros();
-        if (context.getOutbox().resendToEach(accepted.getMissingNodes(), request, sentMicros)) {
+        long nowMicros = scheduler.getNowMicros();
+        if (outbox.resendToEach(accepted.getMissingNodes(), request, sentMicros)) {
             sentMicros = nowMicros;
         }
     }

@@ -4,9 +4,11 @@ import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -22,7 +24,9 @@ import java.util.Map;
 
 /** Obtains the outcomes of a token up to a frontier. A frontier names only a timestamp, not the transactions below it. */
 public final class FrontierFetcher implements Waits.Unblocker {
-    private final Context context;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
     private final ReplicaState state;
     private final DecisionSource decisions;
     private final Watermarks watermarks;
@@ -30,8 +34,16 @@ public final class FrontierFetcher implements Waits.Unblocker {
     private final Long2ObjectMap<Timestamp> recentlyFetchedFrontiers = new Long2ObjectOpenHashMap<>();
 
     public FrontierFetcher(
-            Context context, ReplicaState state, DecisionSource decisions, Watermarks watermarks, Resolver resolver) {
-        this.context = context;
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            ReplicaState state,
+            DecisionSource decisions,
+            Watermarks watermarks,
+            Resolver resolver) {
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
         this.state = state;
         this.decisions = decisions;
         this.watermarks = watermarks;
@@ -55,11 +67,8 @@ public final class FrontierFetcher implements Waits.Unblocker {
             return;
         }
         recentlyFetchedFrontiers.put(token, frontier);
-        Shards shards = context.getRing().getBarrierShards(range.getIndex());
-        context.getScheduler()
-                .schedule(
-                        context.getPeers().getTimeoutMicros(shards) / 2,
-                        () -> recentlyFetchedFrontiers.remove(token, frontier));
+        Shards shards = ring.getBarrierShards(range.getIndex());
+        scheduler.schedule(peers.getTimeoutMicros(shards) / 2, () -> recentlyFetchedFrontiers.remove(token, frontier));
         resolver.sendFetch(shards, new Fetch(token, List.of(), state.getFrontier(range, token), frontier));
         // The peers that applied the missing transactions may have crashed before anything was synced.
         List<TxnId> candidates = new ArrayList<>();

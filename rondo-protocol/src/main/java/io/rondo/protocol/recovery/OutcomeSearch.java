@@ -1,5 +1,6 @@
 package io.rondo.protocol.recovery;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.NoOutcome;
 import io.rondo.protocol.message.OutcomeQuery;
@@ -8,7 +9,8 @@ import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TxnState;
@@ -27,15 +29,27 @@ import java.util.function.Consumer;
 public final class OutcomeSearch {
     private record Search(Commit commit, Tally answered) {}
 
-    private final Context context;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Outbox outbox;
     private final ReplicaState state;
     private final DecisionSource decisions;
     private final Consumer<Commit> commandDropper;
     private final Map<TxnId, Search> searches = new HashMap<>();
 
     public OutcomeSearch(
-            Context context, ReplicaState state, DecisionSource decisions, Consumer<Commit> commandDropper) {
-        this.context = context;
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Outbox outbox,
+            ReplicaState state,
+            DecisionSource decisions,
+            Consumer<Commit> commandDropper) {
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.outbox = outbox;
         this.state = state;
         this.decisions = decisions;
         this.commandDropper = commandDropper;
@@ -44,8 +58,8 @@ public final class OutcomeSearch {
     /** Asks the replicas that have not answered. The caller repeats the call while it waits for the transaction. */
     public void start(Commit commit) {
         Search search = searches.computeIfAbsent(commit.id(), _ -> createSearch(commit));
-        int epoch = context.getRing().getEpoch(commit.tokens());
-        context.getOutbox().sendToEach(getAwaitedNodes(search), new OutcomeQuery(commit.id(), commit.tokens(), epoch));
+        int epoch = ring.getEpoch(commit.tokens());
+        outbox.sendToEach(getAwaitedNodes(search), new OutcomeQuery(commit.id(), commit.tokens(), epoch));
     }
 
     public void onQuery(Address sender, OutcomeQuery query) {
@@ -59,7 +73,7 @@ public final class OutcomeSearch {
         long[] tokens = Arrays.stream(query.tokens())
                 .filter(token -> canRuleOutExecution(id, token))
                 .toArray();
-        context.getOutbox().send(sender, new NoOutcome(id, tokens));
+        outbox.send(sender, new NoOutcome(id, tokens));
     }
 
     public void onNoOutcome(Address sender, NoOutcome reply) {
@@ -79,23 +93,21 @@ public final class OutcomeSearch {
     /** A range that was not forced and has no record of a committed transaction has applied and evicted it. */
     private boolean canRuleOutExecution(TxnId id, long token) {
         RangeState range = state.findRangeOfToken(token);
-        return range != null && (context.getRing().predatesLoss(id, token) || !state.hasNoRecord(range, id, token));
+        return range != null && (ring.predatesLoss(id, token) || !state.hasNoRecord(range, id, token));
     }
 
     private Search createSearch(Commit commit) {
-        Ring ring = context.getRing();
         Shards[] shards = Arrays.stream(commit.tokens())
                 .mapToObj(token -> ring.getBarrierShards(ring.getRange(token)))
                 .toArray(Shards[]::new);
         Search search = new Search(commit, new Tally(commit.tokens(), shards));
-        context.getScheduler()
-                .schedule(context.getSettings().requestTimeoutMicros(), () -> searches.remove(commit.id(), search));
+        scheduler.schedule(settings.requestTimeoutMicros(), () -> searches.remove(commit.id(), search));
         return search;
     }
 
     private IntSet getAwaitedNodes(Search search) {
         IntSet nodeIds = search.answered().getMissingNodes();
-        nodeIds.removeIf((int nodeId) -> context.getRing().isLost(nodeId));
+        nodeIds.removeIf((int nodeId) -> ring.isLost(nodeId));
         return nodeIds;
     }
 }

@@ -1,15 +1,20 @@
 package io.rondo.protocol.recovery;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.Recover;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
@@ -18,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One ballot of recovery: collects promises, chooses the only safe value, and has it accepted. */
 final class Recovery {
-    private final Context context;
+    private final Settings settings;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Outbox outbox;
+    private final Observer observer;
     private final Recover request;
     private final boolean followsNoRecord;
     private final boolean isAbandoned;
@@ -34,31 +43,44 @@ final class Recovery {
      * @param followsNoRecord whether a replica answered "no record" before {@code request} was made
      * @param isAbandoned whether this engine is the coordinator, and will never commit on a fast path or in ballot zero
      */
-    Recovery(Context context, Recover request, boolean followsNoRecord, boolean isAbandoned) {
+    Recovery(
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            Outbox outbox,
+            Observer observer,
+            Recover request,
+            boolean followsNoRecord,
+            boolean isAbandoned) {
         this.isAbandoned = isAbandoned;
-        this.context = context;
+        this.settings = settings;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.observer = observer;
         this.request = request;
         this.followsNoRecord = followsNoRecord;
-        this.shards = context.getRing().getShards(request.tokens(), request.id().getEpoch());
+        this.shards = ring.getShards(request.tokens(), request.id().getEpoch());
         this.promised = new Tally(request.tokens(), shards);
         this.votedYes = new Tally(request.tokens(), shards);
         this.disowned = new Tally(request.tokens(), shards);
     }
 
     void start() {
-        context.count(Event.RECOVERY_STARTED);
-        sentMicros = context.getNowMicros();
-        context.getOutbox().sendToEach(promised.getMissingNodes(), request);
+        observer.countEvent(Event.RECOVERY_STARTED);
+        sentMicros = scheduler.getNowMicros();
+        outbox.sendToEach(promised.getMissingNodes(), request);
     }
 
     /** Whether a majority that this ballot needs may still answer its last request. A new ballot would discard that. */
     boolean isAwaitingAnswers(boolean hasSeenNoRecord) {
         // The next ballot may need fewer shards, if a range was forced.
-        if (context.getNowMicros() - sentMicros >= context.getSettings().requestTimeoutMicros() / 3) {
+        if (scheduler.getNowMicros() - sentMicros >= settings.requestTimeoutMicros() / 3) {
             return false;
         }
         long processedCount = Stream.of(shards)
-                .filter(element -> element.hasMajority(context.getPeers().getProcessedMask(element, sentMicros)))
+                .filter(element -> element.hasMajority(peers.getProcessedMask(element, sentMicros)))
                 .count();
         return processedCount < (isAbandoned || hasSeenNoRecord ? 1 : shards.length);
     }
@@ -87,11 +109,11 @@ final class Recovery {
         }
         // Had the transaction been applied and evicted on one token, a majority of every shard would know its outcome.
         if (followsNoRecord && shards.length > 1 && promised.hasMajorityOnAnyToken()) {
-            context.count(Event.RECOVERY_FOUND_NO_RECORD);
+            observer.countEvent(Event.RECOVERY_FOUND_NO_RECORD);
             return new Invalidate(request.id(), request.tokens());
         }
         if (isAbandoned && promised.hasMajorityOnAnyToken() && !mayHaveCommittedInRecovery()) {
-            context.count(Event.RECOVERY_FOUND_ABANDONED);
+            observer.countEvent(Event.RECOVERY_FOUND_ABANDONED);
             sendAccept(Acceptance.INVALID);
         } else if (promised.hasMajorityOnEveryToken()) {
             sendAccept(chooseValue());
@@ -111,31 +133,31 @@ final class Recovery {
     private void sendAccept(long micros) {
         Acceptance value = new Acceptance(request.ballot(), micros);
         acceptRound = new AcceptRound(
-                context, new Accept(request.id(), request.tokens(), value, request.definition()), shards);
-        sentMicros = context.getNowMicros();
+                scheduler, outbox, new Accept(request.id(), request.tokens(), value, request.definition()), shards);
+        sentMicros = scheduler.getNowMicros();
         acceptRound.send();
     }
 
     private long chooseValue() {
         Definition definition = request.definition();
         if (definition == null) {
-            context.count(Event.RECOVERY_FOUND_NO_DEFINITION);
+            observer.countEvent(Event.RECOVERY_FOUND_NO_DEFINITION);
             return Acceptance.INVALID;
         }
         if (highestAccepted != null) {
-            context.count(Event.RECOVERY_FOUND_ACCEPTED);
+            observer.countEvent(Event.RECOVERY_FOUND_ACCEPTED);
             return highestAccepted.micros();
         }
         for (int index = 0; index < shards.length; index++) {
             if (!shards[index].hasMajority(votedYes.getMask(index) | getImplicitYes(definition, index))) {
-                context.count(
+                observer.countEvent(
                         disowned.getMask(index) != 0
                                 ? Event.RECOVERY_FOUND_DISOWNED
                                 : Event.RECOVERY_FOUND_NO_FAST_PATH);
                 return Acceptance.INVALID;
             }
         }
-        context.count(Event.RECOVERY_FOUND_YES_MAJORITY);
+        observer.countEvent(Event.RECOVERY_FOUND_YES_MAJORITY);
         return definition.id().micros();
     }
 

@@ -1,7 +1,9 @@
 package io.rondo.protocol.recovery;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.execution.OutcomeReplicator;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Fetch;
@@ -14,9 +16,12 @@ import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.ReplicaState;
@@ -34,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +58,7 @@ public final class Resolver {
 
     private final class Resolution {
         final TxnId id;
-        final long startMicros = context.getNowMicros();
+        final long startMicros = scheduler.getNowMicros();
         final AttemptWindow.Task task;
 
         /** The tokens on which the transaction has become the lowest, each of which restarted the backoff once. */
@@ -87,17 +93,24 @@ public final class Resolver {
             this.token = token;
             // Each replica starts a backlog with other tokens, or all would compete for the same transactions.
             NodeSet voters = getShards().voters();
-            int rank = Math.floorMod(token + voters.indexOf(context.getNodeId()), voters.size());
-            long priorityMicros = id.micros() + rank * context.getSettings().requestTimeoutMicros();
+            int rank = Math.floorMod(token + voters.indexOf(self.getNodeId()), voters.size());
+            long priorityMicros = id.micros() + rank * settings.requestTimeoutMicros();
             this.task = window.createTask(priorityMicros, () -> makeAttempt(this));
         }
 
         Shards getShards() {
-            return context.getRing().getShards(context.getRing().getRange(token));
+            return ring.getShards(ring.getRange(token));
         }
     }
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Outbox outbox;
+    private final Observer observer;
+    private final RandomGenerator random;
     private final ReplicaState state;
 
     private final OutcomeReplicator replicator;
@@ -105,15 +118,32 @@ public final class Resolver {
     private final AttemptWindow window;
     private final Map<TxnId, Resolution> resolutions = new HashMap<>();
 
-    public Resolver(Context context, ReplicaState state, OutcomeReplicator replicator, Consumer<Commit> executor) {
+    public Resolver(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            Outbox outbox,
+            Observer observer,
+            RandomGenerator random,
+            ReplicaState state,
+            OutcomeReplicator replicator,
+            Consumer<Commit> executor) {
 
-        this.context = context;
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.random = random;
         this.state = state;
 
         this.replicator = replicator;
         this.executor = executor;
-        this.window = new AttemptWindow(
-                context.getScheduler(), 4 * context.getSettings().minRetryMicros());
+        this.window = new AttemptWindow(scheduler, 4 * settings.minRetryMicros());
     }
 
     public void resolveTransaction(TxnId id, long token) {
@@ -209,7 +239,7 @@ public final class Resolver {
         } else {
             removeResolution(resolution);
         }
-        context.getScheduler().defer(() -> advanceTokens(decision.tokens()));
+        scheduler.defer(() -> advanceTokens(decision.tokens()));
     }
 
     /** Continues at once with the lowest committed transaction of each token on which any transaction is awaited. */
@@ -236,11 +266,10 @@ public final class Resolver {
 
     /** A substitute for such a coordinator would repeat its messages, and be no faster. */
     private boolean isCoordinatorExecuting(TxnId id, long token) {
-        Shards shards = context.getRing().getShards(context.getRing().getRange(token));
-        return !context.getPeers().isCoordinatorUnreachable(id)
-                && !context.getPeers().isLagging(id.getNodeId(), shards)
-                && context.getClusterMicros() - id.micros()
-                        < context.getSettings().getProposalLifetimeMicros();
+        Shards shards = ring.getShards(ring.getRange(token));
+        return !peers.isCoordinatorUnreachable(id)
+                && !peers.isLagging(id.getNodeId(), shards)
+                && scheduler.getClusterMicros() - id.micros() < settings.getProposalLifetimeMicros();
     }
 
     private boolean isAwaited(TokenState token) {
@@ -258,10 +287,10 @@ public final class Resolver {
             resolution = new Resolution(id, token);
             resolutions.put(id, resolution);
             scheduleExpiry(resolution);
-            context.getPeers().check(id.getNodeId());
+            peers.check(id.getNodeId());
         }
         resolution.token = token;
-        resolution.lastCallMicros = context.getNowMicros();
+        resolution.lastCallMicros = scheduler.getNowMicros();
         return resolution;
     }
 
@@ -281,7 +310,7 @@ public final class Resolver {
             return;
         }
         postponeFetch(resolution);
-        context.getScheduler().defer(() -> blockers.forEach(ref -> resolveTransaction(ref.id(), ref.token())));
+        scheduler.defer(() -> blockers.forEach(ref -> resolveTransaction(ref.id(), ref.token())));
     }
 
     /** What this replica must apply or see decided before it can apply {@code id}, if that is committed. */
@@ -309,11 +338,11 @@ public final class Resolver {
 
     private boolean isDue(Resolution resolution) {
         return !resolution.task.isQueued()
-                && (context.getNowMicros() >= resolution.nextFetchMicros || isRecoveryDue(resolution));
+                && (scheduler.getNowMicros() >= resolution.nextFetchMicros || isRecoveryDue(resolution));
     }
 
     private boolean isRecoveryDue(Resolution resolution) {
-        long nowMicros = context.getNowMicros();
+        long nowMicros = scheduler.getNowMicros();
         return !resolution.isCommitted
                 && nowMicros >= resolution.nextRecoveryMicros
                 && (resolution.isCoordinatorWaiting
@@ -328,7 +357,7 @@ public final class Resolver {
         if (txn != null && txn.getUnreplicatedOutcome() != null) {
             postponeFetch(resolution);
             replicator.replicate(txn.getUnreplicatedOutcome());
-        } else if (context.getNowMicros() >= resolution.nextFetchMicros) {
+        } else if (scheduler.getNowMicros() >= resolution.nextFetchMicros) {
             postponeFetch(resolution);
             sendFetch(shards, new Fetch(resolution.token, List.of(resolution.id), Timestamp.ZERO, Timestamp.ZERO));
         }
@@ -340,42 +369,39 @@ public final class Resolver {
         } else if ((txn == null || !txn.isDecided()) && isRecoveryDue(resolution)) {
             recoverTransaction(resolution, txn);
         }
-        return context.getPeers().getTimeoutMicros(shards);
+        return peers.getTimeoutMicros(shards);
     }
 
     private void postponeFetch(Resolution resolution) {
-        long timeoutMicros = context.getPeers().getTimeoutMicros(resolution.getShards());
+        long timeoutMicros = peers.getTimeoutMicros(resolution.getShards());
         resolution.nextFetchMicros =
-                context.getNowMicros() + context.getPeers().getBackoffMicros(timeoutMicros, resolution.fetchCount++);
+                scheduler.getNowMicros() + peers.getBackoffMicros(timeoutMicros, resolution.fetchCount++);
     }
 
     void sendFetch(Shards shards, Fetch fetch) {
-        context.count(Event.FETCH_SENT);
-        boolean isOwnLoop = context.ownsRange(context.getRing().getRange(fetch.token()));
-        context.getOutbox()
-                .sendToVoters(
-                        shards,
-                        context.getPeers().getLiveMask(shards) & ~(isOwnLoop ? shards.getBit(context.getNodeId()) : 0),
-                        fetch);
+        observer.countEvent(Event.FETCH_SENT);
+        boolean isOwnLoop = self.ownsRange(ring.getRange(fetch.token()));
+        outbox.sendToVoters(
+                shards, peers.getLiveMask(shards) & ~(isOwnLoop ? shards.getBit(self.getNodeId()) : 0), fetch);
     }
 
     private long getRecoveryDelayMicros(TxnId id, Shards shards) {
-        long timeoutMicros = context.getPeers().getTimeoutMicros(shards);
+        long timeoutMicros = peers.getTimeoutMicros(shards);
         // A lagging coordinator's transaction is often old before anything waits for it, so its age counts.
-        long ageMicros = context.getClusterMicros() - id.micros();
-        boolean isOverdue = context.getPeers().isCoordinatorUnreachable(id)
-                || ageMicros >= context.getSettings().requestTimeoutMicros()
-                || (context.getPeers().isLagging(id.getNodeId(), shards)
+        long ageMicros = scheduler.getClusterMicros() - id.micros();
+        boolean isOverdue = peers.isCoordinatorUnreachable(id)
+                || ageMicros >= settings.requestTimeoutMicros()
+                || (peers.isLagging(id.getNodeId(), shards)
                         && ageMicros >= TIMEOUTS_BEFORE_PREEMPTING_LAGGING * timeoutMicros);
-        int candidates = context.getPeers().getLiveMask(shards) & ~shards.getBit(id.getNodeId());
-        int rank = Integer.bitCount(candidates & (shards.getBit(context.getNodeId()) - 1));
+        int candidates = peers.getLiveMask(shards) & ~shards.getBit(id.getNodeId());
+        int rank = Integer.bitCount(candidates & (shards.getBit(self.getNodeId()) - 1));
         return timeoutMicros * (rank + (isOverdue ? 0 : TIMEOUTS_BEFORE_PREEMPTING));
     }
 
     private void recoverTransaction(Resolution resolution, @Nullable TxnState txn) {
         TxnId id = resolution.id;
-        if (id.getEpoch() > context.getRing().getEpoch()) {
-            resolution.getShards().voters().stream().forEach(nodeId -> context.requestEpoch(nodeId, id.getEpoch()));
+        if (id.getEpoch() > ring.getEpoch()) {
+            resolution.getShards().voters().stream().forEach(nodeId -> outbox.requestEpoch(nodeId, id.getEpoch()));
             return;
         }
         if (resolution.recovery != null && resolution.recovery.isAwaitingAnswers(resolution.hasSeenNoRecord)) {
@@ -394,21 +420,22 @@ public final class Resolver {
 
     private void startRecovery(TxnId id, long[] knownTokens, Resolution resolution) {
         // A transaction that committed left evidence of that in every shard, so forced ranges can be left out.
-        long[] tokens = context.getRing().getRetainedTokens(id, knownTokens);
+        long[] tokens = ring.getRetainedTokens(id, knownTokens);
         if (tokens.length == 0) {
             return;
         }
-        long timeoutMicros =
-                context.getPeers().getTimeoutMicros(context.getRing().getShards(tokens, id.getEpoch()));
-        long backoffMicros =
-                context.getPeers().getBackoffMicros(TIMEOUTS_PER_RECOVERY * timeoutMicros, resolution.recoveryCount++);
-        resolution.nextRecoveryMicros = context.getNowMicros()
-                + backoffMicros
-                + context.getHost().random().nextLong(backoffMicros);
-        long origin = TxnId.createOrigin(context.getNodeId(), context.getHost().incarnation(), 0);
-        Ballot ballot = new Ballot(++resolution.highestRound, origin, context.createSequence());
+        long timeoutMicros = peers.getTimeoutMicros(ring.getShards(tokens, id.getEpoch()));
+        long backoffMicros = peers.getBackoffMicros(TIMEOUTS_PER_RECOVERY * timeoutMicros, resolution.recoveryCount++);
+        resolution.nextRecoveryMicros = scheduler.getNowMicros() + backoffMicros + random.nextLong(backoffMicros);
+        long origin = TxnId.createOrigin(self.getNodeId(), self.getIncarnation(), 0);
+        Ballot ballot = new Ballot(++resolution.highestRound, origin, self.createSequence());
         resolution.recovery = new Recovery(
-                context,
+                settings,
+                ring,
+                scheduler,
+                peers,
+                outbox,
+                observer,
                 new Recover(id, tokens, ballot, resolution.definition),
                 resolution.hasSeenNoRecord,
                 resolution.isAbandoned);
@@ -418,15 +445,15 @@ public final class Resolver {
     private void announceDecision(Resolution resolution, Message.@Nullable ForTransaction decision) {
         if (decision != null) {
             resolution.recovery = null;
-            context.broadcast(decision);
-            context.deliverDecision(decision);
+            outbox.broadcast(decision);
+            outbox.deliverDecision(decision);
         }
     }
 
     private void scheduleExpiry(Resolution resolution) {
-        long lifetimeMicros = context.getSettings().requestTimeoutMicros();
-        resolution.expiry = context.getScheduler().schedule(lifetimeMicros, () -> {
-            if (context.getNowMicros() - resolution.lastCallMicros >= lifetimeMicros) {
+        long lifetimeMicros = settings.requestTimeoutMicros();
+        resolution.expiry = scheduler.schedule(lifetimeMicros, () -> {
+            if (scheduler.getNowMicros() - resolution.lastCallMicros >= lifetimeMicros) {
                 removeResolution(resolution);
             } else {
                 scheduleExpiry(resolution);

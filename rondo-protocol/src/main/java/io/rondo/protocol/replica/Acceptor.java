@@ -1,6 +1,8 @@
 package io.rondo.protocol.replica;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Message;
@@ -12,7 +14,9 @@ import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -27,11 +31,17 @@ import io.rondo.protocol.txn.TokenDependencies;
 import io.rondo.protocol.txn.TxnId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@link PreAccept}, {@link Accept} and {@link Recover}, from memory. */
 public final class Acceptor {
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Outbox outbox;
+    private final Observer observer;
+    private final LongSupplier schemaFence;
     private final ReplicaState state;
     private final RestartHandshake handshake;
     private final DecisionSource decisions;
@@ -39,17 +49,28 @@ public final class Acceptor {
     private final MemoryGuard memoryGuard;
 
     public Acceptor(
-            Context context,
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Outbox outbox,
+            Observer observer,
+            LongSupplier schemaFence,
             ReplicaState state,
             RestartHandshake handshake,
             DecisionSource decisions,
             StallDetector stalls) {
-        this.context = context;
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.schemaFence = schemaFence;
         this.state = state;
         this.handshake = handshake;
         this.decisions = decisions;
         this.stalls = stalls;
-        this.memoryGuard = new MemoryGuard(context, state);
+        this.memoryGuard = new MemoryGuard(self, settings, ring, scheduler, state);
     }
 
     public void onPreAccept(Address sender, PreAccept request) {
@@ -63,7 +84,7 @@ public final class Acceptor {
         TxnState txn = null;
         for (int index = 0; index < definition.tokens().length; index++) {
             long token = definition.tokens()[index];
-            boolean hasVotedAsMember = definition.isMember()[index] && id.getNodeId() == context.getNodeId();
+            boolean hasVotedAsMember = definition.isMember()[index] && id.getNodeId() == self.getNodeId();
             RangeState range = hasVotedAsMember ? null : admitToken(sender, id, Ballot.ZERO, token, true);
             Entry entry = range == null ? null : findOrCastVote(sender, range, request, token);
             if (entry != null) {
@@ -74,7 +95,7 @@ public final class Acceptor {
         }
         if (txn != null) {
             state.saveVotes(txn, definition);
-            context.getOutbox().send(sender, new Vote(id, votes));
+            outbox.send(sender, new Vote(id, votes));
         }
     }
 
@@ -100,7 +121,7 @@ public final class Acceptor {
             dependencies.add(
                     new TokenDependencies(token.getToken(), token.getDependencies(request.id(), value.micros())));
         }
-        context.getOutbox().send(sender, new Accepted(request.id(), value.ballot(), dependencies));
+        outbox.send(sender, new Accepted(request.id(), value.ballot(), dependencies));
     }
 
     public void onRecover(Address sender, Recover request) {
@@ -122,7 +143,7 @@ public final class Acceptor {
                     token.getToken(), entry.getVoteMicros() == id.micros(), notice != null && notice.disowns(id)));
         }
         Definition definition = request.definition() == null ? txn.getDefinition() : null;
-        context.getOutbox().send(sender, new Promise(id, request.ballot(), txn.getAccepted(), definition, tokens));
+        outbox.send(sender, new Promise(id, request.ballot(), txn.getAccepted(), definition, tokens));
     }
 
     /** Recovery needs a definition only from the replicas that have voted or accepted a timestamp. */
@@ -134,7 +155,7 @@ public final class Acceptor {
     private boolean respondIfDecided(Address sender, Message.ForTransaction request, Runnable retry) {
         TxnState txn = state.findTxn(request.id());
         if (txn != null && txn.hasUnsyncedCommit()) {
-            context.getOutbox().runAfterSync(retry);
+            outbox.runAfterSync(retry);
             return true;
         }
         return decisions.sendDecision(sender, request.id(), request.tokens());
@@ -153,13 +174,13 @@ public final class Acceptor {
             if (range != null
                     && state.hasNoRecord(range, id, token)
                     && !state.mayHavePromised(id)
-                    && !context.getRing().predatesLoss(id, token)) {
+                    && !ring.predatesLoss(id, token)) {
                 accepted.add(new TokenDependencies(token, Dependencies.NONE));
             }
         }
         if (!accepted.isEmpty()) {
-            context.count(Event.ACCEPTED_BELOW_WATERMARK);
-            context.getOutbox().send(sender, new Accepted(id, Ballot.ZERO, accepted));
+            observer.countEvent(Event.ACCEPTED_BELOW_WATERMARK);
+            outbox.send(sender, new Accepted(id, Ballot.ZERO, accepted));
         }
     }
 
@@ -178,7 +199,7 @@ public final class Acceptor {
         if (id.getEpoch() < range.getFenceEpoch()) {
             sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.StaleEpoch(range.getFenceEpoch()));
         } else {
-            context.count(Event.VOTE_FENCED);
+            observer.countEvent(Event.VOTE_FENCED);
             sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.Fenced(range.getFenceMicros()));
         }
     }
@@ -195,27 +216,21 @@ public final class Acceptor {
             refuseFenced(sender, range, id, token);
             return null;
         }
-        if (context.isSchemaStale(request.schemaVersion())) {
+        if (request.schemaVersion() < schemaFence.getAsLong()) {
             sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.StaleSchema());
             return null;
         }
         if (memoryGuard.isFull(token)) {
-            context.count(Event.VOTE_MEMORY_FULL);
-            sendRefusal(
-                    sender,
-                    id,
-                    Ballot.ZERO,
-                    token,
-                    new Refusal.Full(context.getSettings().barrierIntervalMicros()));
+            observer.countEvent(Event.VOTE_MEMORY_FULL);
+            sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.Full(settings.barrierIntervalMicros()));
             return null;
         }
         boolean isMultiToken = request.tokens().length > 1;
         TokenState tokenState = isMultiToken || range.hasExceptions() ? state.findToken(token) : null;
         if (tokenState != null && (tokenState.isBlocked() || (isMultiToken && stalls.detectStall(tokenState)))) {
-            context.count(Event.VOTE_BLOCKED);
-            long retryMicros = tokenState.isBlocked()
-                    ? context.getSettings().barrierIntervalMicros() / 4
-                    : stalls.getTimeoutMicros(tokenState);
+            observer.countEvent(Event.VOTE_BLOCKED);
+            long retryMicros =
+                    tokenState.isBlocked() ? settings.barrierIntervalMicros() / 4 : stalls.getTimeoutMicros(tokenState);
             sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.Blocked(retryMicros));
             return null;
         }
@@ -237,15 +252,14 @@ public final class Acceptor {
     /** The range of {@code token} if this engine may answer for it. If it should but may not, it sends the reason. */
     private @Nullable RangeState admitToken(
             Address sender, TxnId id, Ballot ballot, long token, boolean needsHandshake) {
-        Ring ring = context.getRing();
         int rangeIndex = ring.getRange(token);
-        if (!context.ownsRange(rangeIndex)) {
+        if (!self.ownsRange(rangeIndex)) {
             return null;
         }
         RangeState range = state.findRange(rangeIndex);
         Shards shards = ring.getShards(rangeIndex, id.getEpoch());
         TxnState txn = state.findTxn(id);
-        if (range == null || !shards.voters().contains(context.getNodeId()) || ring.predatesLoss(id, token)) {
+        if (range == null || !shards.voters().contains(self.getNodeId()) || ring.predatesLoss(id, token)) {
             int placementEpoch = ring.getPlacement(rangeIndex).epoch();
             if (placementEpoch > id.getEpoch()) {
                 sendRefusal(sender, id, ballot, token, new Refusal.StaleEpoch(ring.getEpoch()));
@@ -268,6 +282,6 @@ public final class Acceptor {
     }
 
     private void sendRefusal(Address sender, TxnId id, Ballot ballot, long token, Refusal.Reason reason) {
-        context.getOutbox().send(sender, new Refusal(id, ballot, token, reason));
+        outbox.send(sender, new Refusal(id, ballot, token, reason));
     }
 }

@@ -4,8 +4,9 @@ import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.state.AppliedTxn;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -15,11 +16,13 @@ import java.util.List;
 
 /** Tells other engines what became of transactions. Applied outcomes come from the journal. */
 public final class DecisionSource {
-    private final Context context;
+    private final Ring ring;
+    private final Outbox outbox;
     private final ReplicaState state;
 
-    public DecisionSource(Context context, ReplicaState state) {
-        this.context = context;
+    public DecisionSource(Ring ring, Outbox outbox, ReplicaState state) {
+        this.ring = ring;
+        this.outbox = outbox;
         this.state = state;
     }
 
@@ -28,7 +31,7 @@ public final class DecisionSource {
         TxnState txn = state.findTxn(id);
         Message whole = txn == null ? null : txn.hasOutcome() ? txn.getUnreplicatedOutcome() : txn.getCommit();
         if (whole != null) {
-            context.getOutbox().send(receiver, whole);
+            outbox.send(receiver, whole);
             return true;
         }
         return sendParts(receiver, id, tokens) || sendInvalidation(receiver, id, tokens);
@@ -43,10 +46,10 @@ public final class DecisionSource {
             isInvalid |= range != null
                     && range.isSettled(id, token)
                     && id.micros() >= range.getWatermarkMicros(token)
-                    && !context.getRing().predatesLoss(id, token);
+                    && !ring.predatesLoss(id, token);
         }
         if (isInvalid) {
-            context.getOutbox().send(receiver, new Invalidate(id, tokens));
+            outbox.send(receiver, new Invalidate(id, tokens));
         }
         return isInvalid;
     }
@@ -83,9 +86,9 @@ public final class DecisionSource {
             return hasApplied;
         }
         List<Outcome> unapplied = txn.getStoredOutcomes();
-        unapplied.forEach(part -> context.getOutbox().send(receiver, part));
+        unapplied.forEach(part -> outbox.send(receiver, part));
         if (!hasApplied && unapplied.isEmpty()) {
-            context.getOutbox().send(receiver, txn.createAnnouncement(tokens));
+            outbox.send(receiver, txn.createAnnouncement(tokens));
         }
         return true;
     }
@@ -94,7 +97,6 @@ public final class DecisionSource {
         state.readApplied(
                 range,
                 txns.stream().mapToLong(AppliedTxn::position).toArray(),
-                applied -> applied.toMessages()
-                        .forEach(outcome -> context.getOutbox().send(receiver, outcome)));
+                applied -> applied.toMessages().forEach(outcome -> outbox.send(receiver, outcome)));
     }
 }

@@ -3,13 +3,16 @@ package io.rondo.protocol.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.StoreOutcome;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -29,15 +32,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Records decisions and outcomes, and applies each token's outcomes in predecessor order, without reading storage. */
 public final class Learner {
-    private final Context context;
+    private final Identity self;
+    private final Ring ring;
+    private final Outbox outbox;
+    private final Observer observer;
     private final ReplicaState state;
     private final Waits waits;
     private final Consumer<Effect> applyListener;
     private final LongSet blockedTokens = new LongOpenHashSet();
 
-    public Learner(Context context, ReplicaState state, Waits waits, Consumer<Effect> applyListener) {
+    public Learner(
+            Identity self,
+            Ring ring,
+            Outbox outbox,
+            Observer observer,
+            ReplicaState state,
+            Waits waits,
+            Consumer<Effect> applyListener) {
         this.applyListener = applyListener;
-        this.context = context;
+        this.self = self;
+        this.ring = ring;
+        this.outbox = outbox;
+        this.observer = observer;
         this.state = state;
         this.waits = waits;
     }
@@ -69,7 +85,7 @@ public final class Learner {
                     .filter(token -> state.findRangeOfToken(token) != null)
                     .toArray();
             if (heldTokens.length > 0) {
-                context.getOutbox().send(sender, new OutcomeStored(outcome.id(), heldTokens));
+                outbox.send(sender, new OutcomeStored(outcome.id(), heldTokens));
             }
         }
     }
@@ -81,7 +97,7 @@ public final class Learner {
     public void markComplete(RangeState range, Bound bound, int drainedEpoch) {
         state.markComplete(range, bound, drainedEpoch);
         if (range.isCurrent()) {
-            context.getObserver().onComplete(range.getIndex(), range.getComplete(), range.getDrainedEpoch());
+            observer.onComplete(range.getIndex(), range.getComplete(), range.getDrainedEpoch());
         }
         advanceRange(range);
     }
@@ -93,8 +109,8 @@ public final class Learner {
                 continue;
             }
             if (range.isSettled(entry.getTxn().getId(), entry.getTokenState().getToken())) {
-                context.count(Event.BARRIER_RULED_OUT);
-                context.deliverLocally(new Invalidate(
+                observer.countEvent(Event.BARRIER_RULED_OUT);
+                outbox.deliverLocally(new Invalidate(
                         entry.getTxn().getId(),
                         new long[] {entry.getTokenState().getToken()}));
             } else if (entry.getOutcome() != null) {
@@ -141,8 +157,7 @@ public final class Learner {
 
     private void awaitPredecessor(RangeState range, long token, Timestamp predecessor) {
         // A leaving replica gets no newer transactions and does not need its rows again.
-        if (context.getRing().getShards(range.getIndex()).voters().contains(context.getNodeId())
-                && blockedTokens.add(token)) {
+        if (ring.getShards(range.getIndex()).voters().contains(self.getNodeId()) && blockedTokens.add(token)) {
             waits.await(range, token, new Dependencies(predecessor, List.of()), null, _ -> {
                 blockedTokens.remove(token);
                 TokenState tokenState = state.findToken(token);

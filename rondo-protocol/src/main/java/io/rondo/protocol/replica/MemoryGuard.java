@@ -8,7 +8,9 @@ import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.ring.Ranges;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 
@@ -20,14 +22,17 @@ public final class MemoryGuard {
     /** A transaction is normally evicted within one barrier interval and one maximum lag. */
     private static final int STALL_IN_EVICTION_PERIODS = 4;
 
-    private final Context context;
+    private final Identity self;
+    private final Ring ring;
+    private final Scheduler scheduler;
     private final ReplicaState state;
     private final long maxBytes;
     private final long stallMicros;
 
-    public MemoryGuard(Context context, ReplicaState state) {
-        Settings settings = context.getSettings();
-        this.context = context;
+    public MemoryGuard(Identity self, Settings settings, Ring ring, Scheduler scheduler, ReplicaState state) {
+        this.self = self;
+        this.ring = ring;
+        this.scheduler = scheduler;
         this.state = state;
         this.maxBytes = settings.maxStateBytes();
         this.stallMicros = STALL_IN_EVICTION_PERIODS * (settings.barrierIntervalMicros() + settings.maxLagMicros());
@@ -47,7 +52,7 @@ public final class MemoryGuard {
     }
 
     private boolean isStalled(RangeState range) {
-        return range.getTxnCount() > 0 && context.getNowMicros() - range.getLastEvictionMicros() >= stallMicros;
+        return range.getTxnCount() > 0 && scheduler.getNowMicros() - range.getLastEvictionMicros() >= stallMicros;
     }
 
     /**
@@ -75,11 +80,8 @@ public final class MemoryGuard {
         return switch (request) {
             case Accept _, Recover _, Invalidate _ ->
                 senderNodeId == request.id().getNodeId()
-                        && !context.getRing()
-                                .getBarrierShards(range.getIndex())
-                                .voters()
-                                .contains(senderNodeId);
-            case Commit _, Apply _ -> !range.isCurrent() && request.id().getNodeId() != context.getNodeId();
+                        && !ring.getBarrierShards(range.getIndex()).voters().contains(senderNodeId);
+            case Commit _, Apply _ -> !range.isCurrent() && request.id().getNodeId() != self.getNodeId();
             default -> false;
         };
     }

@@ -4,13 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.RestartNotice;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.AppliedTxn;
 import io.rondo.protocol.state.Entry;
@@ -42,7 +46,12 @@ public final class RestartHandshake {
         }
     }
 
-    private final Context context;
+    private final Identity self;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Outbox outbox;
+    private final Observer observer;
     private final ReplicaState state;
     private final Watermarks watermarks;
     private final @Nullable Handshake[] handshakes;
@@ -52,19 +61,32 @@ public final class RestartHandshake {
     private Scheduler.Timer retry = Scheduler.Timer.NONE;
     private int attemptCount;
 
-    public RestartHandshake(Context context, ReplicaState state, Watermarks watermarks) {
+    public RestartHandshake(
+            Identity self,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            Outbox outbox,
+            Observer observer,
+            ReplicaState state,
+            Watermarks watermarks) {
         this.watermarks = watermarks;
-        this.context = context;
+        this.self = self;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.observer = observer;
         this.state = state;
-        this.handshakes = new Handshake[context.getRing().getRanges().getCount()];
+        this.handshakes = new Handshake[ring.getRanges().getCount()];
         this.readyShards = new Shards[handshakes.length];
     }
 
     /** Starts the handshake on every range, or continues it after a topology change. */
     public void start() {
         for (RangeState range : state.getRanges()) {
-            Notice stored = range.findNotice(context.getNodeId());
-            if (stored == null || stored.incarnation() < context.getHost().incarnation()) {
+            Notice stored = range.findNotice(self.getNodeId());
+            if (stored == null || stored.incarnation() < self.getIncarnation()) {
                 Notice notice = createNotice(range);
                 state.saveNotice(range, notice);
                 handshakes[range.getIndex()] = new Handshake(notice);
@@ -82,8 +104,7 @@ public final class RestartHandshake {
             return true;
         }
         Handshake handshake = requireNonNull(handshakes[range.getIndex()]);
-        boolean isReady =
-                shards.hasMajorityAround(shards.getBit(context.getNodeId()), shards.getMask(handshake.holders));
+        boolean isReady = shards.hasMajorityAround(shards.getBit(self.getNodeId()), shards.getMask(handshake.holders));
         if (isReady) {
             readyShards[range.getIndex()] = shards;
         }
@@ -91,14 +112,13 @@ public final class RestartHandshake {
     }
 
     public boolean isReadyEverywhere() {
-        return state.getRanges().stream()
-                .allMatch(range -> isReady(range, context.getRing().getBarrierShards(range.getIndex())));
+        return state.getRanges().stream().allMatch(range -> isReady(range, ring.getBarrierShards(range.getIndex())));
     }
 
     /** Whether this engine votes on new transactions and reads of {@code range}. */
     public boolean isVoter(RangeState range) {
-        Shards shards = context.getRing().getShards(range.getIndex());
-        return shards.voters().contains(context.getNodeId()) && isReady(range, shards);
+        Shards shards = ring.getShards(range.getIndex());
+        return shards.voters().contains(self.getNodeId()) && isReady(range, shards);
     }
 
     public void onNotice(Address sender, RangeState range, Notice notice) {
@@ -109,15 +129,12 @@ public final class RestartHandshake {
         // Committed ones too: a recovery may have counted the lost vote, and a later vote must not omit the
         // transaction.
         List<TxnRef> witnessed = range.findWitnessed(notice::supersedes);
-        context.getOutbox()
-                .send(
-                        sender,
-                        new NoticeStored(range.getIndex(), notice.incarnation(), range.getWatermark(), witnessed));
+        outbox.send(sender, new NoticeStored(range.getIndex(), notice.incarnation(), range.getWatermark(), witnessed));
     }
 
     public void onNoticeStored(Address sender, NoticeStored reply) {
         Handshake handshake = handshakes[reply.range()];
-        if (handshake == null || reply.incarnation() != context.getHost().incarnation()) {
+        if (handshake == null || reply.incarnation() != self.getIncarnation()) {
             return;
         }
         RangeState range = state.findRange(reply.range());
@@ -127,7 +144,7 @@ public final class RestartHandshake {
         for (TxnRef ref : reply.witnessed()) {
             TxnState txn = state.witnessHeld(ref.id(), new long[] {ref.token()});
             if (txn != null && !txn.isDecided()) {
-                context.count(Event.NOTICE_RETURNED);
+                observer.countEvent(Event.NOTICE_RETURNED);
                 state.saveVotes(txn, null);
             }
         }
@@ -136,27 +153,27 @@ public final class RestartHandshake {
 
     /** Sequences rise in journal order, so a durable vote shows that this loop's earlier votes are durable too. */
     private Notice createNotice(RangeState range) {
-        Address self = new Address(context.getNodeId(), context.getHost().loopIndex());
+
         Map<Integer, TxnId> survivors = new TreeMap<>();
         Stream.concat(
                         range.findApplied(AppliedTxn::hasVote).stream().map(AppliedTxn::id),
                         range.getEntries().stream()
                                 .filter(entry -> entry.getVoteMicros() != Entry.NO_VOTE)
                                 .map(entry -> entry.getTxn().getId()))
-                .filter(id -> Address.ofCoordinator(id).equals(self))
+                .filter(id -> Address.ofCoordinator(id).equals(self.getAddress()))
                 .forEach(id -> survivors.merge(
                         id.getIncarnation(),
                         id,
                         (first, second) -> first.sequence() > second.sequence() ? first : second));
-        return new Notice(context.getNodeId(), context.getHost().incarnation(), List.copyOf(survivors.values()));
+        return new Notice(self.getNodeId(), self.getIncarnation(), List.copyOf(survivors.values()));
     }
 
     /** While a learner copies, the handshake runs ahead for the joint phase, which would otherwise begin with refusals. */
     private Shards getNoticeShards(RangeState range) {
-        Placement placement = context.getRing().getPlacement(range.getIndex());
+        Placement placement = ring.getPlacement(range.getIndex());
         return placement.phase() == Placement.Phase.LEARNING
                 ? Shards.of(placement.source(), placement.target())
-                : context.getRing().getBarrierShards(range.getIndex());
+                : ring.getBarrierShards(range.getIndex());
     }
 
     private void sendNotices() {
@@ -165,16 +182,14 @@ public final class RestartHandshake {
             Shards shards = getNoticeShards(range);
             if (!isReady(range, shards)) {
                 Handshake handshake = requireNonNull(handshakes[range.getIndex()]);
-                int epoch = context.getRing().getPlacementEpoch(range.getIndex());
-                int missing = context.getPeers().getLiveMask(shards) & ~shards.getMask(handshake.holders);
-                context.getOutbox()
-                        .sendToVoters(shards, missing, new RestartNotice(range.getIndex(), epoch, handshake.notice));
-                timeoutMicros = Math.max(timeoutMicros, context.getPeers().getTimeoutMicros(shards));
+                int epoch = ring.getPlacementEpoch(range.getIndex());
+                int missing = peers.getLiveMask(shards) & ~shards.getMask(handshake.holders);
+                outbox.sendToVoters(shards, missing, new RestartNotice(range.getIndex(), epoch, handshake.notice));
+                timeoutMicros = Math.max(timeoutMicros, peers.getTimeoutMicros(shards));
             }
         }
         if (timeoutMicros > 0) {
-            retry = context.getScheduler()
-                    .schedule(context.getPeers().getBackoffMicros(timeoutMicros, attemptCount++), this::sendNotices);
+            retry = scheduler.schedule(peers.getBackoffMicros(timeoutMicros, attemptCount++), this::sendNotices);
         }
     }
 }

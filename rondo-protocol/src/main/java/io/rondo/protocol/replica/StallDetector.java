@@ -1,6 +1,9 @@
 package io.rondo.protocol.replica;
 
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.txn.Definition;
@@ -21,11 +24,17 @@ public final class StallDetector {
     /** A stall lasts at least the request timeout divided by this. */
     private static final int MIN_STALL_DIVISOR = 15;
 
-    private final Context context;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
     private final Waits waits;
 
-    public StallDetector(Context context, Waits waits) {
-        this.context = context;
+    public StallDetector(Settings settings, Ring ring, Scheduler scheduler, Peers peers, Waits waits) {
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
         this.waits = waits;
     }
 
@@ -38,8 +47,8 @@ public final class StallDetector {
         if (oldest == null || !token.getRange().isCurrent()) {
             return false;
         }
-        long stallMicros = context.getNowMicros() - token.getLastAdvanceMicros();
-        if (stallMicros < context.getSettings().requestTimeoutMicros() / MIN_STALL_DIVISOR
+        long stallMicros = scheduler.getNowMicros() - token.getLastAdvanceMicros();
+        if (stallMicros < settings.requestTimeoutMicros() / MIN_STALL_DIVISOR
                 || stallMicros < STALL_IN_TIMEOUTS * getTimeoutMicros(token)) {
             return false;
         }
@@ -56,8 +65,7 @@ public final class StallDetector {
 
     /** The time after which a stall on {@code token} is worth examining again. */
     long getTimeoutMicros(TokenState token) {
-        return context.getPeers()
-                .getTimeoutMicros(context.getRing().getShards(token.getRange().getIndex()));
+        return peers.getTimeoutMicros(ring.getShards(token.getRange().getIndex()));
     }
 
     private static @Nullable TxnId findOldestMultiTokenTxn(TokenState token) {

@@ -1,8 +1,9 @@
 package io.rondo.protocol.replica;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.Message;
-import io.rondo.protocol.runtime.Context;
 
 /**
  * Bounds the memory of a replica whose disk stalls while its peers continue. Such a replica ignores new transactions, as
@@ -11,12 +12,16 @@ import io.rondo.protocol.runtime.Context;
 public final class StorageGuard {
     private static final long MAX_UNSYNCED_BYTES = 64 << 20;
 
-    private final Context context;
+    private final Settings settings;
+    private final Journal journal;
+    private final RowStore rowStore;
     private long lastHealthyMicros;
     private boolean isStalled;
 
-    public StorageGuard(Context context) {
-        this.context = context;
+    public StorageGuard(Settings settings, Journal journal, RowStore rowStore) {
+        this.settings = settings;
+        this.journal = journal;
+        this.rowStore = rowStore;
     }
 
     /** Whether so much of {@code journal} is unsynced that no new transaction may add to it. */
@@ -26,11 +31,10 @@ public final class StorageGuard {
 
     /** A short backlog is not a stall: coordinators then hold back new writes, and those in flight should finish. */
     public void update(long nowMicros) {
-        if (!context.getHost().rowStore().isBacklogged()) {
+        if (!rowStore.isBacklogged()) {
             lastHealthyMicros = nowMicros;
         }
-        isStalled = nowMicros - lastHealthyMicros > context.getSettings().requestTimeoutMicros()
-                || isBacklogged(context.getHost().journal());
+        isStalled = nowMicros - lastHealthyMicros > settings.requestTimeoutMicros() || isBacklogged(journal);
     }
 
     public boolean shouldIgnore(Message message) {

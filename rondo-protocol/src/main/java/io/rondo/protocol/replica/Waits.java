@@ -1,6 +1,8 @@
 package io.rondo.protocol.replica;
 
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -34,13 +36,20 @@ public final class Waits {
     /** Dependency sets of this size are nearly equal on one token, so their waits take turns in resolving them. */
     private static final int LARGE_DEPENDENCY_COUNT = 16;
 
-    private final Context context;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
     private final ReplicaState state;
     private final Unblocker unblocker;
     private final Long2ObjectMap<TokenWaits> waitsByToken = new Long2ObjectOpenHashMap<>();
 
-    public Waits(Context context, ReplicaState state, Unblocker unblocker) {
-        this.context = context;
+    public Waits(
+            Settings settings, Ring ring, Scheduler scheduler, Peers peers, ReplicaState state, Unblocker unblocker) {
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
         this.state = state;
         this.unblocker = unblocker;
     }
@@ -80,10 +89,9 @@ public final class Waits {
         // What has been missing for several timeouts is not on its way. A busy token's blockers are often older than
         // one.
         long timeoutMicros = wait.getTimeoutMicros();
-        long ageMicros = context.getClusterMicros() - wait.getOldestBlockerMicros();
-        wait.timer = context.getScheduler()
-                .schedule(
-                        Math.clamp(MAX_AGE_IN_TIMEOUTS * timeoutMicros - ageMicros, 0, timeoutMicros), wait::onTimeout);
+        long ageMicros = scheduler.getClusterMicros() - wait.getOldestBlockerMicros();
+        wait.timer = scheduler.schedule(
+                Math.clamp(MAX_AGE_IN_TIMEOUTS * timeoutMicros - ageMicros, 0, timeoutMicros), wait::onTimeout);
     }
 
     boolean isAwaited(long token) {
@@ -93,7 +101,7 @@ public final class Waits {
     /** Whether something waits on {@code token}, and has seen its frontier rise within the last timeout. */
     public boolean isAdvancing(long token) {
         TokenWaits group = waitsByToken.get(token);
-        return group != null && context.getNowMicros() < group.advancingUntilMicros;
+        return group != null && scheduler.getNowMicros() < group.advancingUntilMicros;
     }
 
     /** Notes that a transaction on {@code token} was decided or applied. */
@@ -113,7 +121,7 @@ public final class Waits {
         } else if (frontier.isAfter(group.lastFrontier)) {
             group.lastFrontier = frontier;
             group.advancingUntilMicros =
-                    context.getNowMicros() + group.waits.getLast().getTimeoutMicros();
+                    scheduler.getNowMicros() + group.waits.getLast().getTimeoutMicros();
         }
     }
 
@@ -153,8 +161,8 @@ public final class Waits {
             this.continuation = continuation;
             // If a transaction's wait ended before its proposal, each link of a long chain would need a round trip.
             this.deadlineMicros = bound == null
-                    ? context.createDeadlineMicros()
-                    : context.getNowMicros() + context.getSettings().getProposalLifetimeMicros();
+                    ? scheduler.getNowMicros() + settings.requestTimeoutMicros()
+                    : scheduler.getNowMicros() + settings.getProposalLifetimeMicros();
         }
 
         boolean finishIfDone() {
@@ -162,13 +170,13 @@ public final class Waits {
             if (isSatisfied || isExpired || !range.isCurrent()) {
                 isFinished = true;
                 timer.cancel();
-                context.getScheduler().defer(() -> continuation.resume(isSatisfied && range.isCurrent()));
+                scheduler.defer(() -> continuation.resume(isSatisfied && range.isCurrent()));
             }
             return isFinished;
         }
 
         void onTimeout() {
-            isExpired = context.getNowMicros() >= deadlineMicros;
+            isExpired = scheduler.getNowMicros() >= deadlineMicros;
             TokenWaits group = waitsByToken.get(token);
             if (finishIfDone()) {
                 group.waits.remove(this);
@@ -180,13 +188,13 @@ public final class Waits {
             // While the token advances, committed blockers are only queued, and resolving them would add to the load.
             boolean isAdvancing = isAdvancing(token);
             long delayMicros = isAdvancing
-                    ? group.advancingUntilMicros - context.getNowMicros()
-                    : context.getPeers().getBackoffMicros(getTimeoutMicros(), timeoutCount++ / 4);
-            timer = context.getScheduler().schedule(delayMicros, this::onTimeout);
+                    ? group.advancingUntilMicros - scheduler.getNowMicros()
+                    : peers.getBackoffMicros(getTimeoutMicros(), timeoutCount++ / 4);
+            timer = scheduler.schedule(delayMicros, this::onTimeout);
             if (dependencies.pending().size() < LARGE_DEPENDENCY_COUNT) {
                 resolveBlockers(isAdvancing);
-            } else if (context.getNowMicros() >= group.nextLargeResolutionMicros) {
-                group.nextLargeResolutionMicros = context.getNowMicros() + getTimeoutMicros() / 4;
+            } else if (scheduler.getNowMicros() >= group.nextLargeResolutionMicros) {
+                group.nextLargeResolutionMicros = scheduler.getNowMicros() + getTimeoutMicros() / 4;
                 resolveBlockers(isAdvancing);
             }
         }
@@ -204,7 +212,7 @@ public final class Waits {
         }
 
         long getTimeoutMicros() {
-            return context.getPeers().getTimeoutMicros(context.getRing().getShards(range.getIndex()));
+            return peers.getTimeoutMicros(ring.getShards(range.getIndex()));
         }
 
         long getOldestBlockerMicros() {

@@ -1,5 +1,6 @@
 package io.rondo.protocol.runtime;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.message.Backoff;
 
 /**
@@ -13,35 +14,36 @@ public final class BackoffSource {
     /** A held request shows congestion for the request timeout divided by this. */
     private static final int CONGESTION_DIVISOR = 10;
 
-    private final Context context;
+    private final Settings settings;
+    private final Scheduler scheduler;
+    private final Outbox outbox;
     private long refusingUntilMicros = Long.MIN_VALUE;
     private long congestedUntilMicros = Long.MIN_VALUE;
     private long lastScheduledPingMicros = Long.MIN_VALUE;
 
-    BackoffSource(Context context) {
-        this.context = context;
+    public BackoffSource(Settings settings, Scheduler scheduler, Outbox outbox) {
+        this.settings = settings;
+        this.scheduler = scheduler;
+        this.outbox = outbox;
     }
 
     /** Notes a refusal on a range of this replica. Its retries can wait at other nodes for a request timeout. */
     void recordRefusal() {
-        refusingUntilMicros = context.createDeadlineMicros();
+        refusingUntilMicros = scheduler.getNowMicros() + settings.requestTimeoutMicros();
     }
 
     /** Notes that a request waits for the other replicas, which therefore have enough work. */
     void recordCongestion() {
-        congestedUntilMicros =
-                context.getNowMicros() + context.getSettings().requestTimeoutMicros() / CONGESTION_DIVISOR;
+        congestedUntilMicros = scheduler.getNowMicros() + settings.requestTimeoutMicros() / CONGESTION_DIVISOR;
     }
 
     public void sendIfOverloaded(Address receiver) {
-        long nowMicros = context.getNowMicros();
+        long nowMicros = scheduler.getNowMicros();
         if (nowMicros < Math.min(refusingUntilMicros, congestedUntilMicros)) {
             lastScheduledPingMicros = Math.min(
-                    Math.max(
-                            lastScheduledPingMicros + PING_SPACING_MICROS,
-                            nowMicros + context.getSettings().minRetryMicros()),
-                    context.createDeadlineMicros());
-            context.getOutbox().send(receiver, new Backoff(lastScheduledPingMicros - nowMicros));
+                    Math.max(lastScheduledPingMicros + PING_SPACING_MICROS, nowMicros + settings.minRetryMicros()),
+                    scheduler.getNowMicros() + settings.requestTimeoutMicros());
+            outbox.send(receiver, new Backoff(lastScheduledPingMicros - nowMicros));
         }
     }
 }

@@ -10,7 +10,7 @@ public final class CachedClock implements Clock {
     private long monotonicMicros;
     private int remainingCallCount;
 
-    CachedClock(Clock source) {
+    public CachedClock(Clock source) {
         this.source = source;
     }
 

@@ -1,5 +1,6 @@
 package io.rondo.protocol.runtime;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.ring.Shards;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
@@ -12,19 +13,22 @@ public final class CongestionQueues {
     /** A waiter also checks its deadline and its majority this often in a request timeout. */
     private static final int CHECKS_PER_TIMEOUT = 8;
 
-    private final Context context;
+    private final Settings settings;
+    private final Scheduler scheduler;
+    private final Peers peers;
     private final IdentityHashMap<Shards, ArrayDeque<Scheduler.Timer>> waitersByShards = new IdentityHashMap<>();
 
-    CongestionQueues(Context context) {
-        this.context = context;
+    public CongestionQueues(Settings settings, Scheduler scheduler, Peers peers) {
+        this.settings = settings;
+        this.scheduler = scheduler;
+        this.peers = peers;
     }
 
     /** Schedules the next examination of a request on {@code shards} that has been held since {@code arrivalMicros}. */
     public Scheduler.Timer scheduleRetry(Shards shards, long arrivalMicros, Runnable task) {
-        Peers peers = context.getPeers();
         return peers.isCongested(shards) && !peers.isMajorityLost(shards, 0)
                 ? awaitRoom(shards, task)
-                : context.getScheduler().schedule(peers.getPollMicros(context.getNowMicros() - arrivalMicros), task);
+                : scheduler.schedule(peers.getPollMicros(scheduler.getNowMicros() - arrivalMicros), task);
     }
 
     /** Runs {@code task} when {@code shards} have room and earlier waiters have run, or when its next check is due. */
@@ -35,8 +39,7 @@ public final class CongestionQueues {
             waitersByShards.put(shards, waiters);
             scheduleRelease(shards, waiters);
         }
-        Scheduler.Timer timer = context.getScheduler()
-                .schedule(context.getSettings().requestTimeoutMicros() / CHECKS_PER_TIMEOUT, task);
+        Scheduler.Timer timer = scheduler.schedule(settings.requestTimeoutMicros() / CHECKS_PER_TIMEOUT, task);
         waiters.add(timer);
         return timer;
     }
@@ -47,16 +50,16 @@ public final class CongestionQueues {
         }
         if (waiters.isEmpty()) {
             waitersByShards.remove(shards);
-        } else if (context.getPeers().isCongested(shards)) {
+        } else if (peers.isCongested(shards)) {
             scheduleRelease(shards, waiters);
         } else {
             waiters.remove().runNow();
             // The waiter may itself defer the requests that fill the window.
-            context.getScheduler().defer(() -> releaseNext(shards, waiters));
+            scheduler.defer(() -> releaseNext(shards, waiters));
         }
     }
 
     private void scheduleRelease(Shards shards, ArrayDeque<Scheduler.Timer> waiters) {
-        context.getScheduler().schedule(context.getPeers().getPollMicros(0), () -> releaseNext(shards, waiters));
+        scheduler.schedule(peers.getPollMicros(0), () -> releaseNext(shards, waiters));
     }
 }

@@ -1,6 +1,8 @@
 package io.rondo.protocol.runtime;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import java.util.IdentityHashMap;
 
@@ -15,24 +17,39 @@ public final class LoadShedder {
 
     private static final long NEVER = Long.MAX_VALUE;
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final BackoffSource backoffSource;
     /** A window opens with each pong, so its state when a request arrives says little. Empty without a queue. */
     private final IdentityHashMap<Shards, Long> lastCongestedMicros = new IdentityHashMap<>();
 
     private long queuedSinceMicros = NEVER;
 
-    public LoadShedder(Context context) {
-        this.context = context;
+    public LoadShedder(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            BackoffSource backoffSource) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.backoffSource = backoffSource;
     }
 
     /** Whether a request must wait for room at the {@code shards} of {@code token}. */
     public boolean shouldHold(long token, Shards shards) {
-        boolean isCongested =
-                token != Ranges.METADATA_TOKEN && context.getPeers().isCongested(shards);
+        boolean isCongested = token != Ranges.METADATA_TOKEN && peers.isCongested(shards);
         if (isCongested && queuedSinceMicros != NEVER) {
-            lastCongestedMicros.put(shards, context.getNowMicros());
+            lastCongestedMicros.put(shards, scheduler.getNowMicros());
             if (isReplica(shards)) {
-                context.getBackoffSource().recordCongestion();
+                backoffSource.recordCongestion();
             }
         }
         return isCongested;
@@ -47,25 +64,25 @@ public final class LoadShedder {
             }
             return false;
         }
-        long nowMicros = context.getNowMicros();
+        long nowMicros = scheduler.getNowMicros();
         queuedSinceMicros = Math.min(queuedSinceMicros, nowMicros);
-        long thresholdMicros = nowMicros - context.getSettings().requestTimeoutMicros() / 3;
+        long thresholdMicros = nowMicros - settings.requestTimeoutMicros() / 3;
         if (unansweredCount < MAX_STANDING_COUNT
                 || queuedSinceMicros > thresholdMicros
                 || token == Ranges.METADATA_TOKEN) {
             return false;
         }
         // A range without a majority is unavailable, not overloaded.
-        Shards shards = context.getRing().getShards(context.getRing().getRange(token));
+        Shards shards = ring.getShards(ring.getRange(token));
         boolean isOverloaded = lastCongestedMicros.getOrDefault(shards, Long.MIN_VALUE) > thresholdMicros
-                && !context.getPeers().isMajorityLost(shards, 0);
+                && !peers.isMajorityLost(shards, 0);
         if (isOverloaded && isReplica(shards)) {
-            context.getBackoffSource().recordRefusal();
+            backoffSource.recordRefusal();
         }
         return isOverloaded;
     }
 
     private boolean isReplica(Shards shards) {
-        return shards.getBit(context.getNodeId()) != 0;
+        return shards.getBit(self.getNodeId()) != 0;
     }
 }

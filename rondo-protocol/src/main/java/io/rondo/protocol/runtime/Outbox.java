@@ -4,17 +4,26 @@ import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.Network;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
 
 /** The output path. It holds each {@link Message.Durable} until the journal has synced all that came before it. */
 public final class Outbox {
     private record Held(long position, Runnable task) {}
 
-    private final int ownNodeId;
+    private final Identity self;
+    private final Ring ring;
+    private final BiConsumer<Address, Message> inbox;
+    private final Observer observer;
+    private final Host.TopologyRequests topologyRequests;
     private final Network network;
     private final Journal journal;
     private final Scheduler scheduler;
@@ -25,8 +34,20 @@ public final class Outbox {
     private long requestedPosition;
     private long requiredPosition;
 
-    Outbox(Host host, Settings settings, Scheduler scheduler, Peers peers) {
-        this.ownNodeId = host.nodeId();
+    /** {@code inbox} passes a message to the engine's own handlers. */
+    public Outbox(
+            Host host,
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            BiConsumer<Address, Message> inbox) {
+        this.self = self;
+        this.ring = ring;
+        this.inbox = inbox;
+        this.observer = host.observer();
+        this.topologyRequests = host.topologyRequests();
         this.network = host.network();
         this.journal = host.journal();
         this.scheduler = scheduler;
@@ -52,7 +73,7 @@ public final class Outbox {
     /** Sends {@code message} to {@code nodeIds}, but to this node only if {@code includesSelf}. */
     public void sendToEach(NodeSet nodeIds, boolean includesSelf, Message message) {
         for (int index = 0; index < nodeIds.size(); index++) {
-            if (includesSelf || nodeIds.get(index) != ownNodeId) {
+            if (includesSelf || nodeIds.get(index) != self.getNodeId()) {
                 send(nodeIds.get(index), message);
             }
         }
@@ -72,6 +93,49 @@ public final class Outbox {
                 send(shards.voters().get(index), message);
             }
         }
+    }
+
+    /** Asks for the topology of {@code epoch}, which {@code nodeId} has, if it is newer than this engine's. */
+    public void requestEpoch(int nodeId, int epoch) {
+        if (epoch > ring.getEpoch()) {
+            topologyRequests.requestTopology(nodeId, epoch);
+        }
+    }
+
+    /** Has this engine handle {@code message} at the end of the current step. No handler runs inside another. */
+    public void deliverLocally(Message message) {
+        scheduler.runNext(() -> inbox.accept(self.getAddress(), message));
+    }
+
+    /** Reports a {@link Commit} or {@link Invalidate} that this engine has derived, and handles it. */
+    public void deliverDecision(Message.ForTransaction decision) {
+        if (decision instanceof Commit commit) {
+            observer.onCommitted(commit.id(), commit.getTimestamp(), commit.tokens(), commit.dependencies());
+        } else {
+            observer.onInvalidated(decision.id());
+        }
+        deliverLocally(decision);
+    }
+
+    /** Sends a decision or an outcome to the other engines that replicate or coordinate the transaction. */
+    public void broadcast(Message.ForTransaction message) {
+        NodeSet nodeIds = NodeSet.EMPTY;
+        boolean hasOtherLocalLoop = false;
+        for (long token : message.tokens()) {
+            int range = ring.getRange(token);
+            NodeSet voters = ring.getBarrierShards(range).voters();
+            nodeIds = nodeIds.union(voters);
+            hasOtherLocalLoop |= !self.ownsRange(range) && voters.contains(self.getNodeId());
+        }
+        sendToEach(nodeIds, hasOtherLocalLoop, message);
+        Address coordinator = Address.ofCoordinator(message.id());
+        if (!coordinator.equals(self.getAddress())) {
+            send(coordinator, message);
+        }
+    }
+
+    public int getMessageVersion(int nodeId) {
+        return network.getMessageVersion(nodeId);
     }
 
     /** Runs {@code task} once every record appended so far is durable. Tasks run in the order of these calls. */

@@ -45,7 +45,7 @@ public final class Peers {
     private final long maxTimeoutMicros;
     private @Nullable Peer[] peersByNodeId = {};
 
-    Peers(Address self, int ownIncarnation, Clock clock, Network network, Settings settings) {
+    public Peers(Address self, int ownIncarnation, Clock clock, Network network, Settings settings) {
         this.self = self;
         this.ownIncarnation = ownIncarnation;
         this.clock = clock;

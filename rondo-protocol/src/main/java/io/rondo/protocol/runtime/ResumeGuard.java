@@ -1,6 +1,7 @@
 package io.rondo.protocol.runtime;
 
 import io.rondo.protocol.message.Pong;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -11,7 +12,10 @@ import it.unimi.dsi.fastutil.ints.IntSet;
  * behind the backlog too, and so marks its end. See journal/resumed-node.md.
  */
 public final class ResumeGuard {
-    private final Context context;
+    private final Identity self;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
     private final long minPauseMicros;
     private final long maxHoldMicros;
     private final IntSet confirmedNodeIds = new IntOpenHashSet();
@@ -19,15 +23,18 @@ public final class ResumeGuard {
     private long resumedMicros = Long.MIN_VALUE / 2;
     private boolean isActive;
 
-    ResumeGuard(Context context, long requestTimeoutMicros) {
-        this.context = context;
+    public ResumeGuard(Identity self, Ring ring, Scheduler scheduler, Peers peers, long requestTimeoutMicros) {
+        this.self = self;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
         this.minPauseMicros = requestTimeoutMicros / 6;
         this.maxHoldMicros = requestTimeoutMicros / 3;
     }
 
     /** Detects a pause as a late poll. An overloaded engine is always late, so holds take at most a third of the time. */
     public void startPoll() {
-        long nowMicros = context.getNowMicros();
+        long nowMicros = scheduler.getNowMicros();
         if (nowMicros - minPauseMicros > nextPollMicros && nowMicros - resumedMicros > 3 * maxHoldMicros) {
             resumedMicros = nowMicros;
             confirmedNodeIds.clear();
@@ -50,14 +57,14 @@ public final class ResumeGuard {
         if (!isActive) {
             return false;
         }
-        Shards shards = context.getRing().getShards(context.getRing().getRange(token));
+        Shards shards = ring.getShards(ring.getRange(token));
         int mask = 0;
         for (int index = 0; index < shards.voters().size(); index++) {
             int nodeId = shards.voters().get(index);
-            if (nodeId == context.getNodeId() || confirmedNodeIds.contains(nodeId)) {
+            if (nodeId == self.getNodeId() || confirmedNodeIds.contains(nodeId)) {
                 mask |= 1 << index;
             } else {
-                context.getPeers().check(nodeId);
+                peers.check(nodeId);
             }
         }
         return !shards.hasMajority(mask);

@@ -56,6 +56,15 @@ public final class Scheduler {
         this.clock = clock;
     }
 
+    /** The monotonic time. */
+    public long getNowMicros() {
+        return clock.getMonotonicMicros();
+    }
+
+    public long getClusterMicros() {
+        return clock.getClusterMicros();
+    }
+
     public Timer schedule(long delayMicros, Runnable task) {
         Timer timer = new Timer(clock.getMonotonicMicros() + Math.max(1, delayMicros), task);
         newTimers.add(timer);

@@ -7,7 +7,6 @@ import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.TxnCodec;
-import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowStore;
@@ -57,10 +56,10 @@ final class JournalRecords {
     private final ByteWriter recordBuffer = new ByteWriter();
     private final Journal.RecordWriter recordCopier = recordBuffer::copyTo;
 
-    JournalRecords(Host host, Tables tables) {
-        this.journal = host.journal();
-        this.rowStore = host.rowStore();
-        this.observer = host.observer();
+    JournalRecords(Journal journal, RowStore rowStore, Observer observer, Tables tables) {
+        this.journal = journal;
+        this.rowStore = rowStore;
+        this.observer = observer;
         this.tables = tables;
     }
 

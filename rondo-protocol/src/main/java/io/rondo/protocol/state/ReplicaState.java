@@ -2,19 +2,27 @@ package io.rondo.protocol.state;
 
 import static io.rondo.protocol.Invariants.checkState;
 
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowFile;
+import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.AppliedOutcomes;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Bound;
@@ -39,14 +47,39 @@ public final class ReplicaState {
     /** Above every journal position. */
     public static final long NO_POSITION = Long.MAX_VALUE;
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Outbox outbox;
+    private final Observer observer;
+    private final Clock clock;
+    private final Journal journal;
+    private final RowStore rowStore;
     private final Tables tables;
     private final JournalRecords records;
 
-    public ReplicaState(Context context) {
-        this.context = context;
-        this.tables = new Tables(context.getRing().getRanges());
-        this.records = new JournalRecords(context.getHost(), tables);
+    public ReplicaState(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Outbox outbox,
+            Observer observer,
+            Clock clock,
+            Journal journal,
+            RowStore rowStore) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.clock = clock;
+        this.journal = journal;
+        this.rowStore = rowStore;
+        this.tables = new Tables(ring.getRanges());
+        this.records = new JournalRecords(journal, rowStore, observer, tables);
     }
 
     public void replayJournal() {
@@ -54,7 +87,7 @@ public final class ReplicaState {
     }
 
     public CachePrefetcher createPrefetcher() {
-        return new CachePrefetcher(tables, context.getHost().rowStore());
+        return new CachePrefetcher(tables, rowStore);
     }
 
     // Queries
@@ -177,7 +210,7 @@ public final class ReplicaState {
     }
 
     public RangeStatus getStatus(RangeState range) {
-        return range.statusPosition < context.getHost().journal().getSyncedPosition()
+        return range.statusPosition < journal.getSyncedPosition()
                 ? new RangeStatus(
                         range.index,
                         range.hasRows,
@@ -190,7 +223,7 @@ public final class ReplicaState {
 
     /** The keys whose rows this node has lost. */
     public KeyIntervals getDamage() {
-        return context.getHost().rowStore().getDamage();
+        return rowStore.getDamage();
     }
 
     /** Reads rows of {@code range}. The result is null unless they are undamaged and the replica was current throughout. */
@@ -205,12 +238,10 @@ public final class ReplicaState {
             return;
         }
         int copyCount = range.copyCount;
-        context.getHost()
-                .rowStore()
-                .read(
-                        spans,
-                        maxBytes,
-                        pages -> callback.accept(range.isCurrent() && range.copyCount == copyCount ? pages : null));
+        rowStore.read(
+                spans,
+                maxBytes,
+                pages -> callback.accept(range.isCurrent() && range.copyCount == copyCount ? pages : null));
     }
 
     /**
@@ -243,15 +274,11 @@ public final class ReplicaState {
             callback.accept(List.of());
             return;
         }
-        context.getOutbox()
-                .runAfterSync(() -> context.getHost()
-                        .journal()
-                        .read(
-                                positions,
-                                context.getSettings().chunkBytes(),
-                                encoded -> callback.accept(encoded.stream()
-                                        .map(JournalRecords::decodeApplied)
-                                        .toList())));
+        outbox.runAfterSync(() -> journal.read(
+                positions,
+                settings.chunkBytes(),
+                encoded -> callback.accept(
+                        encoded.stream().map(JournalRecords::decodeApplied).toList())));
     }
 
     // Transactions
@@ -260,12 +287,12 @@ public final class ReplicaState {
     public Entry witness(RangeState range, TxnId id, long token) {
         int pendingCount = range.pendingCount;
         if (range.getTxnCount() == 0) {
-            range.lastEvictionMicros = context.getNowMicros();
+            range.lastEvictionMicros = scheduler.getNowMicros();
         }
         Entry entry = tables.getOrCreateEntry(range, id, token);
         checkState(!entry.isApplied || entry.txn.hasOutcome(), "%s is witnessed again on token %s", id, token);
         if (range.pendingCount > pendingCount && entry.nextPending == null) {
-            entry.token.lastAdvanceMicros = context.getNowMicros();
+            entry.token.lastAdvanceMicros = scheduler.getNowMicros();
         }
         return entry;
     }
@@ -278,7 +305,7 @@ public final class ReplicaState {
             if (range != null
                     && id.micros() >= range.getWatermarkMicros(token)
                     && !range.hasApplied(id, token)
-                    && !context.getRing().predatesLoss(id, token)) {
+                    && !ring.predatesLoss(id, token)) {
                 txn = witness(range, id, token).txn;
             }
         }
@@ -289,13 +316,13 @@ public final class ReplicaState {
     public long getCurrentMicros(RangeState range) {
         long latestMicros = Math.max(range.fenceMicros, range.highestMicros);
         if (range.clock == null) {
-            long clusterMicros = context.getClusterMicros();
+            long clusterMicros = scheduler.getClusterMicros();
             if (latestMicros <= clusterMicros + RangeClock.MIN_LEAD_MICROS) {
                 return clusterMicros;
             }
             range.clock = new RangeClock();
         }
-        return range.clock.computeCurrentMicros(context.getHost().clock(), latestMicros);
+        return range.clock.computeCurrentMicros(clock, latestMicros);
     }
 
     /**
@@ -306,8 +333,7 @@ public final class ReplicaState {
         long voteMicros = Math.max(id.micros(), getHighestMicros(token) + 1);
         long currentMicros = getCurrentMicros(range);
         Entry entry = witness(range, id, token);
-        entry.voteMicros =
-                voteMicros < currentMicros - context.getSettings().requestTimeoutMicros() ? currentMicros : voteMicros;
+        entry.voteMicros = voteMicros < currentMicros - settings.requestTimeoutMicros() ? currentMicros : voteMicros;
         return entry;
     }
 
@@ -365,13 +391,13 @@ public final class ReplicaState {
         long position = records.appendApplied(part);
         tables.markApplied(entry, part, position);
         if (entry.token.firstPending != null) {
-            entry.token.lastAdvanceMicros = context.getNowMicros();
+            entry.token.lastAdvanceMicros = scheduler.getNowMicros();
         }
         List<LongConsumer> listeners = entry.token.range.applyListeners;
         for (int index = 0; index < listeners.size(); index++) {
             listeners.get(index).accept(position);
         }
-        context.getObserver().onApplied(part.id(), part.getTimestamp(), part.effect());
+        observer.onApplied(part.id(), part.getTimestamp(), part.effect());
     }
 
     // Ranges
@@ -380,7 +406,7 @@ public final class ReplicaState {
     public void createRange(int index, Placement placement) {
         RangeState range = tables.getOrCreateRange(index);
         range.fenceEpoch = placement.epoch();
-        range.hasRows = placement.epoch() == 1 && placement.source().contains(context.getNodeId());
+        range.hasRows = placement.epoch() == 1 && placement.source().contains(self.getNodeId());
         range.drainedEpoch = range.hasRows ? 1 : 0;
         range.isNew = true;
         range.statusPosition = records.appendRange(range);
@@ -398,7 +424,7 @@ public final class ReplicaState {
         long micros = 1
                 + Math.max(
                         Math.max(range.highestMicros, range.appliedBoundMicros),
-                        Math.max(range.fenceMicros, context.getClusterMicros()));
+                        Math.max(range.fenceMicros, scheduler.getClusterMicros()));
         range.hasRows = true;
         range.fenceEpoch = lossEpoch;
         range.drainedEpoch = lossEpoch;
@@ -433,7 +459,7 @@ public final class ReplicaState {
         }
         range.drainedEpoch = Math.max(range.drainedEpoch, drainedEpoch);
         if (hasStatusChanged) {
-            range.statusPosition = context.getHost().journal().getEndPosition();
+            range.statusPosition = journal.getEndPosition();
         }
         raiseFence(range, bound.getHighestMicros(), drainedEpoch);
     }
@@ -448,7 +474,7 @@ public final class ReplicaState {
             range.history.raiseFloor(
                     isCurrent ? Math.min(neededMicros, watermark.getLowestMicros()) : watermark.getHighestMicros());
             tables.evictBelow(range, watermark);
-            range.lastEvictionMicros = context.getNowMicros();
+            range.lastEvictionMicros = scheduler.getNowMicros();
             records.appendRange(range);
         }
     }
@@ -473,8 +499,8 @@ public final class ReplicaState {
         if (position == 0) {
             onFlushed.run();
         } else {
-            context.getHost().rowStore().flush(position, records.appendRange(range), onFlushed);
-            context.getHost().journal().requestSync();
+            rowStore.flush(position, records.appendRange(range), onFlushed);
+            journal.requestSync();
         }
     }
 
@@ -484,7 +510,7 @@ public final class ReplicaState {
             records.appendIngestion(version);
             onDurable.run();
         });
-        context.getHost().journal().requestSync();
+        journal.requestSync();
     }
 
     /** Writes parts that the source of a copy has applied, whatever this replica had. The unreplicated outcomes are journaled first. */
@@ -529,7 +555,7 @@ public final class ReplicaState {
                 entry.txn.firstPosition = NO_POSITION;
                 entry.txn.isDefinitionJournaled = false;
                 records.appendTransaction(entry.txn);
-                context.count(Event.RECORD_RELOCATED);
+                observer.countEvent(Event.RECORD_RELOCATED);
             }
         }
         tables.updateOldestPosition(range);
@@ -550,7 +576,7 @@ public final class ReplicaState {
 
     private void reportIfReplicationAssumed(TxnId id, @Nullable TxnState txn) {
         if (txn == null || txn.getStatus() == TxnStatus.REPLICATED) {
-            context.getObserver().onReplicationAssumed(id);
+            observer.onReplicationAssumed(id);
         }
     }
 }
