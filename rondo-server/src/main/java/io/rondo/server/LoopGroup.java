@@ -1,6 +1,7 @@
 package io.rondo.server;
 
 import io.rondo.server.loop.EventLoop;
+import io.rondo.storage.Committer;
 import io.rondo.storage.StorageHost;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,8 +29,8 @@ final class LoopGroup implements StorageHost {
         return engineLoops;
     }
 
-    void start() {
-        engineLoops.forEach(EventLoop::start);
+    void start(Committer committer) {
+        engineLoops.forEach(loop -> loop.start(committer));
         controlLoop.start();
     }
 

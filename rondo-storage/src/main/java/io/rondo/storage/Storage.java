@@ -2,8 +2,10 @@ package io.rondo.storage;
 
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.RowStore;
+import io.rondo.storage.journal.DirectWriter;
 import io.rondo.storage.journal.DiskDirectory;
 import io.rondo.storage.journal.JournalHost;
+import io.rondo.storage.journal.JournalOptions;
 import io.rondo.storage.journal.SharedJournal;
 import io.rondo.storage.rows.LoopRowStore;
 import io.rondo.storage.rows.ReadSource;
@@ -23,20 +25,20 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's journal and row store, with the threads that do their blocking work. */
 public final class Storage implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Storage.class);
     private static final String JOURNAL_DIRECTORY = "journal";
     private static final String ROWS_DIRECTORY = "rows";
-
-    /** How long the journal must be idle before its last frame is sealed. */
-    private static final Duration SEAL_DELAY = Duration.ofMillis(100);
 
     /** Also the least time between the flushes that follow dropped ranges, of which thousands can come in a row. */
     private static final Duration ROW_MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
@@ -46,7 +48,7 @@ public final class Storage implements Closeable {
 
     private final StorageHost host;
     private final int loopCount;
-    private final Worker committer;
+    private final Committer committer;
     private final Worker maintainer;
     private final Worker rowWriter;
     private final ExecutorService lookupThreads;
@@ -56,10 +58,9 @@ public final class Storage implements Closeable {
     private final ExecutorService importThreads;
 
     private final SharedRowStore rows;
+    private final @Nullable DirectWriter directWriter;
     private final SharedJournal journal;
     private final AtomicBoolean hasFailed = new AtomicBoolean();
-    private final LongAdder syncCount = new LongAdder();
-    private final LongAdder syncNanos = new LongAdder();
     private volatile boolean isClosed;
 
     /** Confined to the row writer. */
@@ -68,7 +69,6 @@ public final class Storage implements Closeable {
     private Storage(StorageOptions options, StorageHost host) throws IOException {
         this.host = host;
         loopCount = options.loopCount();
-        committer = new Worker(createThreadBuilder().name("journal-commit"), this::commitFrames);
         maintainer = new Worker(createThreadBuilder().name("journal-segments"), this::maintainSegments);
         rowWriter = new Worker(createThreadBuilder().name("row-writer"), this::writeRows);
         lookupThreads = createThreadPool("storage-lookup-", LOOKUP_THREADS_PER_LOOP * loopCount);
@@ -86,17 +86,37 @@ public final class Storage implements Closeable {
 
         Scheduler scheduler = new Scheduler();
         rows = new SharedRowStore(StorageSizes.createRowStoreOptions(options, rowsDirectory), scheduler, isNew);
+        JournalOptions journalOptions = StorageSizes.createJournalOptions(options);
+        directWriter = createDirectWriter(journalDirectory, journalOptions);
         try {
             journal = SharedJournal.open(
-                    new DiskDirectory(journalDirectory),
-                    StorageSizes.createJournalOptions(options),
+                    new DiskDirectory(journalDirectory, directWriter),
+                    journalOptions,
                     rows,
                     scheduler,
                     new SecureRandom(),
                     ForkJoinPool.commonPool());
         } catch (IOException e) {
             rows.close();
+            closeDirectWriter();
             throw e;
+        }
+        committer = new Committer(
+                journal, directWriter, createThreadBuilder().name("journal-commit"), () -> host.wakeLoop(0));
+    }
+
+    private static @Nullable DirectWriter createDirectWriter(Path directory, JournalOptions options) {
+        try {
+            return new DirectWriter(directory, options.segmentBytes());
+        } catch (IOException e) {
+            LOGGER.info("A thread writes the journal through the page cache, because {}", e.getMessage());
+            return null;
+        }
+    }
+
+    private void closeDirectWriter() {
+        if (directWriter != null) {
+            directWriter.close();
         }
     }
 
@@ -153,6 +173,11 @@ public final class Storage implements Closeable {
         return journal.getJournal(loopIndex);
     }
 
+    /** With it, the event loops can write the journal themselves. Otherwise a thread does. */
+    public Committer getCommitter() {
+        return committer;
+    }
+
     /** The row store of an event loop, to be used on that loop alone. */
     public RowStore getRowStore(int loopIndex) {
         return rows.getRowStore(loopIndex);
@@ -175,8 +200,8 @@ public final class Storage implements Closeable {
         }
         try {
             return switch (metric) {
-                case JOURNAL_SYNCS -> syncCount.sum();
-                case JOURNAL_SYNC_MICROS -> TimeUnit.NANOSECONDS.toMicros(syncNanos.sum());
+                case JOURNAL_SYNCS -> committer.getCommitCount();
+                case JOURNAL_SYNC_MICROS -> TimeUnit.NANOSECONDS.toMicros(committer.getCommitNanos());
                 case JOURNAL_WRITTEN_BYTES -> getDurableOffset() - getRecoveredOffset();
                 case JOURNAL_DISK_BYTES -> journal.getDiskBytes();
                 case ROW_CACHE_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.ROW_CACHE));
@@ -197,20 +222,6 @@ public final class Storage implements Closeable {
                 .mapToObj(rows::getRowStore)
                 .mapToLong(getValue)
                 .sum();
-    }
-
-    private void commitFrames(Worker worker) {
-        boolean hasRequest = journal.isSealed() ? worker.waitForRequest() : worker.waitForRequest(SEAL_DELAY);
-        commitFrame(!hasRequest);
-    }
-
-    private void commitFrame(boolean isSealDue) {
-        long startNanos = System.nanoTime();
-        if (isSealDue ? journal.writeFrameOrSeal() : journal.writeFrame()) {
-            journal.syncFrame();
-            syncCount.increment();
-            syncNanos.add(System.nanoTime() - startNanos);
-        }
     }
 
     private void maintainSegments(Worker worker) {
@@ -250,6 +261,7 @@ public final class Storage implements Closeable {
             return;
         }
         isClosed = true;
+        IntStream.range(0, loopCount).forEach(loopIndex -> getJournal(loopIndex).requestSync());
         try {
             committer.stop();
             maintainer.stop();
@@ -260,10 +272,6 @@ public final class Storage implements Closeable {
         }
         try {
             if (!hasFailed.get()) {
-                IntStream.range(0, loopCount)
-                        .forEach(loopIndex -> getJournal(loopIndex).requestSync());
-                commitFrame(false);
-                commitFrame(true);
                 rows.flush();
             }
         } finally {
@@ -277,12 +285,13 @@ public final class Storage implements Closeable {
         importThreads.close();
         rows.close();
         journal.close();
+        closeDirectWriter();
     }
 
     private final class Scheduler implements JournalHost, RowStoreHost {
         @Override
         public void requestCommit() {
-            committer.requestWork();
+            committer.requestCommit();
         }
 
         @Override

@@ -3,6 +3,10 @@ package io.rondo.server.loop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.rondo.storage.Committer;
+import io.rondo.storage.linux.AioContext;
+import io.rondo.storage.linux.SystemCall;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +36,10 @@ public final class EventLoop implements Executor {
     private static final int MAX_POLLS_PER_ITERATION = 4;
     private static final long MAX_WAIT_MICROS = TimeUnit.MINUTES.toMicros(1);
     private static final long NO_WAIT = -1;
+    private static final int PR_SET_TIMERSLACK = 29;
+
+    /** By default, Linux ends every timed wait up to 50 µs late. */
+    private static final long TIMER_SLACK_NANOS = 1000;
 
     private final Thread thread;
     private final ManualIoEventLoop io;
@@ -41,6 +49,7 @@ public final class EventLoop implements Executor {
     private final Queue<Runnable> localTasks = new ArrayDeque<>();
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
     private final List<EventLoop> pendingWakeups = new ArrayList<>();
+    private @Nullable Committer committer;
     private LongSupplier poller = () -> Long.MAX_VALUE;
 
     /** @param failureHandler stops the node; called on this loop */
@@ -74,6 +83,12 @@ public final class EventLoop implements Executor {
 
     public void start() {
         thread.start();
+    }
+
+    /** Starts a loop that takes part in the journal's commits, if it runs on epoll. */
+    public void start(Committer journalCommitter) {
+        committer = io.isCompatible(CompletionSignal.class) ? journalCommitter : null;
+        start();
     }
 
     /** The Netty side of this loop, for channels and timers. */
@@ -140,7 +155,9 @@ public final class EventLoop implements Executor {
         return true;
     }
 
-    private void runIterations() {
+    private void runIterations() throws IOException {
+        SystemCall.PRCTL.call(PR_SET_TIMERSLACK, TIMER_SLACK_NANOS);
+        int signalDescriptor = committer == null ? AioContext.NO_EVENT_DESCRIPTOR : CompletionSignal.register(io);
         Pacer pacer = new Pacer(System.nanoTime());
         long waitNanos = NO_WAIT;
         while (!io.isShuttingDown()) {
@@ -149,12 +166,18 @@ public final class EventLoop implements Executor {
             int taskCount = completions.size() + inputs.size() + localTasks.size();
             runQueuedTasks(completions);
             runQueuedTasks(inputs);
+            if (committer != null) {
+                committer.reapCommit();
+            }
             long deadlineMicros = pollUntilIdle();
             wakeOtherLoops();
             while (!flushTasks.isEmpty()) {
                 flushTasks.remove().run();
             }
             wakeOtherLoops();
+            if (committer != null) {
+                committer.submitCommit(signalDescriptor);
+            }
             LockSupport.parkNanos(pacer.finishIteration(startNanos, System.nanoTime(), taskCount));
             long waitMicros = Math.min(deadlineMicros - getMonotonicMicros(), MAX_WAIT_MICROS);
             waitNanos = waitMicros > 0 ? waitMicros * 1000 : NO_WAIT;

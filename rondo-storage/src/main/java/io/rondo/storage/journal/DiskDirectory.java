@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A journal directory in the file system. */
 public final class DiskDirectory implements JournalDirectory {
@@ -19,9 +20,11 @@ public final class DiskDirectory implements JournalDirectory {
     private static final int FILL_STEP_BYTES = 512 << 10;
 
     private final Path path;
+    private final @Nullable DirectWriter directWriter;
 
-    /** Uses {@code path}, which must exist. */
-    public DiskDirectory(Path path) {
+    /** Uses {@code path}, which must exist. Without {@code directWriter}, frames go through the page cache. */
+    public DiskDirectory(Path path, @Nullable DirectWriter directWriter) {
+        this.directWriter = directWriter;
         this.path = path;
     }
 
@@ -47,7 +50,7 @@ public final class DiskDirectory implements JournalDirectory {
                 file.sync();
             }
             DurableFiles.sync(path);
-            return file;
+            return addDirectWrites(name, file);
         } catch (IOException e) {
             file.close();
             throw e;
@@ -56,7 +59,11 @@ public final class DiskDirectory implements JournalDirectory {
 
     @Override
     public JournalFile openFile(String name) throws IOException {
-        return new DiskFile(FileChannel.open(path.resolve(name), READ, WRITE));
+        return addDirectWrites(name, new DiskFile(FileChannel.open(path.resolve(name), READ, WRITE)));
+    }
+
+    private JournalFile addDirectWrites(String name, JournalFile file) {
+        return directWriter == null ? file : new DirectFile(path.resolve(name), file, directWriter);
     }
 
     @Override

@@ -17,6 +17,14 @@ public interface JournalFile extends Closeable {
     /** Writes all of {@code source}, extending the file if necessary. Bytes after the written ones may become zero. */
     void write(long offset, ByteBuffer source) throws IOException;
 
+    /**
+     * Like {@link #write}, for a frame at offset 0 or at the end of the previous one. The caller leaves {@code frame}
+     * unchanged until it has called {@link #sync}, and no read reaches its bytes before that.
+     */
+    default void appendFrame(long offset, ByteBuffer frame) throws IOException {
+        write(offset, frame);
+    }
+
     /** Makes every earlier write durable, including writes of an earlier process. */
     void sync() throws IOException;
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The log of a node: the records of all event loops, interleaved so that one sync serves them all.
  *
- * <p>One thread at a time alternates {@link #writeFrame} and {@link #syncFrame}. One thread at a time, the same or
+ * <p>{@link #writeFrame} and {@link #syncFrame} alternate, on one thread at a time. One thread at a time, the same or
  * another, calls {@link #maintainSegments}. After an I/O error they all do nothing.
  */
 public final class SharedJournal implements Closeable {
@@ -161,8 +161,7 @@ public final class SharedJournal implements Closeable {
             bytes.putLong(Frames.DURABLE_OFFSET_OFFSET, Frames.computeDurableOffset(writtenPositions));
             bytes.putInt(Frames.CHECKSUM_OFFSET, Frames.computeFrameChecksum(bytes, frameLength));
             int fileOffset = segment.getEndOffset();
-            segment.getFile().write(fileOffset, bytes);
-            segment.addFrame(bytes);
+            segment.getFile().appendFrame(fileOffset, bytes);
             unsyncedSegment = segment;
             isSealed = isEmpty;
             if (fileOffset == 0) {
@@ -190,6 +189,7 @@ public final class SharedJournal implements Closeable {
         if (hasFailed()) {
             return;
         }
+        segment.addFrame(ByteBuffer.wrap(frame.array()));
         // The offset rises first: a message that a synced position releases must carry an offset that covers it.
         durableOffset = Frames.computeDurableOffset(writtenPositions);
         for (int loopIndex = 0; loopIndex < loops.length; loopIndex++) {

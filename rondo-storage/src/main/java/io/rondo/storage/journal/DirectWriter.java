@@ -1,0 +1,126 @@
+package io.rondo.storage.journal;
+
+import io.rondo.storage.linux.AioContext;
+import io.rondo.storage.linux.SystemCall;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends frames by asynchronous writes that bypass the page cache, and are durable when they complete. It keeps an image of
+ * the current segment. A write takes whole blocks from there, so it repeats the end of the previous frame, as the page cache
+ * would. Reads of that segment use the image too, and so never race with a write in the kernel.
+ */
+public final class DirectWriter implements AutoCloseable {
+    private static final int BLOCK_BYTES = 4096;
+
+    /** Others refuse direct writes, or perform them inside the system call. */
+    private static final Set<String> FILE_SYSTEMS = Set.of("ext4", "xfs");
+
+    private static final int AT_FDCWD = -100;
+    private static final int O_WRONLY = 1;
+    private static final int O_DSYNC = 0x1000;
+    private static final int O_CLOEXEC = 0x80000;
+    private static final int O_DIRECT = SystemCall.IS_AARCH64 ? 0x10000 : 0x4000;
+
+    private final AioContext context;
+    private final Arena arena = Arena.ofShared();
+    private final MemorySegment image;
+    private volatile @Nullable JournalFile imageFile;
+    private volatile long imageLength;
+
+    // Confined to the thread that commits.
+    private int eventDescriptor = AioContext.NO_EVENT_DESCRIPTOR;
+    private long bytesInFlight;
+
+    /** Throws, with the reason, if the kernel or the file system of {@code directory} has no such writes. */
+    public DirectWriter(Path directory, int segmentBytes) throws IOException {
+        String fileSystem = Files.getFileStore(directory).type();
+        if (!FILE_SYSTEMS.contains(fileSystem)) {
+            throw new IOException("the file system is " + fileSystem + ", not ext4 or xfs");
+        }
+        context = new AioContext();
+        image = arena.allocate(segmentBytes & -BLOCK_BYTES, BLOCK_BYTES);
+    }
+
+    /** Sets the eventfd that signals the completion of later writes, as for {@link AioContext#submitWrite}. */
+    public void setEventDescriptor(int descriptor) {
+        eventDescriptor = descriptor;
+    }
+
+    public boolean hasWriteInFlight() {
+        return bytesInFlight > 0;
+    }
+
+    /** Whether the sync of the write in flight would return at once. Any thread may call. */
+    public boolean isWriteComplete() {
+        return context.isComplete();
+    }
+
+    /** A descriptor for {@link #startAppend}. If it is negative, every append is declined. */
+    static int openFile(Path path) {
+        try (Arena nameArena = Arena.ofConfined()) {
+            long name = nameArena.allocateFrom(path.toString()).address();
+            return (int) SystemCall.OPENAT.call(AT_FDCWD, name, O_WRONLY | O_DSYNC | O_DIRECT | O_CLOEXEC, 0, 0);
+        }
+    }
+
+    /**
+     * Starts to write {@code frame}, or declines it and all later frames of the segment. It declines a frame that extends
+     * the file, because the kernel would block.
+     */
+    void startAppend(JournalFile file, int descriptor, long offset, ByteBuffer frame) {
+        if (offset == 0) {
+            imageLength = 0;
+            imageFile = file;
+            VarHandle.storeStoreFence();
+        }
+        long endOffset = offset + frame.remaining();
+        if (offset != imageLength || endOffset > image.byteSize()) {
+            return;
+        }
+        long blocksStart = offset & -BLOCK_BYTES;
+        long blocksEnd = (endOffset + BLOCK_BYTES - 1) & -BLOCK_BYTES;
+        MemorySegment.copy(MemorySegment.ofBuffer(frame), 0, image, offset, frame.remaining());
+        image.asSlice(endOffset, blocksEnd - endOffset).fill((byte) 0);
+        MemorySegment blocks = image.asSlice(blocksStart, blocksEnd - blocksStart);
+        if (context.submitWrite(descriptor, blocksStart, blocks, eventDescriptor)) {
+            imageLength = endOffset;
+            bytesInFlight = blocks.byteSize();
+        }
+    }
+
+    /** Waits for the write in flight, and returns whether there was one that has made all of its bytes durable. */
+    boolean finishAppend() throws IOException {
+        long expectedBytes = bytesInFlight;
+        bytesInFlight = 0;
+        return expectedBytes > 0 && context.awaitWrite() == expectedBytes;
+    }
+
+    /** Fills {@code destination} and returns true if the image holds those bytes. Any thread may call. */
+    boolean readImage(JournalFile file, long offset, ByteBuffer destination) {
+        if (imageFile != file || offset + destination.remaining() > imageLength) {
+            return false;
+        }
+        MemorySegment.copy(image, offset, MemorySegment.ofBuffer(destination), 0, destination.remaining());
+        VarHandle.loadLoadFence();
+        // The next segment may have taken the image during the copy.
+        if (imageFile != file) {
+            return false;
+        }
+        destination.position(destination.limit());
+        return true;
+    }
+
+    @Override
+    public void close() {
+        context.close();
+        arena.close();
+    }
+}

@@ -1,0 +1,2 @@
+/** Facilities of Linux that the JDK does not offer. */
+package io.rondo.storage.linux;
