@@ -248,6 +248,11 @@ public final class EngineTransport implements Network {
         }
 
         @Override
+        public boolean acceptsDeliveryTimes() {
+            return messageVersion >= FrameCodec.DELIVERY_TIME_VERSION;
+        }
+
+        @Override
         public void onUnreachable() {
             receiver.onPeerUnreachable(nodeId, loopIndex);
         }

@@ -3,19 +3,32 @@ package io.rondo.server.peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.TooLongFrameException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
-/** A frame is the length of its payload, the payload's CRC32C, and the payload. Decodes frames to payloads. */
-final class FrameCodec extends LengthFieldBasedFrameDecoder {
+/**
+ * A frame is the length of its payload, the payload's CRC32C, and the payload. Decodes frames to payloads.
+ *
+ * <p>An injected delay sets the highest bit of the length, and appends the wall-clock time of delivery to the payload. As in
+ * a real network, the frame is then under way whatever its sender does.
+ */
+final class FrameCodec extends ByteToMessageDecoder {
     static final int HEADER_BYTES = 2 * Integer.BYTES;
     static final int MAX_FRAME_BYTES = 256 << 20;
 
-    FrameCodec() {
-        super(MAX_FRAME_BYTES, 0, Integer.BYTES, Integer.BYTES, Integer.BYTES);
-    }
+    /** The first version of the messages whose receivers know delivery times. */
+    static final int DELIVERY_TIME_VERSION = 5;
+
+    private static final int CHECKSUM_OFFSET = Integer.BYTES;
+    private static final int DELIVERY_TIME_FLAG = Integer.MIN_VALUE;
+
+    private long heldBytes;
 
     /** A buffer to which the caller appends a payload before it calls {@link #finishFrame}. */
     static ByteBuf startFrame(int expectedBytes) {
@@ -23,23 +36,72 @@ final class FrameCodec extends LengthFieldBasedFrameDecoder {
     }
 
     static ByteBuf finishFrame(ByteBuf frame) {
-        return frame.setInt(0, frame.writerIndex() - HEADER_BYTES)
-                .setInt(Integer.BYTES, computeChecksum(frame, HEADER_BYTES));
+        int payloadLength = frame.writerIndex() - HEADER_BYTES;
+        return frame.setInt(0, payloadLength)
+                .setInt(CHECKSUM_OFFSET, computeChecksum(frame, HEADER_BYTES, payloadLength));
+    }
+
+    /** Finishes a frame that its receiver holds until {@code delayMicros} from now. */
+    static ByteBuf finishDelayedFrame(ByteBuf frame, long delayMicros) {
+        finishFrame(frame.writeLong(getWallMicros() + delayMicros));
+        return frame.setInt(0, frame.getInt(0) | DELIVERY_TIME_FLAG);
     }
 
     @Override
-    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf input) throws Exception {
-        ByteBuf frame = (ByteBuf) super.decode(context, input);
-        if (frame != null && frame.readInt() != computeChecksum(frame, frame.readerIndex())) {
-            frame.release();
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> payloads) {
+        if (input.readableBytes() < HEADER_BYTES) {
+            return;
+        }
+        int frameIndex = input.readerIndex();
+        int lengthField = input.getInt(frameIndex);
+        int payloadLength = lengthField & ~DELIVERY_TIME_FLAG;
+        if (payloadLength > MAX_FRAME_BYTES) {
+            throw new TooLongFrameException("a frame of " + payloadLength + " bytes exceeds " + MAX_FRAME_BYTES);
+        }
+        if (input.readableBytes() < HEADER_BYTES + payloadLength) {
+            return;
+        }
+        if (input.getInt(frameIndex + CHECKSUM_OFFSET)
+                != computeChecksum(input, frameIndex + HEADER_BYTES, payloadLength)) {
             throw new CorruptedFrameException("a frame fails its checksum");
         }
-        return frame;
+        input.skipBytes(HEADER_BYTES);
+        if (lengthField == payloadLength) {
+            payloads.add(input.readRetainedSlice(payloadLength));
+        } else {
+            holdPayload(context, input.readRetainedSlice(payloadLength - Long.BYTES), input.readLong());
+        }
     }
 
-    private static int computeChecksum(ByteBuf buffer, int startIndex) {
+    private void holdPayload(ChannelHandlerContext context, ByteBuf payload, long deliveryMicros) {
+        if (heldBytes > Link.MAX_HELD_BYTES) {
+            payload.release();
+            return;
+        }
+        heldBytes += payload.capacity();
+        var _ = context.executor()
+                .schedule(
+                        () -> deliverPayload(context, payload),
+                        deliveryMicros - getWallMicros(),
+                        TimeUnit.MICROSECONDS);
+    }
+
+    private void deliverPayload(ChannelHandlerContext context, ByteBuf payload) {
+        heldBytes -= payload.capacity();
+        if (context.channel().isOpen()) {
+            context.fireChannelRead(payload);
+        } else {
+            payload.release();
+        }
+    }
+
+    private static long getWallMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+
+    private static int computeChecksum(ByteBuf buffer, int index, int length) {
         CRC32C checksum = new CRC32C();
-        checksum.update(buffer.internalNioBuffer(startIndex, buffer.writerIndex() - startIndex));
+        checksum.update(buffer.internalNioBuffer(index, length));
         return (int) checksum.getValue();
     }
 }

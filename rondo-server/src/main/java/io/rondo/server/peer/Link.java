@@ -28,12 +28,18 @@ final class Link {
 
         default void writeFramePrefix(ByteBuf frame, int index) {}
 
+        /** Whether the peer can hold a frame for an injected delay. Otherwise the link does. */
+        default boolean acceptsDeliveryTimes() {
+            return false;
+        }
+
         default void onUnreachable() {}
     }
 
+    static final int MAX_HELD_BYTES = 4 * Connection.MAX_UNSENT_BYTES;
+
     private static final int INITIAL_FRAME_BYTES = 2048;
     private static final int FULL_FRAME_BYTES = 128 << 10;
-    private static final int MAX_HELD_BYTES = 4 * Connection.MAX_UNSENT_BYTES;
     private static final long MIN_BACKOFF_MICROS = 5_000;
     private static final long MAX_BACKOFF_MICROS = 200_000;
 
@@ -148,12 +154,13 @@ final class Link {
             return;
         }
         owner.writeFramePrefix(frame, FrameCodec.HEADER_BYTES);
-        FrameCodec.finishFrame(frame);
         long delayMicros = fault.drawDelayMicros();
         if (delayMicros == 0) {
-            send(frame);
+            send(FrameCodec.finishFrame(frame));
+        } else if (connection != null && owner.acceptsDeliveryTimes()) {
+            send(FrameCodec.finishDelayedFrame(frame, delayMicros));
         } else {
-            heldBytes += frame.capacity();
+            heldBytes += FrameCodec.finishFrame(frame).capacity();
             var _ = loop.getIo().schedule(() -> sendHeldFrame(frame), delayMicros, TimeUnit.MICROSECONDS);
         }
     }

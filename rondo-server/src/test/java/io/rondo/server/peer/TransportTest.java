@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.rondo.membership.rollback.Progress;
@@ -33,6 +34,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -260,6 +262,22 @@ class TransportTest {
 
         await().until(() -> !second.controlMessages.isEmpty());
         assertThat(second.controlMessages.remove()).isEqualTo(large);
+    }
+
+    @Test
+    void receiverHoldsADelayedFrameUntilItsDeliveryTime() {
+        EmbeddedChannel channel = new EmbeddedChannel(new FrameCodec());
+        channel.writeInbound(
+                FrameCodec.finishDelayedFrame(FrameCodec.startFrame(1).writeByte(7), TimeUnit.HOURS.toMicros(2)));
+
+        channel.advanceTimeBy(1, TimeUnit.HOURS);
+        channel.runPendingTasks();
+        assertThat(channel.inboundMessages()).isEmpty();
+
+        channel.advanceTimeBy(2, TimeUnit.HOURS);
+        channel.runPendingTasks();
+        assertThat(channel.inboundMessages()).containsExactly(Unpooled.buffer().writeByte(7));
+        channel.finishAndReleaseAll();
     }
 
     @Test
