@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.rondo.membership.host.ControlNetwork;
 import io.rondo.membership.state.Address;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.server.loop.EventLoop;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -36,9 +37,9 @@ public final class ControlTransport implements ControlNetwork {
     public void send(Address address, byte[] message) {
         Peer peer = peers.computeIfAbsent(address, Peer::new);
         peer.isIdle = false;
-        ByteBuf frame = peer.link.startMessage();
+        ByteWriter frame = peer.link.startMessage();
         if (frame != null) {
-            frame.writeInt(message.length).writeBytes(message);
+            frame.writeInt(message.length).writeRaw(message, 0, message.length);
         }
     }
 

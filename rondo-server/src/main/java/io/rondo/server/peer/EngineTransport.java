@@ -54,7 +54,6 @@ public final class EngineTransport implements Network {
     private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
     private final Map<Connection, Handshake> connections = new HashMap<>();
     private final Set<Connection> outboundConnections = new HashSet<>();
-    private final ByteWriter outputBuffer = new ByteWriter();
     private final ByteWriter inputBuffer = new ByteWriter();
     private ClusterState state;
 
@@ -85,13 +84,11 @@ public final class EngineTransport implements Network {
             return;
         }
         Peer peer = findPeer(nodeId);
-        ByteBuf frame = peer == null || !MessageCodec.isSupported(message, peer.messageVersion)
+        ByteWriter frame = peer == null || !MessageCodec.isSupported(message, peer.messageVersion)
                 ? null
                 : peer.link.startMessage();
         if (frame != null) {
-            MessageCodec.encode(message, outputBuffer.writeByte(destinationLoopIndex));
-            outputBuffer.copyTo(frame);
-            outputBuffer.clear();
+            MessageCodec.encode(message, frame.writeByte(destinationLoopIndex));
         }
     }
 
@@ -127,6 +124,7 @@ public final class EngineTransport implements Network {
 
     /** Starts to close each connection that this loop opened and that has carried nothing since the previous call. */
     void closeIdleConnections() {
+        peers.values().forEach(peer -> peer.link.trimBuffer());
         for (Connection connection : List.copyOf(outboundConnections)) {
             if (connection.pollIdle()) {
                 sendClosingFrame(connection);

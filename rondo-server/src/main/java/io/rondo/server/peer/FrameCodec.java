@@ -32,7 +32,9 @@ final class FrameCodec extends ByteToMessageDecoder {
 
     /** A buffer to which the caller appends a payload before it calls {@link #finishFrame}. */
     static ByteBuf startFrame(int expectedBytes) {
-        return ByteBufAllocator.DEFAULT.ioBuffer(HEADER_BYTES + expectedBytes).writerIndex(HEADER_BYTES);
+        return ByteBufAllocator.DEFAULT
+                .ioBuffer(HEADER_BYTES + expectedBytes + Long.BYTES)
+                .writerIndex(HEADER_BYTES);
     }
 
     static ByteBuf finishFrame(ByteBuf frame) {

@@ -2,6 +2,7 @@ package io.rondo.server.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.rondo.membership.state.Address;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.server.fault.LinkFault;
 import io.rondo.server.loop.EventLoop;
 import java.util.ArrayDeque;
@@ -38,7 +39,6 @@ final class Link {
 
     static final int MAX_HELD_BYTES = 4 * Connection.MAX_UNSENT_BYTES;
 
-    private static final int INITIAL_FRAME_BYTES = 2048;
     private static final int FULL_FRAME_BYTES = 128 << 10;
     private static final long MIN_BACKOFF_MICROS = 5_000;
     private static final long MAX_BACKOFF_MICROS = 200_000;
@@ -50,7 +50,7 @@ final class Link {
     private final Runnable flushTask = this::flush;
     private final Queue<ByteBuf> framesAwaitingConnection = new ArrayDeque<>();
     private @Nullable Connection connection;
-    private @Nullable ByteBuf openFrame;
+    private ByteWriter messages = new ByteWriter();
     private boolean isConnecting;
     private long backoffMicros = MIN_BACKOFF_MICROS;
     private long nextAttemptMicros;
@@ -75,21 +75,27 @@ final class Link {
 
     /** The buffer to which the caller appends one message, or null if the message is to be dropped. */
     @Nullable
-    ByteBuf startMessage() {
+    ByteWriter startMessage() {
+        return messages.getLength() > 0 && messages.getLength() < FULL_FRAME_BYTES ? messages : startFrame();
+    }
+
+    /** Gives up the memory that a burst has left in the buffer. */
+    void trimBuffer() {
+        if (messages.getLength() == 0) {
+            messages = new ByteWriter();
+        }
+    }
+
+    private @Nullable ByteWriter startFrame() {
+        flush();
         if (connection == null && !isConnecting && EventLoop.getMonotonicMicros() >= nextAttemptMicros) {
             connect();
         }
         if (connection == null ? !isConnecting : !connection.getChannel().isWritable()) {
             return null;
         }
-        if (openFrame != null && openFrame.writerIndex() >= FULL_FRAME_BYTES) {
-            flush();
-        }
-        if (openFrame == null) {
-            openFrame = FrameCodec.startFrame(INITIAL_FRAME_BYTES).writeZero(owner.getFramePrefixBytes());
-            loop.runAtFlush(flushTask);
-        }
-        return openFrame;
+        loop.runAtFlush(flushTask);
+        return messages;
     }
 
     /** Sends through {@code newConnection} from now on. */
@@ -143,11 +149,14 @@ final class Link {
     }
 
     private void flush() {
-        ByteBuf frame = openFrame;
-        if (frame == null) {
+        if (messages.getLength() == 0) {
             return;
         }
-        openFrame = null;
+        int prefixBytes = owner.getFramePrefixBytes();
+        ByteBuf frame =
+                FrameCodec.startFrame(prefixBytes + messages.getLength()).writeZero(prefixBytes);
+        messages.copyTo(frame);
+        messages.clear();
         LinkFault fault = connector.getLinkFault(address);
         if (fault.drawLoss() || heldBytes > MAX_HELD_BYTES || frame.writerIndex() > FrameCodec.MAX_FRAME_BYTES) {
             frame.release();

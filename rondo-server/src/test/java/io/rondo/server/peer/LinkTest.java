@@ -25,7 +25,7 @@ class LinkTest {
             Link link =
                     new Link(loop, new Connector(null, new FaultInjector(null, address.host())), address, new Owner());
             loop.execute(() -> {
-                link.startMessage().writeZero(1 << 20);
+                link.startMessage().writeBytes(new byte[1 << 20]);
                 // The next message finishes the full frame, which then waits for the connection.
                 link.startMessage();
                 Connection closed = new Connection(new EmbeddedChannel());
