@@ -215,6 +215,7 @@ class ShellIT {
             id,name/1,a/2,b\\\\c            | line 3: a backslash may be text or an escape
             id,name/"1","b\\\\c"/2,a        | line 2: a backslash may be text or an escape
             id,name/1,"a, \\"b\\""          | ESCAPE
+            id,name/1,a/2,'-x               | line 3: a leading apostrophe may be text or an escape
             id, name/1, a                   | TRIM = true
             name/a                          | must include the primary key (id)
             """)

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param skippedLineCount lines before the header or the first row
  * @param escapesFormulas whether the file has {@link FormulaEscapes}
- * @param hasEscapeOption whether the statement says what a backslash means
+ * @param names the options that the statement sets
  */
 record CopyOptions(
         CSVFormat format,
@@ -24,7 +24,7 @@ record CopyOptions(
         int skippedLineCount,
         boolean overwrites,
         boolean escapesFormulas,
-        boolean hasEscapeOption) {
+        Set<String> names) {
     private static final Set<String> IMPORT_OPTIONS =
             Set.of("header", "delimiter", "null", "encoding", "skiprows", "trim", "spreadsheet", "escape");
     private static final Set<String> EXPORT_OPTIONS =
@@ -55,7 +55,7 @@ record CopyOptions(
                     Integer.parseUnsignedInt(options.getOrDefault("skiprows", "0")),
                     parseFlag(options, "overwrite", false),
                     parseFlag(options, "spreadsheet", true),
-                    options.containsKey("escape"));
+                    options.keySet());
         } catch (IllegalArgumentException e) {
             throw new CommandException("invalid COPY options " + options + ": " + e.getMessage(), e);
         }

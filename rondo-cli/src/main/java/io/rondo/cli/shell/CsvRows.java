@@ -52,9 +52,7 @@ final class CsvRows implements AutoCloseable {
     private boolean isQuoted;
 
     private boolean hasUnquotedRow;
-
-    /** The first line with a {@link #BACKSLASH_ESCAPE}, or 0. */
-    private long escapeLineNumber;
+    private @Nullable CommandException firstAmbiguity;
 
     CsvRows(Path file, CopyOptions options, CopyTarget target) throws IOException {
         this.file = file;
@@ -112,9 +110,7 @@ final class CsvRows implements AutoCloseable {
         if (!isQuoted && headings.equals(fieldIndexes.stream().map(record::get).toList())) {
             throw createError("this row is a header; remove it, see the option HEADER, or quote it if it is data");
         }
-        if (!options.hasEscapeOption()) {
-            refuseAmbiguousEscapes(record);
-        }
+        refuseAmbiguousEscapes(record);
         List<@Nullable ByteBuffer> values = new ArrayList<>(columns.size());
         for (int index = 0; index < columns.size(); index++) {
             try {
@@ -193,18 +189,31 @@ final class CsvRows implements AutoCloseable {
         return index >= 0 && cells.get(index).isText();
     }
 
-    /** Only an export is known to have no escapes: cqlsh writes them, and spreadsheets do not. */
+    /** Only in an export is it known what a backslash or a leading apostrophe means. */
     private void refuseAmbiguousEscapes(CSVRecord record) {
         hasUnquotedRow |= !isQuoted;
-        if (escapeLineNumber == 0
-                && record.stream().filter(Objects::nonNull).anyMatch(BACKSLASH_ESCAPE.asPredicate())) {
-            escapeLineNumber = lineNumber;
+        for (String field : record) {
+            if (field != null && firstAmbiguity == null) {
+                firstAmbiguity = findAmbiguity(field);
+            }
         }
-        if (hasUnquotedRow && escapeLineNumber > 0) {
-            lineNumber = escapeLineNumber;
-            throw createError("a backslash may be text or an escape; add WITH ESCAPE = '\\' for a file from cqlsh,"
+        if (hasUnquotedRow && firstAmbiguity != null) {
+            throw firstAmbiguity;
+        }
+    }
+
+    private @Nullable CommandException findAmbiguity(String field) {
+        if (!options.names().contains("escape")
+                && BACKSLASH_ESCAPE.matcher(field).find()) {
+            return createError("a backslash may be text or an escape; add WITH ESCAPE = '\\' for a file from cqlsh,"
                     + " or WITH ESCAPE = '' to keep every backslash");
         }
+        if (!options.names().contains("spreadsheet")
+                && !FormulaEscapes.unescape(field).equals(field)) {
+            return createError("a leading apostrophe may be text or an escape; add WITH SPREADSHEET = true for a file"
+                    + " that comes from COPY TO, or WITH SPREADSHEET = false to keep every apostrophe");
+        }
+        return null;
     }
 
     private CommandException createReadError(IOException cause) {
