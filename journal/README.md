@@ -43,3 +43,7 @@ versions are measured against it.
 - [Cold JVMs](warm-up.md)
 - [Watermark exceptions](watermark-exceptions.md)
 - [The journal's layout and its way to the disk](write-ahead-log.md)
+- [The choice of the protocol and its fast quorums](protocol-choice.md)
+- [The roofline of the main job](roofline.md)
+- [The flat engine](flat-engine.md)
+- [Proof of replication](outcome-replication.md)

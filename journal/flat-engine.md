@@ -1,0 +1,41 @@
+# The flat engine
+
+## Problem
+
+In 0.4.0 every transaction stayed in memory as five objects for one to three seconds after it was applied. Each lookup by ID or token was a cache
+miss, barriers listed every transaction five times, and the collector marked them all. The [roofline](roofline.md) put the engine at about half of a node's time.
+
+## Instrument
+
+`EngineBenchmark` runs three engines on one thread in simulated time. Separate runs of one build gave 4.7 to 8.6 µs an operation on a shared machine.
+`EngineComparison` therefore loads several builds into one process and alternates them every 50,000 operations: `bin/compare-engines CHECKOUT...`.
+
+## Steps
+
+CPU time relative to the first row, on two virtual machines, one run each. Counts are for one operation, summed over three engines, and include the
+benchmark's own commands and rows.
+
+| Step | Machine 1 | Machine 2 | Bytes allocated | Bytes sent | Bytes journaled |
+|---|---|---|---|---|---|
+| The structures of 0.4.0 | 1 | 1 | 3,430 | 631 | 822 |
+| Encode through a plain array instead of `ByteBuf` | 0.97 | 0.93 | 3,440 | 631 | 822 |
+| Applied transactions in `AppliedLog` and `FrontierTable` | 0.82 | 0.75 | 3,760 | 631 | 822 |
+| Digests in barriers | 0.79 | 0.75 | 3,410 | 581 | 822 |
+| Loops for the hot lists, a short vote record, bounds without a miss, a cached clock, peers in an array, the quorum path chosen after the iteration | 0.70 | 0.63 | 3,310 | 579 | 709 |
+| `CachePrefetcher` | 0.65 | 0.57 | 3,310 | 579 | 709 |
+
+The last two rows come from a second run, in which the fourth row was 0.80 and 0.79. The six small changes were not measured one by one. Sealed messages and the end
+of re-entrant dispatch gave 0.83 and 0.74 there, so with six builds in one process a difference of 5% was within the noise.
+
+## Wrong guesses
+
+- The profile showed 21% in the codec, but replacing `ByteBuf` gained 3 to 7%. The rest were cache misses and virtual calls on lists, which the profiler charged to the writer.
+- A young generation of 8 MB, which keeps allocation in the cache, gained nothing over a large one (5.9 and 5.4 µs against 4.4 and 4.8). So the bytes allocated are not what costs,
+  and messages stay immutable records instead of views of the frame.
+
+## Not built
+
+- **Outcomes that refer to the command's bytes.** With values cut to 8 bytes, which is the upper bound of the gain, CPU time fell by 2% and 1%, and the journal from 709 to 472 bytes. A replay
+  would need the vote record of each applied record, so the journal could no longer start at any record.
+- **One barrier for all ranges of a replica set.** With digests, the `barrier` package takes 1.3% of the engine's time at 100 operations a second on a range. A quiet range instead has a barrier every three seconds.
+- **One slot for a token's protocol state and its rows.** The row cache is in another module, and the simulator replaces it. The prefetch overlaps the two misses instead.
