@@ -87,3 +87,31 @@ goodput while the load lasts. Replicas that refuse to vote on a token with a lon
 raised the successes among 2,000 writes from 774 to 850, and cut the timeouts from 982 to 255.
 
 `contention.md` has what solved it.
+
+## Checking claims instead of consequences
+
+A million seeds missed a false "replicated" label, because its consequence needed three coincidences. Every other label and omission has the same weakness, so
+[each is now checked](../docs/testing.md#checks) when it is sent.
+
+Two designs were not built. Assertions inside the engine share its beliefs, and would not survive a change of its data structures. Replaying the synced journal into a
+second engine after each reply is exact, but costs a replay for each message. Instead the checkers keep what each node has said, across restarts, and compare journal positions.
+
+Their first failures were false alarms, and each showed a rule that was easy to misstate:
+
+- A vote can be synced and never sent. After the restart, its first appearance is a repetition, and may lie below a fence or a later vote.
+- The acceptance of a coordinator's own invalidation below the watermark has no record, and waits for no sync.
+
+They found no violation in the engine, in 13,000 seeds without and 5,500 with ring changes. Planted bugs now fail at their cause. With only the campaign, these were the first failing seeds:
+
+| Planted bug | Seed | Check |
+|---|---|---|
+| `barrier-completeness-not-synced` | 1 | `DURABILITY` |
+| `barrier-vote-below-fence`, `commit-vote-twice`, `clock-acceptance-after-evicted-promise` | 2, 3, 9 | `PROMISES` |
+| `barrier-lists-since-fence`, `restart-notice-returns-only-undecided` | 2, 1 | `WITNESSES` |
+| `commit-own-vote-not-synced`, `commit-record-not-synced` | 1, 1 | `QUORUMS` |
+| `barrier-minority-watermark` | 2 | `WATERMARKS` |
+| `restart-single-sequence-notice`, `move-notice-once-per-range` | 2, 1 | `NOTICES` |
+| `damage-reads-as-absent`, `catch-up-file-without-erasure` | 13, 177 | `ROW_LABELS` |
+
+A bug whose faulty step is itself rare still needs its scenario: `commit-quorum-path-after-promise` and `catch-up-mixes-sessions` survived 300 seeds. The checkers take the quorum sizes
+from the production `Ring` and `Shards`, so a bug there shows only through its consequences.

@@ -2,6 +2,7 @@ package io.rondo.membership.rollback;
 
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import java.util.HashMap;
@@ -102,13 +103,25 @@ public final class RollbackCheck {
         if (2 * metadataReplicas.stream().filter(this::hasAnswered).count() < metadataReplicas.size()) {
             metadataReplicas.stream().forEach(peerIds::add);
         }
-        peerIds.removeIf(peerId -> peerId == nodeId || hasAnswered(peerId));
+        peerIds.removeIf(peerId -> peerId == nodeId || hasAnswered(peerId) || isPredecessor(peerId));
         return peerIds;
     }
 
     private boolean hasAnswered(int peerId) {
         Answer answer = answers.get(peerId);
         return answer != null && answer.epoch() <= host.getState().getEpoch();
+    }
+
+    /** The node that this one replaces at its address had stopped before this one first ran. */
+    private boolean isPredecessor(int peerId) {
+        Node self = host.getState().findNode(nodeId);
+        Node peer = host.getState().findNode(peerId);
+        return self != null
+                && peer != null
+                && peerId < nodeId
+                && self.state() == NodeState.JOINING
+                && peer.state() == NodeState.REMOVING
+                && peer.getAddress().equals(self.getAddress());
     }
 
     private NavigableSet<Integer> listReplicaPeerIds() {

@@ -86,6 +86,17 @@ class RollbackCheckTest implements RollbackCheck.Host {
     }
 
     @Test
+    void onlyItsReplacementDoesNotWaitForALostReplica() {
+        state = createState(
+                1,
+                NodeSet.of(1, 2, 3),
+                List.of(createNode(1, 2, NodeState.REMOVING), createNode(2, 2, NodeState.JOINING)));
+
+        assertThat(new RollbackCheck(this, 2, RUNS, null).listMissingPeerIds()).containsExactly(3, 4, 5, 6);
+        assertThat(new RollbackCheck(this, 3, RUNS, null).listMissingPeerIds()).contains(1);
+    }
+
+    @Test
     void markerIsProofWithoutAnyAnswer() {
         startCheck(COVERED);
         runTimers();
@@ -152,18 +163,27 @@ class RollbackCheckTest implements RollbackCheck.Host {
     }
 
     private static ClusterState createState(int epoch, NodeSet dataReplicas) {
+        return createState(
+                epoch,
+                dataReplicas,
+                IntStream.rangeClosed(1, 6)
+                        .mapToObj(id -> createNode(id, id, NodeState.ACTIVE))
+                        .toList());
+    }
+
+    private static ClusterState createState(int epoch, NodeSet dataReplicas, List<Node> nodes) {
         Ranges ranges = new Ranges(2);
         List<NodeSet> replicas = IntStream.range(0, ranges.getCount())
                 .mapToObj(range -> range == ranges.getMetadataRange() ? NodeSet.of(4, 5, 6) : dataReplicas)
-                .toList();
-        List<Node> nodes = IntStream.rangeClosed(1, 6)
-                .mapToObj(id -> new Node(
-                        id, new UUID(0, id), new NodeDescriptor(new Address("host", id), 1, 1, "z"), NodeState.ACTIVE))
                 .toList();
         Topology topology = new Topology(
                 epoch,
                 ranges,
                 replicas.stream().map(set -> Placement.createStable(epoch, set)).toList());
         return new ClusterState(new UUID(1, 1), 3, 7, nodes, List.of(), topology, new Plan(replicas, 0, 0));
+    }
+
+    private static Node createNode(int id, int port, NodeState nodeState) {
+        return new Node(id, new UUID(0, id), new NodeDescriptor(new Address("host", port), 1, 1, "z"), nodeState);
     }
 }

@@ -1,11 +1,13 @@
 package io.rondo.simulator.claim;
 
+import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.RestartNotice;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
 import io.rondo.simulator.check.ProtocolChecker;
@@ -17,7 +19,7 @@ import java.util.function.IntPredicate;
 
 /**
  * A restart notice disowns exactly the votes that the crash lost, apart from settled transactions. A majority holds it
- * before its engine votes or answers a barrier.
+ * before its engine votes, accepts or answers a barrier.
  */
 final class NoticeChecker implements ClaimChecker {
     private record Holder(Replica restarted, int range, int nodeId) {}
@@ -56,6 +58,16 @@ final class NoticeChecker implements ClaimChecker {
                                 vote,
                                 ranges.getRange(part.token()),
                                 vote.id().getEpoch()));
+            case Accepted reply ->
+                reply.dependencies().stream()
+                        // The acceptance of a coordinator's own invalidation below the watermark needs no handshake.
+                        .filter(part ->
+                                !reply.ballot().isZero() || !part.dependencies().equals(Dependencies.NONE))
+                        .forEach(part -> checkHandshake(
+                                sender,
+                                reply,
+                                ranges.getRange(part.token()),
+                                reply.id().getEpoch()));
             case BarrierReply reply -> checkHandshake(sender, reply, reply.range(), reply.epoch());
             default -> {}
         }

@@ -143,7 +143,7 @@ final class DiskCheck implements RollbackCheck.Host {
                     && peerIds.stream().anyMatch(peerId -> findCheck(getState().getNode(peerId)) == null)) {
                 cluster.countEvent(RingEvent.DISK_CONFIRMED, 1);
                 check.confirmDisk();
-            } else if (!peerIds.isEmpty()) {
+            } else if (!process.isServing()) {
                 scheduleOperator();
             }
         });

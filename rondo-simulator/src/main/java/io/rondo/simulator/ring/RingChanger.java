@@ -23,6 +23,7 @@ public final class RingChanger {
     private static final int MAX_MACHINE_COUNT = 9;
     private static final int MAX_ATTEMPT_COUNT = 10;
     private static final double OLD_DISK_SHARE = 0.3;
+    private static final long MAX_PEER_OUTAGE_MICROS = 10_000_000;
     private static final long MIN_RETRY_MICROS = 500_000;
     private static final long REPAIR_INTERVAL_MICROS = 5_000_000;
 
@@ -219,9 +220,10 @@ public final class RingChanger {
         machine.restoreDisk(isReboot ? Machine.CrashKind.POWER_LOSS : Machine.CrashKind.KILL);
         machine.start();
         if (random.nextBoolean()) {
+            long outageMicros = random.nextBoolean() ? 0 : random.nextLong(MAX_PEER_OUTAGE_MICROS);
             for (NodeProcess peer : cluster.getServingProcesses()) {
                 peer.getMachine().crash(Machine.CrashKind.POWER_LOSS);
-                peer.getMachine().start();
+                environment.queue().schedule(outageMicros, peer.getMachine()::start);
             }
         }
     }

@@ -298,6 +298,11 @@ class ClaimCheckersTest {
     @Test
     void rejectsVoteBeforeTheHandshake() {
         assertRejected(Invariant.NOTICES, new FakeReplica(2, 2), createYesVote(FIRST));
+        send(coordinator, new Accept(FIRST, TOKENS, new Acceptance(RECOVERY, 10), null));
+        assertRejected(
+                Invariant.NOTICES,
+                new FakeReplica(2, 2),
+                new Accepted(FIRST, RECOVERY, createAccepted().dependencies()));
     }
 
     @Test
