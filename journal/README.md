@@ -40,6 +40,8 @@ versions are measured against it.
 - [A joiner's load](slow-start.md)
 - [Prepared statements that outlive their table definition](stale-prepared-statements.md)
 - [The rate of streaming to a joiner](streaming-rate.md)
+- [Cluster time without a vote among wall clocks](cluster-time.md)
+- [Address changes without a majority](address-changes.md)
 - [Cold JVMs](warm-up.md)
 - [Watermark exceptions](watermark-exceptions.md)
 - [The journal's layout and its way to the disk](write-ahead-log.md)

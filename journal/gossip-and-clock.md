@@ -29,6 +29,8 @@ The alternatives here were rejected by reasoning, not measured.
 
 ## Steps of cluster time
 
+This section and the next describe the clock up to release 0.4.0. [Its replacement](cluster-time.md) takes no vote.
+
 The first estimator jumped to whatever two zones confirmed. `verify --scenario skew --seed 1` set one zone a year ahead,
 corrected it, and then set another a year ahead. A sample of the first zone was still valid, the two "agreed", and cluster
 time moved a year. Every token written in those seconds then refused request IDs as expired, for good. Steps of a few seconds

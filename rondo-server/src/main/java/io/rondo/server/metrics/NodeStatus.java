@@ -22,7 +22,7 @@ public record NodeStatus(
         long clockOffsetMicros) {
 
     public enum Phase {
-        /** Waiting for {@code admin init}, for its seeds to admit it, or for enough peers to agree on the time. */
+        /** Waiting for {@code admin init}, for its seeds to admit it, or for the cluster time of a peer. */
         WAITING,
         /** Replaying the journal. */
         STARTING,

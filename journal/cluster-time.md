@@ -1,0 +1,57 @@
+# Cluster time without a vote among wall clocks
+
+## Problem
+
+Release 0.4.0 set cluster time to the median of the zones' wall clocks. Expiry, the retention of request IDs and commit timestamps all read it, and
+a timestamp in the future stays on its range. The four tests of `ClockIT` failed on that code:
+
+| Input | Result |
+|---|---|
+| Full stop; two nodes of one zone restart 3 days fast and 1 s apart, with one other zone | A row with a TTL of a day was gone. The tie-break gave the divided zone two votes. |
+| Two zones a year fast | The row was gone after 30 s. |
+| Full stop; all clocks 3 days fast | The row was gone. |
+| Two of three disks lost; the survivor restarts | It waited for a second zone's clock, so `recover-range` could not run. |
+
+## Options
+
+Only the chosen one was built. The others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Repair the tie-break; require all zones; wait longer | Zones share time sources. After a full stop, three days without power and clocks that are three days fast look the same. |
+| Count an outage of up to some minutes without proof | Leases expire early by that much under wrong clocks. |
+| Catch up at the old slew rate of 10% | Every TTL is 10% short for ten times the length of the outage. |
+| Follow the fastest node | chrony slews `CLOCK_MONOTONIC` while it corrects a wall clock, so one node could drag 300. |
+| Two deadlines in each cell, so that a step spares newer cells | A new row format, and both times in every transaction, for one rare command. |
+| A command that steps back | Timestamps never decrease on a token, so it would repair nothing. |
+| On upgrade, step to the highest stored timestamp | It expires the cells of every range that the wrong clocks had spared. |
+
+## Choice
+
+One clock served two purposes. Expiry needs elapsed time, and must never run fast. `now()` needs the date, and must be right soon after the wall clocks are.
+They are now [two clocks](../docs/membership.md#cluster-time). The price is that an outage with a reboot of every machine does not count until an operator says so: older cells
+expire late, and `WRITETIME` is behind the date.
+
+Three consequences were not obvious at first:
+
+- **Wall clocks had also kept the nodes together.** With a lag they no longer do, so nodes follow the median of their peers' cluster times. A sample is an interval, and a node moves only if it is
+  outside; taking midpoints would turn measurement noise into drift. A node may slew 2 ms from its peers, or samples that are a second old would undo all slewing.
+- **A suspended machine wakes with both clocks in the past.** On an idle range it could commit a cell that had already expired. Replicas now vote no on a timestamp that is a request timeout old.
+- **A range with timestamps in the future stood still**, advancing by a microsecond for each write. It now counts on from them. A lead below 15 minutes is left to cluster time, which passes it, whereas
+  a range that counts on keeps its lead for good.
+
+`rondo-client` takes the time of its IDs from `now()`, and would have kept a wrong date until its next query. After a jump it now uses whichever of the two times is nearer to its own wall clock.
+
+## Cost
+
+Idle gossip grew from 945 to 963 bytes per node and second at 100 nodes (`GossipTest`). Each node writes its time every 5 s instead of every 10 minutes, and a vote reads the clock once. Neither was timed.
+
+## Evidence
+
+`bin/rondo verify --scenario clock --seed 1`, one run each, with a patch from `rondo-simulator/mutations` applied:
+
+| Patch | Requests | `EXPIRY` violations | Valid requests rejected |
+|---|---|---|---|
+| none | 72,410 | 0 | 0 |
+| `clock-steps-to-wall-clocks` | 67,755 | 416 | 10,089 |
+| `clock-full-stop-takes-wall-clocks` | 68,868 | 361 | 10,629 |
