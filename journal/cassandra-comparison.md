@@ -33,4 +33,17 @@ Comparing only results was not enough at first: a write that diverged showed up 
 unrelated read differences. Most divergent writes were Cassandra's, and would end a seed early, so they are not
 generated: two writes to one row in a batch, list changes that depend on a row that no condition tests, appends to a
 static column with a clustering `IN`, conditions on map entries whose key and value types differ, duplicate map keys,
-and unsorted nested sets. Expiry, `WRITETIME`, `INSERT JSON` and unset values are covered by unit tests only.
+and unsorted nested sets. Expiry, `WRITETIME` and `INSERT JSON` are covered by unit tests only.
+
+## Computed values, unset values and descriptions
+
+A model's review of 0.4.0 found nine differences that the generator could not produce. It now also generates arithmetic, type hints, calls with markers,
+`IN ?` with nulls and unset values, and a second test compares descriptions and system tables. Against 0.4.0, 24 seeds gave 145 unexplained
+differences, and the second test failed on the quoted names and missing tables. Those seeds reached neither `to_date(?)` nor an unset list index, because
+most ended early at a chained type hint. After the fixes, seeds 9001 to 9210 left three, all of listed kinds that the check did not yet recognize, and then none.
+
+Wrong guesses: Cassandra names the count of any constant `count`, not only that of 1. A marker in arithmetic takes the type of the column, not of
+the other operand. The Python driver sends `None` in a list as no bytes, not as null.
+
+Cassandra types the inner operations of a chain by their literals, so `2 / 3 - (double) 3 * 0` stores 0 in a `double`. Rondo keeps
+0.667, and the generator's chains do not divide.

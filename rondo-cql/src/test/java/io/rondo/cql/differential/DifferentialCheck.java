@@ -127,6 +127,9 @@ final class DifferentialCheck {
                 Observation expectedState = cassandra.observe(readAll, new Delivery(true, -1), 0);
                 Observation actualState = rondo.observe(readAll, new Delivery(true, -1), 0);
                 if (!actualState.matches(expectedState)) {
+                    if (statement.isConditional() && KnownDifferences.isUnsetValueRefused(statement, actual)) {
+                        return;
+                    }
                     reportDifference(
                             context + " leaves different rows",
                             expectedState.without(actualState),

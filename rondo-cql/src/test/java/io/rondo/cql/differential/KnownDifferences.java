@@ -38,6 +38,11 @@ final class KnownDifferences {
                         "(Ambiguous '.' operation|the '.' operation is not supported between [(\\d?]|Invalid call to function to_timestamp|Unable to make unsigned int).*");
     }
 
+    static boolean isUnsetValueRefused(GeneratedStatement statement, Observation rondo) {
+        return rondo.message().startsWith("Invalid unset value")
+                && (statement.isConditional() || !rondo.message().contains("the index"));
+    }
+
     /** The name of the deliberate difference between the observations, if there is one. */
     static Optional<String> findExplanation(GeneratedStatement statement, Observation cassandra, Observation rondo) {
         String cql = statement.withLiterals();
@@ -47,8 +52,7 @@ final class KnownDifferences {
                 && EXTRA_FUNCTION.matcher(cassandra.message()).find()) {
             return Optional.of("Rondo has a function overload that Cassandra lacks");
         }
-        if (rondo.message().matches("Invalid unset value (?!for the index).*")
-                && cassandra.error().isEmpty()) {
+        if (isUnsetValueRefused(statement, rondo) && cassandra.error().isEmpty()) {
             return Optional.of("Rondo refuses an unset value that Cassandra takes as empty, or does not reach");
         }
         if (cassandra.error().isEmpty() && rondo.message().contains("cannot be cast")) {
@@ -110,8 +114,11 @@ final class KnownDifferences {
         GeneratedStatement probe =
                 new GeneratedStatement("SELECT " + selector + " AS found, c0" + filter.group(1) + " ALLOW FILTERING");
         return cassandra.observe(probe, Endpoint.Delivery.LITERALS, 0).rows().stream()
-                .anyMatch(row ->
-                        Stream.of("[found:{},", "[found:[],", "[found:NULL,").anyMatch(row::startsWith));
+                .anyMatch(row -> Stream.of("[found:{},", "[found:[],", "[found:NULL,")
+                                .anyMatch(row::startsWith)
+                        || (filter.group(3) == null
+                                && filter.group(4).matches("'[a-zA-Z ]+'")
+                                && !row.substring(0, row.indexOf(", c0:")).contains(filter.group(4))));
     }
 
     /** The rows without the quoted column names, plain or in JSON, that contain a literal of a user-defined type. */
