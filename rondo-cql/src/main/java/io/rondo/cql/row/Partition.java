@@ -23,12 +23,17 @@ public record Partition(long token, byte[] prefix) {
 
     /** The partition with the {@linkplain #serializeKey serialized} key {@code partitionKey}. */
     public static Partition create(int tableId, byte[] partitionKey) {
+        byte[] prefix = Writers.releaseToArray(startRowKey(tableId, partitionKey));
+        return new Partition(Keys.getToken(prefix), prefix);
+    }
+
+    /** A {@linkplain Writers#takeScratch scratch writer} with the prefix of that partition. */
+    public static ByteWriter startRowKey(int tableId, byte[] partitionKey) {
         if (partitionKey.length == 0) {
             throw invalid("Key may not be empty");
         }
         long token = Murmur3Partitioner.getToken(checkLength(partitionKey));
-        return new Partition(
-                token, Writers.releaseToArray(startKey(token, tableId).writeBytes(partitionKey)));
+        return startKey(token, tableId).writeBytes(partitionKey);
     }
 
     /** The partition of the table row at {@code key}. */
@@ -36,7 +41,7 @@ public record Partition(long token, byte[] prefix) {
         return new Partition(Keys.getToken(key), Arrays.copyOf(key, getPrefixLength(key)));
     }
 
-    static int getPrefixLength(byte[] key) {
+    public static int getPrefixLength(byte[] key) {
         ByteReader reader = new ByteReader(key, TABLE_ID_OFFSET);
         reader.readVarint();
         reader.skip(reader.readVarint());

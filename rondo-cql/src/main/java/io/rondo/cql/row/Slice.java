@@ -40,10 +40,14 @@ public record Slice(byte[] start, byte @Nullable [] end) {
 
     /** Extends {@code prefix} by the value of the next clustering column. */
     public static byte[] append(byte[] prefix, Column column, byte[] value) {
-        Limits.check("length of a clustering value", value.length, Limits.MAX_KEY_BYTES);
         ByteWriter writer = Writers.takeScratch().writeRaw(prefix);
-        OrderedEncoding.write(column.type(), value, column.isDescending(), writer);
+        writeClusteringValue(column, value, writer);
         return Writers.releaseToArray(writer);
+    }
+
+    public static void writeClusteringValue(Column column, byte[] value, ByteWriter writer) {
+        Limits.check("length of a clustering value", value.length, Limits.MAX_KEY_BYTES);
+        OrderedEncoding.write(column.type(), value, column.isDescending(), writer);
     }
 
     public static boolean isStaticRow(byte[] key, int suffixOffset) {

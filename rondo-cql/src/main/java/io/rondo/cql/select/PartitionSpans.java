@@ -16,6 +16,9 @@ final class PartitionSpans {
 
     /** The spans that {@code query} selects after {@code state}, in result order. */
     static List<Span> bindSpans(Query query, Bindings bindings, @Nullable PagingState state) {
+        if (query.where().namesOneRow() && !query.readsStaticRow() && state == null) {
+            return List.of(Span.ofKey(query.where().bindRowKey(bindings)));
+        }
         List<Partition> partitions = query.where().bindPartitions(bindings);
         List<Slice> slices = query.where().getClustering().bindSlices(bindings);
         Limits.check(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.command.Comparison;
 import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.term.Bindings;
@@ -75,10 +76,10 @@ public record ClusteringRestrictions(
         return slices;
     }
 
-    /** The value of {@link Cell#EXACT_CLUSTERING} for {@code row}, which is one of {@link #bindSlices}. */
-    public byte[] bindExactValues(Bindings bindings, Slice row, List<Column> clusteringKey) {
+    /** The value of {@link Cell#EXACT_CLUSTERING} for the row {@code key}, which is in one of {@link #bindSlices}. */
+    public byte[] bindExactValues(Bindings bindings, byte[] key, List<Column> clusteringKey) {
         List<byte[]> values = new ArrayList<>();
-        Slice.readClustering(clusteringKey, new ByteReader(row.start()), values);
+        Slice.readClustering(clusteringKey, new ByteReader(key, Partition.getPrefixLength(key)), values);
         for (Restriction restriction : enumerations) {
             for (byte[] operand : restriction.evaluate(bindings)) {
                 List<byte[]> parts = restriction.split(operand);
@@ -122,8 +123,7 @@ public record ClusteringRestrictions(
         List<Slice> slices = List.of(Slice.ofPrefix(prefix));
         for (Restriction bound : bounds) {
             List<Slice> intersections = new ArrayList<>(1);
-            for (Slice allowed : expandBound(
-                    prefix, bound, bound.split(bound.evaluate(bindings).getFirst()))) {
+            for (Slice allowed : expandBound(prefix, bound, bound.split(bound.evaluateSingle(bindings)))) {
                 for (Slice slice : slices) {
                     Slice intersection = slice.intersect(allowed);
                     if (intersection != null) {

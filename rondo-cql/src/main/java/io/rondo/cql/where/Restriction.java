@@ -99,13 +99,20 @@ public record Restriction(
     List<byte[]> evaluate(Bindings bindings) {
         String name = getFirstColumn().name();
         if (operator != Operator.IN) {
-            return List.of(operands.terms().getFirst().evaluateNonNull(bindings, name));
+            return List.of(evaluateSingle(bindings));
         }
         Set<byte[]> values = new TreeSet<>(type::compare);
         for (byte[] value : operands.evaluate(bindings, name)) {
             values.add(Term.checkPresent(value, name));
         }
         return List.copyOf(values);
+    }
+
+    /** The operand of any operator but IN. */
+    byte[] evaluateSingle(Bindings bindings) {
+        return operands.terms()
+                .getFirst()
+                .evaluateNonNull(bindings, getFirstColumn().name());
     }
 
     /** Splits an operand into one value for each column. */

@@ -2,10 +2,12 @@ package io.rondo.cql.where;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.command.Comparison;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.RowView;
+import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.syntax.Expression;
@@ -16,6 +18,7 @@ import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +40,7 @@ public final class WhereClause {
     private final ClusteringRestrictions clustering;
     private final List<Restriction> filters;
     private final boolean hasVolatilePartitionKey;
+    private final boolean namesOneRow;
 
     private WhereClause(TableLayout layout, List<Restriction> restrictions, List<TokenBound> tokenBounds) {
         checkConflicts(restrictions);
@@ -56,6 +60,11 @@ public final class WhereClause {
         filters.removeAll(partitionKey);
         clustering = ClusteringRestrictions.extract(
                 layout.clusteringKey(), partitionKey.isEmpty() ? new ArrayList<>() : filters);
+        namesOneRow = namesPartitions()
+                && clustering.namesRows()
+                && tokenBounds.isEmpty()
+                && restrictions.stream()
+                        .allMatch(restriction -> restriction.operator() == Operator.EQUAL && !restriction.isTuple());
     }
 
     public static WhereClause of(TableLayout layout, List<Restriction> restrictions) {
@@ -129,11 +138,26 @@ public final class WhereClause {
         return indexes.contains(Term.NO_MARKER) ? List.of() : indexes;
     }
 
+    /** Whether the clause has only relations of the form {@code column = value}, and one for each primary key column. */
+    public boolean namesOneRow() {
+        return namesOneRow;
+    }
+
+    /** The key of a clause that {@link #namesOneRow}, without the lists of partitions and slices. */
+    public byte[] bindRowKey(Bindings bindings) {
+        ByteWriter key = Partition.startRowKey(
+                        tableId, bindPartitionKeys(bindings).getFirst())
+                .writeRaw(Slice.ALL_ROWS.start());
+        for (int index = 0; index < clustering.enumerations().size(); index++) {
+            Restriction restriction = clustering.enumerations().get(index);
+            Slice.writeClusteringValue(restriction.getFirstColumn(), restriction.evaluateSingle(bindings), key);
+        }
+        return Writers.releaseToArray(key);
+    }
+
     /** The partitions that the clause names, in the order of their key values. */
     public List<Partition> bindPartitions(Bindings bindings) {
-        List<byte[]> keys = partitionKey.size() == 1
-                ? partitionKey.getFirst().evaluate(bindings)
-                : addCompositeKeys(bindings, new ArrayList<>(partitionKey.size()), new ArrayList<>(1));
+        List<byte[]> keys = bindPartitionKeys(bindings);
         checkPartitionCount(keys);
         List<Partition> partitions = new ArrayList<>(keys.size());
         for (int index = 0; index < keys.size(); index++) {
@@ -163,6 +187,12 @@ public final class WhereClause {
                 .map(restriction -> restriction.bindFilter(bindings))
                 .toList();
         return row -> tests.stream().allMatch(test -> test.test(row));
+    }
+
+    private List<byte[]> bindPartitionKeys(Bindings bindings) {
+        return partitionKey.size() == 1
+                ? partitionKey.getFirst().evaluate(bindings)
+                : addCompositeKeys(bindings, new ArrayList<>(partitionKey.size()), new ArrayList<>(1));
     }
 
     /** Adds to {@code keys} the serialized keys that start with {@code keyValues}, and returns that list. */

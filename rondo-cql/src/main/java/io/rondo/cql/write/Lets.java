@@ -142,11 +142,14 @@ final class Lets {
             Partition partition = let.where().bindPartitions(bindings).getFirst();
             program.addRow(
                     let.layout(),
-                    partition,
-                    let.where().getClustering().bindSlices(bindings).getFirst(),
+                    partition.getKey(let.where()
+                            .getClustering()
+                            .bindSlices(bindings)
+                            .getFirst()
+                            .start()),
                     areReturned);
             if (let.readsStaticRow()) {
-                program.addRow(let.layout(), partition, Slice.STATIC_ROW, areReturned);
+                program.addRow(let.layout(), partition.getKey(Slice.STATIC_ROW.start()), areReturned);
             }
         }
     }

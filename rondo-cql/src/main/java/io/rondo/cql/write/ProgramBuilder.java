@@ -8,9 +8,9 @@ import io.rondo.cql.command.ReadCommand;
 import io.rondo.cql.command.RowTarget;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.row.Limits;
-import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.TableLayout;
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -35,9 +35,8 @@ final class ProgramBuilder {
     }
 
     /** Adds a row to read, and returns its index. */
-    int addRow(TableLayout layout, Partition partition, Slice row, boolean isReturned) {
-        addToken(partition.token());
-        byte[] key = partition.getKey(row.start());
+    int addRow(TableLayout layout, byte[] key, boolean isReturned) {
+        addToken(Keys.getToken(key));
         rows.add(new RowTarget(key, layout.droppedColumnIds(), isReturned));
 
         return rows.size() - 1;
@@ -72,9 +71,8 @@ final class ProgramBuilder {
         addMutation(new Mutation.Update(rowIndex, ttlSeconds, operations));
     }
 
-    void addDelete(Partition partition, Slice slice) {
-        addToken(partition.token());
-        Span span = partition.getSpan(slice);
+    void addDelete(Span span) {
+        addToken(span.getFirstToken());
         addMutation(new Mutation.Delete(span.start(), span.end()));
     }
 

@@ -18,6 +18,7 @@ import io.rondo.cql.term.Term;
 import io.rondo.cql.type.Values;
 import io.rondo.cql.where.ClusteringRestrictions;
 import io.rondo.cql.where.WhereClause;
+import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -71,32 +72,49 @@ record WriteStatement(
         int ttlSeconds = bindTtlSeconds(bindings);
         List<Operation> staticOperations = bindOperations(bindings, staticUpdates, false);
         List<Operation> rowOperations = bindOperations(bindings, rowUpdates, kind == Kind.INSERT);
+        boolean usesStaticRow = !staticUpdates.isEmpty() || hasCondition(true);
+        if (where.namesOneRow() && !usesStaticRow) {
+            int rowIndex = addSpan(
+                    Span.ofKey(where.bindRowKey(bindings)), rowOperations, ttlSeconds, returnsRows, bindings, program);
+            addChecks(bindings, program, statementIndex, NO_ROW, rowIndex, earlierMutationCount);
+            return;
+        }
         List<Slice> slices = bindSlices(bindings);
-        boolean testsRow = conditionKind == Condition.Kind.COLUMNS ? hasCondition(false) : isConditional();
         List<Partition> partitions = where.bindPartitions(bindings);
         for (int partitionIndex = 0; partitionIndex < partitions.size(); partitionIndex++) {
             Partition partition = partitions.get(partitionIndex);
             program.addToken(partition.token());
-            int staticIndex = !staticUpdates.isEmpty() || hasCondition(true)
-                    ? program.addRow(layout, partition, Slice.STATIC_ROW, returnsRows && isConditional())
+            int staticIndex = usesStaticRow
+                    ? program.addRow(layout, partition.getKey(Slice.STATIC_ROW.start()), returnsRows && isConditional())
                     : NO_ROW;
             if (!staticOperations.isEmpty()) {
                 program.addUpdate(staticIndex, ttlSeconds, staticOperations);
             }
             int rowIndex = staticIndex;
             for (Slice slice : slices) {
-                boolean updatesRow = kind != Kind.DELETE_ROWS && !rowOperations.isEmpty();
-                if (updatesRow || testsRow) {
-                    rowIndex = program.addRow(layout, partition, slice, returnsRows && testsRow);
-                }
-                if (updatesRow) {
-                    program.addUpdate(rowIndex, ttlSeconds, addExactClustering(rowOperations, bindings, slice));
-                } else if (kind == Kind.DELETE_ROWS) {
-                    program.addDelete(partition, slice);
-                }
+                rowIndex = addSpan(partition.getSpan(slice), rowOperations, ttlSeconds, returnsRows, bindings, program);
             }
             addChecks(bindings, program, statementIndex, staticIndex, rowIndex, earlierMutationCount);
         }
+    }
+
+    /** Adds the mutation of the clustered rows in {@code span}, and returns the index of the row that is read for it, if any. */
+    private int addSpan(
+            Span span,
+            List<Operation> operations,
+            int ttlSeconds,
+            boolean returnsRows,
+            Bindings bindings,
+            ProgramBuilder program) {
+        boolean testsRow = conditionKind == Condition.Kind.COLUMNS ? hasCondition(false) : isConditional();
+        boolean updatesRow = kind != Kind.DELETE_ROWS && !operations.isEmpty();
+        int rowIndex = updatesRow || testsRow ? program.addRow(layout, span.start(), returnsRows && testsRow) : NO_ROW;
+        if (updatesRow) {
+            program.addUpdate(rowIndex, ttlSeconds, addExactClustering(operations, bindings, span.start()));
+        } else if (kind == Kind.DELETE_ROWS) {
+            program.addDelete(span);
+        }
+        return rowIndex;
     }
 
     private boolean hasCondition(boolean isStatic) {
@@ -127,7 +145,8 @@ record WriteStatement(
             program.addCheck(Check.ofPresence(
                     statementIndex, ColumnReference.ofRow(rowIndex), conditionKind == Condition.Kind.EXISTS));
         }
-        for (ColumnCondition condition : conditions) {
+        for (int index = 0; index < conditions.size(); index++) {
+            ColumnCondition condition = conditions.get(index);
             Column column = condition.subject().column();
             int subjectIndex = condition.subject().isStatic() ? staticIndex : rowIndex;
             // The condition of a debit must test the value from which it subtracts.
@@ -147,13 +166,13 @@ record WriteStatement(
         return false;
     }
 
-    private List<Operation> addExactClustering(List<Operation> operations, Bindings bindings, Slice row) {
+    private List<Operation> addExactClustering(List<Operation> operations, Bindings bindings, byte[] key) {
         if (!layout.needsExactClustering()) {
             return operations;
         }
         List<Operation> extended = new ArrayList<>(operations);
         extended.add(Operation.ofCell(
-                Cell.EXACT_CLUSTERING, where.getClustering().bindExactValues(bindings, row, layout.clusteringKey())));
+                Cell.EXACT_CLUSTERING, where.getClustering().bindExactValues(bindings, key, layout.clusteringKey())));
         return extended;
     }
 

@@ -40,6 +40,10 @@ final class FrameReader {
     private final EventExecutor executor;
     private final Duration frameTimeout;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
+
+    /** Shares the content of {@link #input}. Its indexes mark the current frame, which saves a slice for each. */
+    private ByteBuf frameView = Unpooled.EMPTY_BUFFER;
+
     private long bytesToSkip;
     private @Nullable Reservation reservation;
 
@@ -54,6 +58,7 @@ final class FrameReader {
     /** Takes ownership of {@code bytes}. */
     void append(ByteBufAllocator allocator, ByteBuf bytes) {
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(allocator, input, bytes);
+        frameView = input.duplicate();
     }
 
     /** Passes the next frame to the listener, and returns whether there may be another. */
@@ -85,7 +90,8 @@ final class FrameReader {
             return false;
         }
         releaseReservation();
-        listener.onFrame(streamId, input.readSlice(frameLength));
+        input.skipBytes(frameLength);
+        listener.onFrame(streamId, frameView.setIndex(start, start + frameLength));
         return true;
     }
 
@@ -96,6 +102,7 @@ final class FrameReader {
         } else {
             input.release();
             input = Unpooled.EMPTY_BUFFER;
+            frameView = input;
         }
     }
 
