@@ -25,7 +25,7 @@ STAGES = {
     "client sockets": r"ClientConnection\.(flush|writeOutput)",
     "frames": r"server/client/",
     "routing": r"server/routing/(?!EngineGroup)",
-    "engine and storage": r"rondo/(protocol/(?!row/|ring/)|storage|server/peer)",
+    "engine and storage": r"rondo/(protocol/(?!row/|ring/|bytes/)|storage|server/peer)",
     "TLS": r"handler/ssl/",
     "loop and reads of sockets": r"EventLoop\.runIterations",
 }
