@@ -160,6 +160,11 @@ final class Flush implements AutoCloseable {
         for (Row row : newMetadata.toRows()) {
             file.put(row.key(), row.value());
         }
+        for (FrozenBuffer frozen : buffers) {
+            for (Row row : frozen.indexRows()) {
+                file.put(row.key(), row.value());
+            }
+        }
         file.finish();
         return new FinishedFile(
                 oldMetadata, newMetadata, FileChannel.open(path), ByteBuffer.allocate(READ_SPEEDUP * sliceBytes));

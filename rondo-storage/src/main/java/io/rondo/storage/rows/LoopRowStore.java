@@ -7,6 +7,8 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import io.rondo.storage.index.FileIndex;
+import io.rondo.storage.index.GroupIndex;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -33,13 +35,15 @@ public final class LoopRowStore implements RowStore {
     private final WriteBuffers buffers;
     private final RowCache cache;
     private final RowReader reader;
+    private final GroupIndex groupIndex;
 
     /** At most one for each copy in progress, in the order of their sequences. */
     private final ArrayDeque<FlushWaiter> flushWaiters = new ArrayDeque<>();
 
     private long lastPosition;
 
-    LoopRowStore(RowStoreOptions options, RowDatabase database, RowWriter writer, RowStoreHost host, int loopIndex) {
+    LoopRowStore(RowStoreOptions options, RowDatabase database, RowWriter writer, RowStoreHost host, int loopIndex)
+            throws IOException {
         this.database = database;
         this.writer = writer;
         this.host = host;
@@ -51,6 +55,12 @@ public final class LoopRowStore implements RowStore {
         buffers = new WriteBuffers(loopIndex, options.writeBufferBytes(), watermark.sequence(), host::executeLookup);
         cache = new RowCache(options.rowCacheBytes(), host::executeLookup);
         reader = new RowReader(database, host, loopIndex, buffers, cache);
+        byte[] indexPrefix = StoreMetadata.createIndexPrefix(loopIndex);
+        groupIndex = new GroupIndex(indexPrefix, reader::read, task -> host.executeOnLoop(loopIndex, task));
+        if (database.getRecoveredVersion() > 0) {
+            Span indexSpan = Span.ofInterval(indexPrefix, StoreMetadata.createIndexPrefix(loopIndex + 1));
+            groupIndex.load(database.readPage(indexSpan).rows(), watermark.sequence());
+        }
     }
 
     @Override
@@ -63,6 +73,7 @@ public final class LoopRowStore implements RowStore {
         }
         buffers.addChange(journalPosition, writes);
         cache.apply(writes);
+        groupIndex.apply(writes);
         if (!getDamage().isEmpty()) {
             markRepaired(writes);
         }
@@ -112,7 +123,7 @@ public final class LoopRowStore implements RowStore {
     }
 
     void freezeBuffer() {
-        if (buffers.tryFreeze() && lastPosition >= host.getSyncedPosition(loopIndex)) {
+        if (buffers.tryFreeze(groupIndex) && lastPosition >= host.getSyncedPosition(loopIndex)) {
             host.requestSync(loopIndex);
         }
     }
@@ -122,7 +133,7 @@ public final class LoopRowStore implements RowStore {
         buffers.tryMarkFlushed(database.getWatermark(loopIndex));
         if (buffers.getFrozenBuffer() == null) {
             buffers.freeFlushedBuffer();
-            buffers.tryFreeze();
+            buffers.tryFreeze(groupIndex);
         }
     }
 
@@ -143,7 +154,13 @@ public final class LoopRowStore implements RowStore {
 
     @Override
     public void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
-        reader.read(spans, maxBytes, callback);
+        if (spans.size() == 1
+                && spans.getFirst().getFirstToken() != spans.getFirst().getLastToken()
+                && !getDamage().intersects(spans.getFirst())) {
+            groupIndex.scan(spans.getFirst(), maxBytes, callback);
+        } else {
+            reader.read(spans, maxBytes, callback);
+        }
     }
 
     @Override
@@ -174,14 +191,24 @@ public final class LoopRowStore implements RowStore {
     }
 
     /** Continues {@link RowFile#ingest}. A read that began before the ingestion could fill the cache with absent rows. */
-    void ingestFile(long journalPosition, Path file, long firstToken, long lastToken, LongConsumer onDurable) {
+    void ingestFile(
+            long journalPosition,
+            Path file,
+            long firstToken,
+            long lastToken,
+            FileIndex fileIndex,
+            LongConsumer onDurable) {
         lastPosition = journalPosition;
+        // With this change, the next flush stores the index even if nothing else is written.
+        buffers.addChange(journalPosition, List.of());
         writer.addImport(new RowWriter.Import(
                 loopIndex,
                 journalPosition,
                 file,
+                groupIndex.startIngestion(fileIndex),
                 version -> reader.runAfterPendingReads(() -> {
                     cache.removeTokens(firstToken, lastToken);
+                    groupIndex.finishIngestion();
                     onDurable.accept(version);
                 })));
     }

@@ -9,6 +9,7 @@ import io.rondo.protocol.row.Write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.IngestExternalFileOptions;
@@ -95,6 +96,16 @@ final class RowDatabase implements AutoCloseable {
 
     void flushRangeDeletions() throws IOException {
         guarded.update(GuardedDatabase::flushMemtable);
+    }
+
+    /** Costs a small file, unless the database has {@code row} already. */
+    void putDurably(Row row) throws IOException {
+        guarded.update(database -> {
+            if (!Arrays.equals(database.get(row.key()), row.value())) {
+                database.put(guarded.getOptions().getWriteOptions(), row.key(), row.value());
+            }
+            GuardedDatabase.flushMemtable(database);
+        });
     }
 
     Path createImportPath() {

@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.row.Row;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,7 +33,7 @@ public final class RowWriter {
     }
 
     /** @param onIngested runs on the event loop, with the argument for {@code RowStore.requireVersion} */
-    record Import(int loopIndex, long journalPosition, Path file, LongConsumer onIngested) {}
+    record Import(int loopIndex, long journalPosition, Path file, Row indexInvalidation, LongConsumer onIngested) {}
 
     private final RowDatabase database;
     private final RowStoreHost host;
@@ -186,6 +187,9 @@ public final class RowWriter {
                         .toList();
         if (syncedImports.isEmpty()) {
             return false;
+        }
+        for (Import file : syncedImports) {
+            database.putDurably(file.indexInvalidation());
         }
         long version =
                 database.ingestFiles(syncedImports.stream().map(Import::file).toList());

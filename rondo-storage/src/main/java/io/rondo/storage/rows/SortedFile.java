@@ -3,6 +3,7 @@ package io.rondo.storage.rows;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
+import io.rondo.storage.index.FileIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ final class SortedFile implements RowFile {
     private final RowStoreHost host;
     private final LoopRowStore loop;
     private final Path path;
+    private final FileIndex index = new FileIndex();
     private long firstToken = Long.MAX_VALUE;
     private long lastToken;
 
@@ -47,7 +49,7 @@ final class SortedFile implements RowFile {
 
     @Override
     public void ingest(long journalPosition, LongConsumer onDurable) {
-        loop.ingestFile(journalPosition, path, firstToken, lastToken, onDurable);
+        loop.ingestFile(journalPosition, path, firstToken, lastToken, index, onDurable);
     }
 
     @Override
@@ -75,6 +77,7 @@ final class SortedFile implements RowFile {
             writer = database.openFileWriter(path, false);
         }
         for (Write.Put row : rows) {
+            index.addRow(row);
             writer.put(row.key(), row.value());
         }
     }

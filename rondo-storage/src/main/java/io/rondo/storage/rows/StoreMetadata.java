@@ -76,6 +76,13 @@ record StoreMetadata(long generation, KeyIntervals damage, List<Watermark> water
         return rows;
     }
 
+    /** The keys of a loop's index follow those of the metadata, in the order of the loops. */
+    static byte[] createIndexPrefix(int loopIndex) {
+        byte[] prefix = Keys.getSuccessor(createKey(FORMAT_VERSION_INDEX));
+        prefix[prefix.length - 1] = (byte) loopIndex;
+        return prefix;
+    }
+
     private static byte[] createKey(int index) {
         return ByteBuffer.allocate(ROWS_END.length + Integer.BYTES)
                 .put(ROWS_END)

@@ -3,6 +3,7 @@ package io.rondo.storage.rows;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
+import io.rondo.storage.index.GroupIndex;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -72,7 +73,7 @@ final class WriteBuffers implements AutoCloseable {
     }
 
     /** Freezes the active buffer, if it has changes and the other one is free, and returns whether it did. */
-    boolean tryFreeze() {
+    boolean tryFreeze(GroupIndex index) {
         if (!isOtherFree || activeBytes.getPlain() == 0) {
             return false;
         }
@@ -86,7 +87,12 @@ final class WriteBuffers implements AutoCloseable {
         isFlushNeeded = false;
         hasDroppedTokens = false;
         activeBytes.set(0);
-        frozen = new FrozenBuffer(loopIndex, buffer, new Watermark(lastSequence.getPlain(), lastPosition), repairs);
+        frozen = new FrozenBuffer(
+                loopIndex,
+                buffer,
+                new Watermark(lastSequence.getPlain(), lastPosition),
+                repairs,
+                index.takeChangedRows(lastSequence.getPlain()));
         repairs = KeyIntervals.EMPTY;
         return true;
     }

@@ -1,0 +1,20 @@
+package io.rondo.storage.index;
+
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Write;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
+/** The index of a sorted file that has not been ingested yet. */
+public final class FileIndex {
+    private final Int2ObjectMap<IndexSegment> segments = new Int2ObjectOpenHashMap<>();
+
+    public void addRow(Write.Put row) {
+        segments.computeIfAbsent(IndexSegment.getNumber(Keys.getToken(row.key())), _ -> new IndexSegment())
+                .addRow(row.key(), row.value().length, true);
+    }
+
+    Int2ObjectMap<IndexSegment> getSegments() {
+        return segments;
+    }
+}

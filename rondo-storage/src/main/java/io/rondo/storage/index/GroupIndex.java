@@ -1,0 +1,213 @@
+package io.rondo.storage.index;
+
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's index from each {@linkplain Keys#getGroup group} to the tokens that have its rows. Every write passes
+ * through it, and each flush stores its changes atomically with the rows. A token leaves it only when a read has just
+ * found no row there, and a read's instant is that of its callback, so the index never lacks a token.
+ */
+public final class GroupIndex {
+    private static final int MAX_TOKENS_PER_READ = 64;
+    private static final int MAX_CHECK_BYTES = 1 << 20;
+    private static final int MAX_UNCHECKED_TOKENS = 1024;
+    private static final int REBUILD_PAGE_BYTES = 64 << 10;
+
+    /** Reads rows without the index, as {@link io.rondo.protocol.host.RowStore#read} does. */
+    @FunctionalInterface
+    public interface Source {
+        void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback);
+    }
+
+    private record Entry(int group, long token) {
+        Span getFirstRow() {
+            return new Span(Keys.getGroupStart(token, group), Keys.getGroupEnd(token, group), false, 1, Span.UNLIMITED);
+        }
+    }
+
+    private record Rebuild(int number, IndexSegment segment) {}
+
+    private final SegmentTable table;
+    private final Source source;
+    private final Executor loop;
+
+    /** Entries that may be obsolete, because a row of theirs was deleted. */
+    private final Set<Entry> uncheckedEntries = new LinkedHashSet<>();
+
+    private final BitSet rebuildNumbers = new BitSet();
+    private @Nullable Rebuild rebuild;
+
+    /** While a file is being ingested, the index has tokens whose rows no read finds yet. */
+    private int ingestionCount;
+
+    private long takenSequence;
+
+    /**
+     * Creates the index of a store without rows.
+     *
+     * @param keyPrefix starts the keys of the stored index
+     * @param loop queues tasks for the event loop
+     */
+    public GroupIndex(byte[] keyPrefix, Source source, Executor loop) {
+        this.table = new SegmentTable(keyPrefix);
+        this.source = source;
+        this.loop = loop;
+    }
+
+    /** Loads the stored index of a store that has rows, whose last flushed write has {@code sequence}. */
+    public void load(List<Row> indexRows, long sequence) {
+        table.load(indexRows, sequence);
+        takenSequence = sequence;
+    }
+
+    /** The rows that must be stored atomically with the writes up to {@code sequence}, in key order. */
+    public List<Row> takeChangedRows(long sequence) {
+        checkEntries();
+        takenSequence = sequence;
+        return table.takeChangedRows(sequence);
+    }
+
+    public void apply(List<Write> writes) {
+        for (int index = 0; index < writes.size(); index++) {
+            Write write = writes.get(index);
+            long token = Keys.getToken(write.key());
+            if (write instanceof Write.Put put) {
+                table.addRow(put.key(), put.value().length);
+                if (rebuild != null && rebuild.number() == IndexSegment.getNumber(token)) {
+                    rebuild.segment().addRow(put.key(), put.value().length, table.hasMemory());
+                }
+            } else if (write instanceof Write.DeleteInterval interval && Keys.getToken(interval.end()) != token) {
+                clearSegments(interval);
+            } else {
+                recordDeletion(new Entry(Keys.getGroup(write.key()), token), write.key().length);
+            }
+        }
+    }
+
+    /** Adds a file's rows. Returns a row that must be durable before the ingestion, since the stored index lacks them. */
+    public Row startIngestion(FileIndex file) {
+        ingestionCount++;
+        file.getSegments().forEach((number, added) -> {
+            table.update(number, segment -> {
+                segment.addAll(added, table.hasMemory());
+                return true;
+            });
+            if (rebuild != null && rebuild.number() == number) {
+                rebuild.segment().addAll(added, table.hasMemory());
+            }
+        });
+        return table.createInvalidation(takenSequence);
+    }
+
+    public void finishIngestion() {
+        ingestionCount--;
+        startRebuild();
+    }
+
+    /** Reads a span of several tokens, with the contract of {@link Source#read}. No key of it may be damaged. */
+    public void scan(Span span, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+        int firstNumber = IndexSegment.getNumber(span.getFirstToken());
+        if (table.isUnknown(firstNumber)) {
+            requestRebuild(firstNumber);
+        }
+        if (span.group() == Keys.NO_GROUP || span.isReversed()) {
+            source.read(List.of(span), maxBytes, callback);
+        } else {
+            new GroupScan(table, source, this::requestRebuild, span, callback).advance();
+        }
+    }
+
+    private void clearSegments(Write.DeleteInterval interval) {
+        for (int number = IndexSegment.getNumber(Keys.getToken(interval.key()));
+                number <= IndexSegment.getNumber(Keys.getToken(interval.end()));
+                number++) {
+            if (Keys.ORDER.compare(interval.key(), Keys.getTokenStart(IndexSegment.getFirstToken(number))) <= 0
+                    && Keys.ORDER.compare(getEnd(number), interval.end()) <= 0) {
+                table.replace(number, null);
+            }
+        }
+    }
+
+    private void recordDeletion(Entry entry, int keyLength) {
+        table.update(IndexSegment.getNumber(entry.token()), segment -> {
+            segment.addBytes(keyLength);
+            if (segment.isListed(entry.group(), entry.token())) {
+                uncheckedEntries.add(entry);
+            }
+            return false;
+        });
+        if (uncheckedEntries.size() >= MAX_UNCHECKED_TOKENS) {
+            checkEntries();
+        }
+    }
+
+    private void checkEntries() {
+        uncheckedEntries.stream()
+                .gather(Gatherers.windowFixed(MAX_TOKENS_PER_READ))
+                .forEach(entries -> loop.execute(() -> removeEmptyEntries(entries)));
+        uncheckedEntries.clear();
+    }
+
+    private void removeEmptyEntries(List<Entry> entries) {
+        source.read(entries.stream().map(Entry::getFirstRow).toList(), MAX_CHECK_BYTES, pages -> {
+            for (int index = 0; pages != null && index < pages.size() && ingestionCount == 0; index++) {
+                Entry entry = entries.get(index);
+                if (pages.get(index).rows().isEmpty()) {
+                    table.update(
+                            IndexSegment.getNumber(entry.token()),
+                            segment -> segment.removeToken(entry.group(), entry.token()));
+                }
+            }
+        });
+    }
+
+    private void requestRebuild(int number) {
+        rebuildNumbers.set(number);
+        startRebuild();
+    }
+
+    private void startRebuild() {
+        if (rebuild == null && ingestionCount == 0 && !rebuildNumbers.isEmpty()) {
+            Rebuild started = new Rebuild(rebuildNumbers.nextSetBit(0), new IndexSegment());
+            rebuild = started;
+            continueRebuild(started, Keys.getTokenStart(IndexSegment.getFirstToken(started.number())));
+        }
+    }
+
+    /** Damage ends a rebuild without a result. */
+    private void continueRebuild(Rebuild current, byte[] start) {
+        Span span = new Span(start, getEnd(current.number()), false, Span.UNLIMITED, REBUILD_PAGE_BYTES);
+        loop.execute(() -> source.read(List.of(span), Long.MAX_VALUE, pages -> {
+            if (pages != null) {
+                Page page = pages.getFirst();
+                page.rows().forEach(row -> current.segment().addRow(row.key(), row.value().length, table.hasMemory()));
+                if (page.isTruncated()) {
+                    continueRebuild(
+                            current, Keys.getSuccessor(page.rows().getLast().key()));
+                    return;
+                }
+                current.segment().markBuilt();
+                table.replace(current.number(), current.segment());
+            }
+            rebuildNumbers.clear(current.number());
+            rebuild = null;
+            startRebuild();
+        }));
+    }
+
+    private static byte[] getEnd(int number) {
+        return Keys.getTokenEnd(IndexSegment.getLastToken(number));
+    }
+}

@@ -1,0 +1,161 @@
+package io.rondo.storage.index;
+
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Row;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments of one event loop, and their stored form: a row for each segment, and a root with the sum of their checksums
+ * and the sequence of the loop's last flushed write. Rows that do not match the root, as in a store of an earlier release or
+ * after the loss of a block, leave every segment <em>unknown</em>.
+ */
+final class SegmentTable {
+    /** Beyond this many tokens, which take 4 MiB, a group becomes dense as soon as its list has the minimum capacity. */
+    private static final int MAX_TOKEN_COUNT = 1 << 19;
+
+    private static final int ROOT_NUMBER = IndexSegment.COUNT;
+    private static final int INVALIDATION_NUMBER = ROOT_NUMBER + 1;
+    private static final byte[] EMPTY_VALUE = {};
+    private static final byte[] UNKNOWN_VALUE = {0};
+
+    private final byte[] keyPrefix;
+    private final @Nullable IndexSegment[] segments = new IndexSegment[IndexSegment.COUNT];
+    private final BitSet unknownNumbers = new BitSet();
+    private final BitSet changedNumbers = new BitSet();
+    private final int[] storedChecksums = new int[IndexSegment.COUNT];
+    private int tokenCount;
+
+    /** Creates the table of a store without rows. */
+    SegmentTable(byte[] keyPrefix) {
+        this.keyPrefix = keyPrefix;
+    }
+
+    /** @param rows those whose keys start with the prefix */
+    void load(List<Row> rows, long sequence) {
+        byte[][] values = new byte[INVALIDATION_NUMBER + 1][];
+        Arrays.fill(values, EMPTY_VALUE);
+        rows.forEach(row -> values[ByteBuffer.wrap(row.key()).getShort(keyPrefix.length)] = row.value());
+        Arrays.setAll(storedChecksums, number -> computeChecksum(values[number]));
+        boolean isValid = Arrays.equals(values[ROOT_NUMBER], encodeRoot(sequence))
+                && (values[INVALIDATION_NUMBER].length == 0
+                        || ByteBuffer.wrap(values[INVALIDATION_NUMBER]).getLong() < sequence);
+        for (int number = 0; number < IndexSegment.COUNT; number++) {
+            if (!isValid || Arrays.equals(values[number], UNKNOWN_VALUE)) {
+                unknownNumbers.set(number);
+            } else if (values[number].length > 0) {
+                replace(number, IndexSegment.decode(values[number]));
+            }
+        }
+        changedNumbers.set(0, IndexSegment.COUNT, !isValid);
+    }
+
+    /** The rows that must be stored together with the write {@code sequence}, in key order. */
+    List<Row> takeChangedRows(long sequence) {
+        List<Row> rows = new ArrayList<>();
+        changedNumbers.stream().forEach(number -> {
+            IndexSegment segment = segments[number];
+            byte[] value = segment != null ? segment.encode() : isUnknown(number) ? UNKNOWN_VALUE : EMPTY_VALUE;
+            storedChecksums[number] = computeChecksum(value);
+            rows.add(new Row(createKey(number), value));
+        });
+        changedNumbers.clear();
+        rows.add(new Row(createKey(ROOT_NUMBER), encodeRoot(sequence)));
+        return rows;
+    }
+
+    /** A row that invalidates the stored index until a write after {@code sequence} is flushed. */
+    Row createInvalidation(long sequence) {
+        return new Row(
+                createKey(INVALIDATION_NUMBER),
+                ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
+    }
+
+    boolean isUnknown(int number) {
+        return unknownNumbers.get(number);
+    }
+
+    boolean isRebuildAffordable(int number) {
+        IndexSegment segment = segments[number];
+        return segment != null && segment.isRebuildAffordable();
+    }
+
+    boolean hasMemory() {
+        return tokenCount < MAX_TOKEN_COUNT;
+    }
+
+    /** Null if the segment is unknown or {@code group} is dense in it. */
+    long @Nullable [] findTokens(int number, int group) {
+        IndexSegment segment = segments[number];
+        return segment != null ? segment.findTokens(group) : isUnknown(number) ? null : LongArrays.EMPTY_ARRAY;
+    }
+
+    void addRow(byte[] key, int valueLength) {
+        int number = IndexSegment.getNumber(Keys.getToken(key));
+        IndexSegment segment = findOrCreate(number);
+        if (segment != null) {
+            int oldCount = segment.getTokenCount();
+            if (segment.addRow(key, valueLength, hasMemory())) {
+                recordChange(number, segment.getTokenCount() - oldCount);
+            }
+        }
+    }
+
+    /** Does nothing if the segment is unknown. {@code edit} returns whether it has changed a list. */
+    void update(int number, Predicate<IndexSegment> edit) {
+        IndexSegment segment = findOrCreate(number);
+        if (segment != null) {
+            int oldCount = segment.getTokenCount();
+            if (edit.test(segment)) {
+                recordChange(number, segment.getTokenCount() - oldCount);
+            }
+        }
+    }
+
+    /** @param segment null if it has no rows */
+    void replace(int number, @Nullable IndexSegment segment) {
+        IndexSegment old = segments[number];
+        segments[number] = segment;
+        unknownNumbers.clear(number);
+        recordChange(number, (segment == null ? 0 : segment.getTokenCount()) - (old == null ? 0 : old.getTokenCount()));
+    }
+
+    private @Nullable IndexSegment findOrCreate(int number) {
+        if (segments[number] == null && !isUnknown(number)) {
+            segments[number] = new IndexSegment();
+        }
+        return segments[number];
+    }
+
+    private void recordChange(int number, int addedTokenCount) {
+        changedNumbers.set(number);
+        tokenCount += addedTokenCount;
+    }
+
+    private byte[] createKey(int number) {
+        return ByteBuffer.allocate(keyPrefix.length + Short.BYTES)
+                .put(keyPrefix)
+                .putShort((short) number)
+                .array();
+    }
+
+    private byte[] encodeRoot(long sequence) {
+        return ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(sequence)
+                .putLong(Arrays.stream(storedChecksums).asLongStream().sum())
+                .array();
+    }
+
+    private static int computeChecksum(byte[] value) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(value);
+        return (int) checksum.getValue();
+    }
+}
