@@ -64,7 +64,11 @@ final class ScanReader implements Callback<List<ReadResult>> {
 
     @Override
     public void onFailure(Failure failure) {
-        execution.fail(CqlException.ofReadFailure(failure));
+        if (failure == Failure.OVERLOADED && source.tryReduceReadAhead()) {
+            fetchMore();
+        } else {
+            execution.fail(CqlException.ofReadFailure(failure));
+        }
     }
 
     /** The scan does not wait, and leaves to the sweep what it passes meanwhile. */

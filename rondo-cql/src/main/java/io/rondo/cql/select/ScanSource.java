@@ -40,6 +40,7 @@ final class ScanSource {
     private byte[] position;
     private @Nullable Span staticRow;
     private int readCount = 1;
+    private int maxReadCount = MAX_PARALLEL_READS;
 
     /** Grows with each truncated read, because rows of other tables count toward the limit. */
     private int minRowLimit = MIN_SPAN_ROWS;
@@ -69,7 +70,6 @@ final class ScanSource {
         fetched.clear();
         if (staticRow != null) {
             fetched.add(staticRow);
-            staticRow = null;
         }
         int rowLimit = Math.clamp(rowDemand, minRowLimit, MAX_SPAN_ROWS);
         int byteLimit = Math.min(MAX_SPAN_BYTES, FETCH_BYTES / readCount);
@@ -86,14 +86,24 @@ final class ScanSource {
         }
     }
 
+    /** Makes all later fetches smaller than the last one, or returns false if that read a single range. */
+    boolean tryReduceReadAhead() {
+        if (readCount == 1) {
+            return false;
+        }
+        maxReadCount = Math.max(1, readCount / 4);
+        readCount = maxReadCount;
+        return true;
+    }
+
     /** Feeds the last fetch to {@code builder}. Returns false if that became full while rows may remain. */
     boolean consume(List<ReadResult> results, ResultBuilder builder) {
+        staticRow = null;
         int rowCount = results.stream()
                 .mapToInt(result -> result.pages().getFirst().rows().size())
                 .sum();
         readCount = Math.min(
-                MAX_PARALLEL_READS,
-                (SPARSE_GROWTH_FACTOR * rowCount < readCount ? SPARSE_GROWTH_FACTOR : 2) * readCount);
+                maxReadCount, (SPARSE_GROWTH_FACTOR * rowCount < readCount ? SPARSE_GROWTH_FACTOR : 2) * readCount);
         for (int index = 0; index < results.size(); index++) {
             Page page = results.get(index).pages().getFirst();
             for (Row row : page.rows()) {
