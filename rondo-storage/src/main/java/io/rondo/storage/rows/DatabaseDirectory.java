@@ -2,16 +2,22 @@ package io.rondo.storage.rows;
 
 import io.rondo.storage.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import org.rocksdb.SstFileMetaData;
 
 /** The files of the database. A method that cannot tell whether a file is intact throws. */
 final class DatabaseDirectory {
+    private static final int PROPERTIES_TAIL_BYTES = 2048;
+    private static final Pattern DAMAGED_SEQUENCE = Pattern.compile("sst_file\\.global_seqno(?!\\x00{8})");
+
     private final Path path;
     private final Path importDirectory;
     /** Exists while rows may be gone without a record of their keys. */
@@ -74,6 +80,18 @@ final class DatabaseDirectory {
         }
         try (FileChannel channel = FileChannel.open(file)) {
             return channel.size() == description.size();
+        }
+    }
+
+    /** The global sequence number of an ingested file is always 0 here, and the only bytes that no checksum covers. */
+    boolean hasDamagedSequence(SstFileMetaData description) throws IOException {
+        try (InputStream input = Files.newInputStream(getTableFile(description))) {
+            long _ = input.skip(Math.max(0, description.size() - PROPERTIES_TAIL_BYTES));
+            return DAMAGED_SEQUENCE
+                    .matcher(new String(input.readAllBytes(), StandardCharsets.ISO_8859_1))
+                    .find();
+        } catch (NoSuchFileException _) {
+            return false;
         }
     }
 

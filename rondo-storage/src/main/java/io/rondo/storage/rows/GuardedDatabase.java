@@ -233,8 +233,11 @@ final class GuardedDatabase implements AutoCloseable {
         return isCorruption && hasFileName;
     }
 
-    private @Nullable SstFileMetaData findUnopenableFile() {
+    private @Nullable SstFileMetaData findUnopenableFile() throws IOException {
         for (SstFileMetaData file : getDatabase().getLiveFilesMetaData()) {
+            if (directory.hasDamagedSequence(file)) {
+                return file;
+            }
             try (SstFileReader reader = new SstFileReader(options.getOptions())) {
                 reader.open(directory.getTableFile(file).toString());
             } catch (RocksDBException e) {
@@ -249,6 +252,10 @@ final class GuardedDatabase implements AutoCloseable {
     private void removeDamage(SstFileMetaData description) throws IOException {
         if (!directory.isComplete(description)) {
             removeFile(description, "it is missing or truncated");
+            return;
+        }
+        if (directory.hasDamagedSequence(description)) {
+            removeFile(description, "its global sequence number is damaged");
             return;
         }
         Path file = directory.getTableFile(description);
