@@ -32,3 +32,6 @@ threads return their reads unstarted while 8 MiB wait for the event loop, and re
 
 A read that has timed out still runs in the row store. After 36,000 concurrent reads of 5,000 rows (`mid`, through three nodes), the next reads timed out too.
 These runs had a first fetch of 128 KiB, which was then halved for that reason.
+
+The bounds hold only if a delivered result becomes unreachable. `ReadMemoryIT` later failed, because the row store keeps a finished read behind an older pending one, and
+through its callback the routed request, which by then had a field for the result. The field is now cleared on delivery, and a reader thread counts each read at once, not each task.

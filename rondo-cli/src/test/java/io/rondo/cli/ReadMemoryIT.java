@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Concurrent reads whose rows together are several times the heap. */
@@ -22,7 +23,8 @@ class ReadMemoryIT {
     private static final int READ_COUNT = 300;
 
     @Test
-    void nodeAnswersOrRefusesEachReadAndKeepsRunning(@TempDir Path directory) throws IOException {
+    void nodeAnswersOrRefusesEachReadAndKeepsRunning(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws IOException {
         try (TestCluster cluster = new TestCluster(directory)) {
             cluster.start("--nodes 1 --replication-factor 1");
             try (CqlSession session = cluster.connect(1)) {

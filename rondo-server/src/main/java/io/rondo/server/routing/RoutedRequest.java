@@ -62,7 +62,10 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
             if (resultBytes > 0) {
                 requireNonNull(resultsInTransit).remove(resultBytes);
             }
-            deliverResult(result);
+            T response = result;
+            // This object stays reachable from the row store while an older read is pending.
+            result = null;
+            deliverResult(response);
         } else if (failure != null) {
             deliverFailure(failure);
         } else {

@@ -297,15 +297,16 @@ final class RowReader {
     private void readDatabase(List<PendingRead> reads) {
         long loadedBytes = 0;
         try {
-            for (int i = 0; i < reads.size() && undeliveredBytes.get() + loadedBytes <= MAX_UNDELIVERED_BYTES; i++) {
-                loadedBytes += loadPages(reads.get(i));
+            for (int i = 0; i < reads.size() && undeliveredBytes.get() <= MAX_UNDELIVERED_BYTES; i++) {
+                long byteCount = loadPages(reads.get(i));
+                undeliveredBytes.addAndGet(byteCount);
+                loadedBytes += byteCount;
             }
         } catch (IOException e) {
             host.onFailure(e);
             return;
         }
         long deliveredBytes = loadedBytes;
-        undeliveredBytes.addAndGet(deliveredBytes);
         host.executeOnLoop(loopIndex, () -> {
             undeliveredBytes.addAndGet(-deliveredBytes);
             reads.forEach(this::continueRead);
