@@ -294,6 +294,7 @@ public final class Engine implements Database {
         ring.setTopology(topology);
         reconcileRanges();
         reader.onTopologyChange();
+        catchUp.onTopologyChange();
         List<Parked> waiting = List.copyOf(parked);
         parked.clear();
         waiting.forEach(element -> runStep(element.sender(), element.message()));
@@ -471,7 +472,10 @@ public final class Engine implements Database {
                 handshake.onNotice(sender, range, notice.notice());
                 watermarks.reportTo(sender.nodeId(), range, false);
             }
-            case CatchUpRequest request -> catchUpSource.onRequest(sender, request);
+            case CatchUpRequest request -> {
+watermarks.retainHistory(request.range());
+catchUpSource.onRequest(sender, request);
+}
         }
     }
 

@@ -14,7 +14,7 @@ package io.rondo.protocol;
  * @param maxBatchCommands the number of commands in one transaction
  * @param maxInputBytes the size of a transaction's rows above which it reads and runs one command at a time
  * @param maxStateBytes the heap of unevicted transactions at which the engine votes on no new one
- * @param snapshotBytesPerSecond the rate at which the engine copies rows from its peers, and that at which it sends them
+ * @param snapshotBytesPerSecond the rate at which the node copies rows from its peers, and that at which it sends them
  */
 public record Settings(
         long requestTimeoutMicros,
@@ -38,8 +38,8 @@ public record Settings(
         return 4 * requestTimeoutMicros;
     }
 
-    /** Production values for one of {@code loopCount} engines. The deadline is below the drivers' default of 2 s. */
-    public static Settings createDefault(int loopCount) {
+    /** Production values. The deadline is below the drivers' default of 2 s. */
+    public static Settings createDefault() {
         return new Settings(
                 1_500_000,
                 10_000,
@@ -52,6 +52,6 @@ public record Settings(
                 1024,
                 64 << 20,
                 512L << 20,
-                (64L << 20) / loopCount);
+                64L << 20);
     }
 }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * replica that lags for too long is left out, but the watermark never exceeds what a majority of each shard has reached.
  */
 public final class Watermarks {
+    /** How long after its last message a replica counts as copying, in request timeouts. */
+    private static final int COPY_LEASE_IN_TIMEOUTS = 10;
+
     private record Report(Bound complete, long exceptedMicros) {
         static final Report NONE = new Report(Bound.ZERO, 0);
 
@@ -48,6 +51,8 @@ public final class Watermarks {
 
         long laggingSinceMicros;
         long nextResendMicros;
+        /** Until then, a replica that the history cannot serve is copying a snapshot. */
+        long copyLeaseEndMicros;
 
         Report get(int nodeId) {
             return reportsByNode.getOrDefault(nodeId, Report.NONE);
@@ -106,11 +111,23 @@ public final class Watermarks {
         if (progress.complete().covers(reports.get(sender.nodeId()).complete())) {
             reports.reportsByNode.put(sender.nodeId(), new Report(progress.complete(), progress.exceptedMicros()));
         }
+        if (progress.complete().getLowestMicros() < range.getHistory().getFloorMicros()) {
+            retainHistory(range.getIndex());
+        }
         adopt(range, progress.watermark());
         advance(range, reports);
         trimHistory(range);
         if (progress.isReplyExpected()) {
             reportTo(sender.nodeId(), range, false);
+        }
+    }
+
+    /** Notes a snapshot in progress. It can resume at any replica, and be followed by a copy from the journal, only with the history. */
+    public void retainHistory(int range) {
+        Reports reports = reportsByRange[range];
+        if (reports != null) {
+            reports.copyLeaseEndMicros = scheduler.getNowMicros()
+                    + COPY_LEASE_IN_TIMEOUTS * settings.requestTimeoutMicros();
         }
     }
 
@@ -180,7 +197,7 @@ public final class Watermarks {
 
     /**
      * The pin of a backup, or the lowest completeness of the other replicas that the history can still serve. Silence
-     * counts as needing all of it.
+     * and a snapshot in progress count as needing all of it.
      */
     private long getNeededMicros(RangeState range) {
         long floorMicros = range.getHistory().getFloorMicros();
@@ -188,10 +205,11 @@ public final class Watermarks {
         NodeSet holders = placement.phase() == Placement.Phase.CLEANUP
                 ? placement.target()
                 : placement.source().union(placement.target());
+        boolean isCopying = scheduler.getNowMicros() < getReports(range).copyLeaseEndMicros;
         long neededMicros = range.getHistory().getPinnedMicros();
         for (int index = 0; index < holders.size(); index++) {
             long micros = getReports(range).get(holders.get(index)).complete().getLowestMicros();
-            if (holders.get(index) != self.getNodeId() && (micros == 0 || micros >= floorMicros)) {
+            if (holders.get(index) != self.getNodeId() && (micros == 0 || micros >= floorMicros || isCopying)) {
                 neededMicros = Math.min(neededMicros, Math.max(micros, floorMicros));
             }
         }

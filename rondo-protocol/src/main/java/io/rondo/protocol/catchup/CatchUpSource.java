@@ -3,8 +3,11 @@ package io.rondo.protocol.catchup;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRefusal;
 import io.rondo.protocol.message.CatchUpRequest;
-import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.message.CatchUpRequest.RowRequest;
+import io.rondo.protocol.message.CopyPriority;
+import io.rondo.protocol.message.RowDigests;
 import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
@@ -15,6 +18,8 @@ import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.TokenDependencies;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,18 +30,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves copies of ranges. A copy is the outcomes that the receiver may lack, read from the journal in the order of their
- * application, and continues with those applied meanwhile. If the journal does not reach back far enough, the rows are sent
- * too. They are read without a storage snapshot: writes are blind, so the outcomes repair whatever changed during the scan.
+ * application, and continues with those applied meanwhile. If the journal does not reach back far enough, the rows that differ
+ * from the receiver's are sent too. They are read without a storage snapshot: writes are blind, so the outcomes repair whatever changed during the scan.
  */
 public final class CatchUpSource {
     private static final int MAX_OUTCOMES_PER_CHUNK = 4096;
 
     private record SessionKey(Address receiver, long sessionId) {}
 
+    private record Difference(List<Write.Put> rows, CatchUpChunk.@Nullable Comparison comparison, long comparedBytes) {}
+
     private final Context context;
     private final ReplicaState state;
 
-    private final Throttle throttle;
     private final LoadMonitor loadMonitor;
     private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
 
@@ -45,10 +51,6 @@ public final class CatchUpSource {
         this.state = state;
 
         this.loadMonitor = new LoadMonitor(context, state);
-        // A receiver gives up after a request timeout.
-        this.throttle = new Throttle(
-                context.getSettings().snapshotBytesPerSecond(),
-                context.getSettings().requestTimeoutMicros() / 2);
     }
 
     public void onRequest(Address sender, CatchUpRequest request) {
@@ -66,7 +68,7 @@ public final class CatchUpSource {
         if (session == null) {
             context.getOutbox().send(sender, new CatchUpRefusal(request.sessionId()));
         } else {
-            session.serve(request.chunkIndex());
+            session.serve(request);
         }
     }
 
@@ -106,7 +108,8 @@ public final class CatchUpSource {
         final boolean isSnapshot;
         final LongArrayList unsent = new LongArrayList();
         final LongConsumer applyListener = unsent::add;
-        byte @Nullable [] nextRowKey;
+        /** The cursor for a receiver of version 4, which keeps none. */
+        byte[] nextRowKey;
 
         @Nullable
         CatchUpChunk lastChunk;
@@ -119,9 +122,8 @@ public final class CatchUpSource {
             this.range = range;
             this.copyCount = range.getCopyCount();
             this.isSnapshot = fromMicros < range.getHistory().getFloorMicros();
-            if (isSnapshot) {
-                nextRowKey = Keys.getTokenStart(context.getRing().getRanges().getFirstToken(range.getIndex()));
-            } else {
+            this.nextRowKey = context.getRing().getRanges().getStartKey(range.getIndex());
+            if (!isSnapshot) {
                 unsent.addAll(range.getHistory().getPositionsFrom(fromMicros));
             }
             range.findApplied(txn -> isSnapshot || txn.micros() >= fromMicros)
@@ -129,7 +131,8 @@ public final class CatchUpSource {
             range.addApplyListener(applyListener);
         }
 
-        void serve(int chunkIndex) {
+        void serve(CatchUpRequest request) {
+            int chunkIndex = request.chunkIndex();
             expiry.cancel();
             expiry = context.getScheduler().schedule(2 * context.getSettings().requestTimeoutMicros(), this::close);
             if (lastChunk != null && lastChunk.chunkIndex() == chunkIndex) {
@@ -138,7 +141,7 @@ public final class CatchUpSource {
                 refuse();
             } else if (chunkIndex == chunkCount && !isReading()) {
                 chunkCount++;
-                readChunk(chunkIndex);
+                readChunk(request);
             }
         }
 
@@ -163,73 +166,107 @@ public final class CatchUpSource {
         }
 
         /** If the chunk takes every unsent outcome and no rows remain, the copy ends with the range's state at this instant. */
-        private void readChunk(int chunkIndex) {
+        private void readChunk(CatchUpRequest request) {
+            RowRequest rowRequest = getRowRequest(request);
             int unsentCount = unsent.size();
             Bound watermark = range.getWatermark();
             Bound complete = range.getComplete();
             int drainedEpoch = range.getDrainedEpoch();
-            state.readApplied(
-                    range,
-                    unsent.subList(0, Math.min(unsentCount, MAX_OUTCOMES_PER_CHUNK))
-                            .toLongArray(),
-                    applied -> {
-                        unsent.removeElements(0, applied.parts().size());
-                        boolean isLast = nextRowKey == null && applied.parts().size() == unsentCount;
-
-                        if (isLast) {
-                            range.removeApplyListener(applyListener);
-                            unsent.clear();
-                        }
-                        readRows(rows -> {
-                            sendChunk(new CatchUpChunk(
+            long[] positions = unsent.subList(0, Math.min(unsentCount, MAX_OUTCOMES_PER_CHUNK))
+                    .toLongArray();
+            state.readApplied(range, positions, applied -> {
+                unsent.removeElements(0, applied.parts().size());
+                boolean hasMoreOutcomes = applied.parts().size() < unsentCount;
+                boolean isLast = !rowRequest.needsRows() && !hasMoreOutcomes;
+                if (isLast) {
+                    range.removeApplyListener(applyListener);
+                    unsent.clear();
+                }
+                compareRows(rowRequest.digests(), difference -> {
+                    long cost = loadMonitor
+                            .getLoad()
+                            .getCost(Write.countBytes(difference.rows()), difference.comparedBytes());
+                    long delayMicros = context.getHost()
+                            .streamingBudget()
+                            .outbound()
+                            .reserve(cost, rowRequest.priority(), context.getNowMicros());
+                    CatchUpChunk.Status status = request.rowRequest() == null
+                            ? null
+                            : new CatchUpChunk.Status(
+                                    hasMoreOutcomes,
+                                    range.getAppliedBoundMicros(),
+                                    delayMicros,
+                                    difference.comparison());
+                    sendChunk(
+                            new CatchUpChunk(
                                     key.sessionId(),
                                     copyId,
-                                    chunkIndex,
+                                    request.chunkIndex(),
                                     isSnapshot,
                                     watermark,
                                     applied,
-                                    rows,
+                                    difference.rows(),
                                     isLast,
                                     complete,
-                                    drainedEpoch));
-                        });
-                    });
-        }
-
-        /** Many receivers at once would otherwise multiply the load on this node. */
-        private void sendChunk(CatchUpChunk chunk) {
-            long delayMicros =
-                    throttle.reserve(Write.countBytes(chunk.rows()), loadMonitor.getLoad(), context.getNowMicros());
-            context.getScheduler().schedule(delayMicros, () -> {
-                lastChunk = chunk;
-                context.getOutbox().send(key.receiver(), chunk);
+                                    drainedEpoch,
+                                    status),
+                            delayMicros);
+                });
             });
         }
 
-        private void readRows(Consumer<List<Write.Put>> consumer) {
-            if (nextRowKey == null) {
-                consumer.accept(List.of());
+        private RowRequest getRowRequest(CatchUpRequest request) {
+            RowRequest rowRequest = request.rowRequest();
+            if (rowRequest == null) {
+                byte[] endKey = context.getRing().getRanges().getEndKey(range.getIndex());
+                boolean needsRows = isSnapshot && !Arrays.equals(nextRowKey, endKey);
+                return new RowRequest(
+                        CopyPriority.REPAIR,
+                        needsRows,
+                        needsRows ? new RowDigests(nextRowKey, endKey, 0, List.of()) : null);
+            }
+            // The first chunk of a snapshot tells the receiver to start at the first key.
+            return isSnapshot && request.chunkIndex() == 0
+                    ? new RowRequest(rowRequest.priority(), true, null)
+                    : rowRequest;
+        }
+
+        /** A receiver of version 4 cannot be asked to wait, so its chunk does, for less than its timeout. */
+        private void sendChunk(CatchUpChunk chunk, long delayMicros) {
+            Runnable task = () -> {
+                lastChunk = chunk;
+                context.getOutbox().send(key.receiver(), chunk);
+            };
+            if (chunk.status() == null) {
+                context.getScheduler()
+                        .schedule(Math.min(delayMicros, context.getSettings().requestTimeoutMicros() / 2), task);
+            } else {
+                task.run();
+            }
+        }
+
+        private void compareRows(@Nullable RowDigests digests, Consumer<Difference> consumer) {
+            if (digests == null) {
+                consumer.accept(new Difference(List.of(), null, 0));
                 return;
             }
-            byte[] endKey = Keys.getTokenEnd(context.getRing().getRanges().getLastToken(range.getIndex()));
-            Span span = new Span(
-                    nextRowKey,
-                    endKey,
-                    false,
-                    Span.UNLIMITED,
-                    context.getSettings().chunkBytes());
+            // The digests describe a chunk of rows, and the interval may have grown.
+            int byteLimit =
+                    context.getSettings().chunkBytes() * (digests.segments().isEmpty() ? 1 : 2);
+            Span span = new Span(digests.startKey(), digests.endKey(), false, Span.UNLIMITED, byteLimit);
             state.readRows(range, List.of(span), pages -> {
                 if (pages == null) {
                     refuse();
                     return;
                 }
                 Page page = pages.getFirst();
-                nextRowKey = page.isTruncated()
-                        ? Keys.getSuccessor(page.rows().getLast().key())
-                        : null;
-                consumer.accept(page.rows().stream()
+                nextRowKey = page.getEndKey(digests.endKey());
+                BitSet equalIndexes = Segments.findEqualSegments(page.rows(), digests);
+                List<Write.Put> rows = Segments.excludeSegments(page.rows(), digests, equalIndexes).stream()
                         .map(row -> new Write.Put(row.key(), row.value()))
-                        .toList());
+                        .toList();
+                consumer.accept(new Difference(
+                        rows, new CatchUpChunk.Comparison(nextRowKey, equalIndexes), Row.countBytes(page.rows())));
             });
         }
     }

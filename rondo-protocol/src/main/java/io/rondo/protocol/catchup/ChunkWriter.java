@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the chunks of one copy. A snapshot of more than one chunk goes into sorted files, so that its rows reach the
+ * Stores the chunks of one copy. Half a chunk of changed rows opens a sorted file, so that the rows reach the
  * disk once. An outcome must be written after the rows that were read before it, and so waits for the open file.
  */
 final class ChunkWriter {
@@ -33,9 +33,9 @@ final class ChunkWriter {
     private final BooleanSupplier continuationCheck;
     private final List<AppliedOutcomes> deferredOutcomes = new ArrayList<>();
     private long deferredBytes;
-    private boolean usesFiles;
+
     private @Nullable RowFile file;
-    private int fileChunkCount;
+    private long fileBytes;
 
     /** @param continuationCheck asked after every wait; if it returns false, the copy has ended */
     ChunkWriter(Context context, ReplicaState state, RangeState range, BooleanSupplier continuationCheck) {
@@ -45,35 +45,35 @@ final class ChunkWriter {
         this.continuationCheck = continuationCheck;
     }
 
-    /** Calls {@code onStored}, perhaps at once, when the next chunk may follow. A chunk without rows leaves no file open. */
-    void store(CatchUpChunk chunk, Runnable onStored) {
-        if (chunk.chunkIndex() == 0) {
-            usesFiles = Write.countBytes(chunk.rows()) >= context.getSettings().chunkBytes();
-            state.startCopy(range, chunk.isSnapshot(), usesFiles);
-        }
+    /** Calls {@code onStored}, perhaps at once, when the next chunk may follow. The last chunk has no rows, and closes the file. */
+    void store(CatchUpChunk chunk, RowCursor.Changes changes, Runnable onStored) {
         deferOutcomes(chunk);
-        if (usesFiles && !chunk.rows().isEmpty()) {
-            appendRows(chunk.rows(), onStored);
-        } else if (file != null) {
-            ingestFile(file, onStored);
-        } else {
+        if (file == null) {
             storeOutcomes();
-            if (!chunk.rows().isEmpty()) {
-                state.copyRows(chunk.rows());
-            }
+        }
+        state.copyRows(changes.deletions());
+        if (file == null
+                && Write.countBytes(changes.puts()) < context.getSettings().chunkBytes() / 2) {
+            state.copyRows(changes.puts());
             onStored.run();
+        } else {
+            appendRows(changes.puts(), chunk.isLast(), onStored);
         }
     }
 
-    void discardFile() {
+    void discardUnwritten() {
         if (file != null) {
             file.discard();
             file = null;
         }
+        deferredOutcomes.clear();
+        deferredBytes = 0;
     }
 
     private void deferOutcomes(CatchUpChunk chunk) {
-        deferredOutcomes.add(chunk.applied());
+        if (!chunk.applied().parts().isEmpty()) {
+            deferredOutcomes.add(chunk.applied());
+        }
         for (TokenOutcome part : chunk.applied().parts()) {
             deferredBytes +=
                     OUTCOME_OVERHEAD_BYTES + Write.countBytes(part.effect().writes());
@@ -98,16 +98,22 @@ final class ChunkWriter {
         }
     }
 
-    private void appendRows(List<Write.Put> rows, Runnable onStored) {
+    private void appendRows(List<Write.Put> rows, boolean isLast, Runnable onStored) {
         if (file == null) {
             file = context.getHost().rowStore().createFile();
-            fileChunkCount = 0;
+            fileBytes = 0;
         }
         RowFile openFile = file;
-        boolean isFull = ++fileChunkCount == MAX_CHUNKS_PER_FILE
-                || deferredBytes
-                        >= (long) MAX_DEFERRED_CHUNKS * context.getSettings().chunkBytes();
-        openFile.append(rows, guard(isFull ? () -> ingestFile(openFile, onStored) : onStored));
+        fileBytes += Write.countBytes(rows);
+        long chunkBytes = context.getSettings().chunkBytes();
+        boolean isFull =
+                fileBytes >= MAX_CHUNKS_PER_FILE * chunkBytes || deferredBytes >= MAX_DEFERRED_CHUNKS * chunkBytes;
+        Runnable nextStep = isFull || isLast ? () -> ingestFile(openFile, onStored) : onStored;
+        if (rows.isEmpty()) {
+            nextStep.run();
+        } else {
+            openFile.append(rows, guard(nextStep));
+        }
     }
 
     private void ingestFile(RowFile fullFile, Runnable onStored) {
@@ -116,11 +122,11 @@ final class ChunkWriter {
             storeOutcomes();
             onStored.run();
         });
-        Runnable onErasureFlushed = guard(() -> {
+        Runnable onFlushed = guard(() -> {
             file = null;
             state.ingestRows(range, fullFile, onDurable);
         });
-        fullFile.finish(guard(() -> state.flushErasure(range, onErasureFlushed)));
+        fullFile.finish(guard(() -> state.flushEarlierWrites(range, onFlushed)));
     }
 
     private Runnable guard(Runnable step) {

@@ -71,10 +71,8 @@ public final class RowRepair {
 
     /** Gives up the damaged rows of a range that this engine does not hold, or that has no other replica left. */
     public void deleteDamagedRows(int rangeIndex) {
-        List<Write> deletions = List.copyOf(findDamage(rangeIndex));
-        if (!deletions.isEmpty()) {
-            state.replaceRows(rangeIndex, deletions);
-        }
+        Ranges ranges = context.getRing().getRanges();
+        state.deleteDamagedRows(ranges.getStartKey(rangeIndex), ranges.getEndKey(rangeIndex));
     }
 
     public void onRequest(Address sender, RangeState range, RepairRequest request) {

@@ -62,6 +62,10 @@ public enum Event {
     CATCH_UP_FROM_SNAPSHOT,
     /** Bytes of rows received in snapshots. */
     SNAPSHOT_BYTES,
+    /** Bytes of this node's rows that snapshots compared with the source's. */
+    SNAPSHOT_COMPARED_BYTES,
+    /** A snapshot continued in a new session, at the key that it had reached. */
+    SNAPSHOT_RESUMED,
     /** Sorted files of snapshot rows that the row store took over. */
     SNAPSHOT_FILE_INGESTED,
     /** Rows copied from a peer in place of damaged ones. */

@@ -23,6 +23,7 @@ public record Host(
         Network network,
         Journal journal,
         RowStore rowStore,
+        StreamingBudget streamingBudget,
         CommandDecoder commandDecoder,
         TopologyRequests topologyRequests,
         LongSupplier schemaFence,

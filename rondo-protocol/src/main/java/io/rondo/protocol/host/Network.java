@@ -7,9 +7,12 @@ public interface Network {
     /** The destination loops are those that {@code MessageRouter} selects at the receiving node. */
     int ROUTED = -1;
 
+    /** Below every message version. */
+    int UNKNOWN_VERSION = 0;
+
     /** Sends {@code message}, which is immutable. Never calls back into the engine. */
     void send(int nodeId, int loopIndex, Message message);
 
-    /** The message version negotiated with {@code nodeId}, or the lowest one before the first connection. */
+    /** The message version negotiated with {@code nodeId}, or {@link #UNKNOWN_VERSION} before the first connection. */
     int getMessageVersion(int nodeId);
 }

@@ -6,15 +6,19 @@ import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Bound;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Part of a copy of a range. After the last, the receiver's rows equal the source's at one instant.
  *
  * @param copyId identifies the source's state of the session, which a repeated first request can create a second time
+ * @param isSnapshot whether the outcomes start later than requested, so that the receiver needs the rows of the whole range
  * @param applied the next outcomes that the source has applied
- * @param rows the next rows of a snapshot, which are written after {@code applied}
+ * @param rows read after {@code applied}
  * @param complete the source's value at that instant, like {@code drainedEpoch}
+ * @param status null in version 4. The wire format shows its presence by the complement of {@code chunkIndex}.
  */
 public record CatchUpChunk(
         long sessionId,
@@ -26,8 +30,26 @@ public record CatchUpChunk(
         List<Write.Put> rows,
         boolean isLast,
         Bound complete,
-        int drainedEpoch)
+        int drainedEpoch,
+        @Nullable Status status)
         implements Message.Reply {
+    /**
+     * What the receiver needs in order to continue, in this session or another.
+     *
+     * @param hasMoreOutcomes if false, the chunks so far include every transaction below {@code complete}
+     * @param appliedBoundMicros above every transaction that they include
+     * @param delayMicros when the source's streaming rate allows more rows
+     * @param comparison null unless this answers {@link RowDigests}
+     */
+    public record Status(
+            boolean hasMoreOutcomes,
+            long appliedBoundMicros,
+            long delayMicros,
+            @Nullable Comparison comparison) {}
+
+    /** Below {@code endKey}, the chunk has every row except those of the segments at {@code equalIndexes}. */
+    public record Comparison(byte[] endKey, BitSet equalIndexes) {}
+
     @Override
     public int epoch() {
         return applied.getEpoch();
@@ -35,29 +57,47 @@ public record CatchUpChunk(
 
     @Override
     public void writeTo(ByteWriter buffer) {
-        buffer.writeLong(sessionId);
-        buffer.writeLong(copyId);
-        buffer.writeInt(chunkIndex);
-        buffer.writeBoolean(isSnapshot);
-        TxnCodec.writeBound(buffer, watermark);
+        buffer.writeLong(sessionId).writeLong(copyId);
+        buffer.writeInt(status == null ? chunkIndex : ~chunkIndex);
+        TxnCodec.writeBound(buffer.writeBoolean(isSnapshot), watermark);
         applied.writeTo(buffer);
         buffer.writeList(rows, RowCodec::writeWrite);
-        buffer.writeBoolean(isLast);
-        TxnCodec.writeBound(buffer, complete);
+        TxnCodec.writeBound(buffer.writeBoolean(isLast), complete);
         buffer.writeInt(drainedEpoch);
+        if (status != null) {
+            buffer.writeBoolean(status.hasMoreOutcomes)
+                    .writeLong(status.appliedBoundMicros)
+                    .writeLong(status.delayMicros);
+            buffer.writeNullable(
+                    status.comparison,
+                    (output, comparison) ->
+                            output.writeBytes(comparison.endKey).writeBytes(comparison.equalIndexes.toByteArray()));
+        }
     }
 
     static CatchUpChunk readFrom(ByteReader buffer) {
+        long sessionId = buffer.readLong();
+        long copyId = buffer.readLong();
+        int encodedIndex = buffer.readInt();
         return new CatchUpChunk(
-                buffer.readLong(),
-                buffer.readLong(),
-                buffer.readInt(),
+                sessionId,
+                copyId,
+                Math.max(encodedIndex, ~encodedIndex),
                 buffer.readBoolean(),
                 TxnCodec.readBound(buffer),
                 AppliedOutcomes.readFrom(buffer),
                 buffer.readList(input -> (Write.Put) RowCodec.readWrite(input)),
                 buffer.readBoolean(),
                 TxnCodec.readBound(buffer),
-                buffer.readInt());
+                buffer.readInt(),
+                encodedIndex >= 0 ? null : readStatus(buffer));
+    }
+
+    private static Status readStatus(ByteReader buffer) {
+        return new Status(
+                buffer.readBoolean(),
+                buffer.readLong(),
+                buffer.readLong(),
+                buffer.readNullable(input -> new Comparison(input.readBytes(), BitSet.valueOf(input.readBytes()))));
     }
 }

@@ -5,13 +5,16 @@ import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.codec.TxnCodec;
 import io.rondo.protocol.txn.TokenDependencies;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks for the next part of a copy of a range.
  *
- * @param fromMicros how far the sender is complete, or {@link #NO_ROWS}
+ * @param fromMicros the lowest timestamp whose outcomes the sender may lack, or {@link #NO_ROWS}
  * @param requiredMicros how far the source must be complete in order to have all that the sender ever applied
  * @param exceptions the sender's frontier on each exception of its watermark, which replaces {@code requiredMicros} there
+ * @param rowRequest null in version 4, where each chunk of a snapshot has the next rows. The wire format shows its presence by
+ *     the complement of {@code chunkIndex}.
  */
 public record CatchUpRequest(
         int range,
@@ -20,29 +23,53 @@ public record CatchUpRequest(
         int chunkIndex,
         long fromMicros,
         long requiredMicros,
-        List<TokenDependencies> exceptions)
+        List<TokenDependencies> exceptions,
+        @Nullable RowRequest rowRequest)
         implements Message.ForRange {
     public static final long NO_ROWS = -1;
+    public static final int ROW_REQUEST_VERSION = 5;
+
+    /**
+     * Which rows to send.
+     *
+     * @param needsRows whether any part of the range remains to be compared, so that the copy must not end
+     * @param digests the interval to compare now, or null to get only outcomes
+     */
+    public record RowRequest(
+            CopyPriority priority,
+            boolean needsRows,
+            @Nullable RowDigests digests) {}
 
     @Override
     public void writeTo(ByteWriter buffer) {
-        buffer.writeInt(range);
-        buffer.writeInt(epoch);
-        buffer.writeLong(sessionId);
-        buffer.writeInt(chunkIndex);
-        buffer.writeLong(fromMicros);
-        buffer.writeLong(requiredMicros);
+        buffer.writeInt(range).writeInt(epoch).writeLong(sessionId);
+        buffer.writeInt(rowRequest == null ? chunkIndex : ~chunkIndex);
+        buffer.writeLong(fromMicros).writeLong(requiredMicros);
         buffer.writeList(exceptions, TxnCodec::writeTokenDependencies);
+        if (rowRequest != null) {
+            buffer.writeByte(rowRequest.priority.ordinal()).writeBoolean(rowRequest.needsRows);
+            buffer.writeNullable(rowRequest.digests, RowDigests::write);
+        }
     }
 
     static CatchUpRequest readFrom(ByteReader buffer) {
+        int range = buffer.readInt();
+        int epoch = buffer.readInt();
+        long sessionId = buffer.readLong();
+        int encodedIndex = buffer.readInt();
         return new CatchUpRequest(
-                buffer.readInt(),
-                buffer.readInt(),
+                range,
+                epoch,
+                sessionId,
+                Math.max(encodedIndex, ~encodedIndex),
                 buffer.readLong(),
-                buffer.readInt(),
                 buffer.readLong(),
-                buffer.readLong(),
-                buffer.readList(TxnCodec::readTokenDependencies));
+                buffer.readList(TxnCodec::readTokenDependencies),
+                encodedIndex >= 0
+                        ? null
+                        : new RowRequest(
+                                CopyPriority.values()[buffer.readByte()],
+                                buffer.readBoolean(),
+                                buffer.readNullable(RowDigests::readFrom)));
     }
 }

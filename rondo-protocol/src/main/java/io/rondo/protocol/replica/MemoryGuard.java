@@ -1,5 +1,7 @@
 package io.rondo.protocol.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Apply;
@@ -41,6 +43,11 @@ public final class MemoryGuard {
     /** Whether this engine must not vote on a new transaction on {@code token}. */
     public boolean isFull(long token) {
         return exceedsLimit(token, state.getStateBytes());
+    }
+
+    /** Whether {@link #isFull} will hold for longer than a request can wait. */
+    public boolean isStalledAndFull(long token) {
+        return isFull(token) && isStalled(requireNonNull(state.findRangeOfToken(token)));
     }
 
     private boolean exceedsLimit(long token, long stateBytes) {

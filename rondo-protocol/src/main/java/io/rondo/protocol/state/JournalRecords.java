@@ -134,9 +134,9 @@ final class JournalRecords {
         return position;
     }
 
-    /** Its replay need not set the position: a replayed range is erased again before a file is ingested. */
+    /** Its replay need not set the position: the start of a snapshot sets it again. */
     void appendErasure(RangeState range) {
-        tables.erasurePositions[range.index] = appendRows(tables.createErasure(range));
+        tables.earlierWritePositions[range.index] = appendRows(tables.createErasure(range));
     }
 
     void appendIngestion(long storeVersion) {
@@ -270,7 +270,7 @@ final class JournalRecords {
 
     private void dropRange(long position, RangeState range) {
         tables.dropRange(range);
-        tables.erasurePositions[range.index] = position;
+        tables.earlierWritePositions[range.index] = position;
         writeRows(position, tables.createErasure(range));
     }
 

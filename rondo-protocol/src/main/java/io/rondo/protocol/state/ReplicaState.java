@@ -17,6 +17,7 @@ import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.KeyIntervals;
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -481,21 +482,27 @@ public final class ReplicaState {
 
     // Catch-up
 
-    /** Files must wait for the flush of an erasure, so a range that is known to be empty is not erased for them. */
-    public void startCopy(RangeState range, boolean isSnapshot, boolean usesFiles) {
-        boolean isEmpty = range.isNew && !range.hasRows;
+    public void startCopy(RangeState range) {
         range.isNew = false;
         range.copyCount++;
-        if (isSnapshot && !(usesFiles && isEmpty)) {
+    }
+
+    /** Marks the rows as incomplete, and erases them unless {@code keepsRows}. A new range has no write for which a file must wait. */
+    public void startSnapshot(RangeState range, boolean keepsRows) {
+        boolean isEmpty = range.isNew && !range.hasRows;
+        startCopy(range);
+        if (!isEmpty) {
             range.hasRows = false;
-            records.appendRange(range);
-            records.appendErasure(range);
+            tables.earlierWritePositions[range.index] = records.appendRange(range);
+            if (!keepsRows) {
+                records.appendErasure(range);
+            }
         }
     }
 
-    /** Waits until no replay can repeat an erasure of {@code range}, which would delete the rows of ingested files. */
-    public void flushErasure(RangeState range, Runnable onFlushed) {
-        long position = tables.erasurePositions[range.index];
+    /** Waits until no replay can repeat a write to {@code range} from before its snapshot, which would change the rows of ingested files. */
+    public void flushEarlierWrites(RangeState range, Runnable onFlushed) {
+        long position = tables.earlierWritePositions[range.index];
         if (position == 0) {
             onFlushed.run();
         } else {
@@ -529,13 +536,23 @@ public final class ReplicaState {
     }
 
     /** Writes rows of a snapshot through the journal. */
-    public void copyRows(List<Write.Put> rows) {
-        records.appendRows(List.copyOf(rows));
+    public void copyRows(List<? extends Write> rows) {
+        if (!rows.isEmpty()) {
+            records.appendRows(List.copyOf(rows));
+        }
     }
 
-    /** Changes rows of a range outside any transaction. A later file must wait for the flush, as after an erasure. */
+    /** Changes rows of a range outside any transaction. A later file must wait for their flush. */
     public void replaceRows(int rangeIndex, List<Write> writes) {
-        tables.erasurePositions[rangeIndex] = records.appendRows(writes);
+        tables.earlierWritePositions[rangeIndex] = records.appendRows(writes);
+    }
+
+    /** Gives up the damaged rows in an interval of one range. */
+    public void deleteDamagedRows(byte[] startKey, byte[] endKey) {
+        KeyIntervals damage = getDamage().intersect(startKey, endKey);
+        if (!damage.isEmpty()) {
+            replaceRows(tables.ranges.getRange(Keys.getToken(startKey)), List.copyOf(damage.toDeletions()));
+        }
     }
 
     // Checkpoints

@@ -38,8 +38,8 @@ final class Tables {
 
     final Ranges ranges;
     final @Nullable RangeState[] rangesByIndex;
-    /** By range index, the journal position of the last erasure that a replay may repeat, or 0. */
-    final long[] erasurePositions;
+    /** By range index, the journal position up to which writes must be flushed before a file is ingested, or 0. */
+    final long[] earlierWritePositions;
 
     final List<RangeState> heldRanges = new ArrayList<>();
     final Long2ObjectMap<TokenState> tokens = new Long2ObjectOpenHashMap<>();
@@ -61,7 +61,7 @@ final class Tables {
     Tables(Ranges ranges) {
         this.ranges = ranges;
         this.rangesByIndex = new RangeState[ranges.getCount()];
-        this.erasurePositions = new long[ranges.getCount()];
+        this.earlierWritePositions = new long[ranges.getCount()];
     }
 
     long getStateBytes() {

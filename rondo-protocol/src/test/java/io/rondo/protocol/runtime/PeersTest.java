@@ -12,7 +12,7 @@ import io.rondo.protocol.ring.Shards;
 import org.junit.jupiter.api.Test;
 
 class PeersTest {
-    private static final Settings SETTINGS = Settings.createDefault(1);
+    private static final Settings SETTINGS = Settings.createDefault();
     private static final Shards SHARDS = Shards.of(NodeSet.of(1, 2, 3), NodeSet.of(1, 2, 3));
 
     private final ManualClock clock = new ManualClock(10_000_000);

@@ -110,7 +110,7 @@ public record NodeConfig(
     }
 
     private static IntFunction<Settings> parseEngineSettings(ConfigValues values) {
-        Settings defaults = Settings.createDefault(1);
+        Settings defaults = Settings.createDefault();
         long requestTimeoutMicros = values.findMicros("request_timeout_ms").orElse(defaults.requestTimeoutMicros());
         long minRetryMicros = values.findMicros("min_retry_ms").orElse(defaults.minRetryMicros());
         long barrierIntervalMicros = values.findMicros("barrier_interval_ms").orElse(defaults.barrierIntervalMicros());
@@ -138,7 +138,7 @@ public record NodeConfig(
                 maxBatchCommands,
                 defaults.maxInputBytes(),
                 Math.min(defaults.maxStateBytes(), halfHeapBytes / loopCount),
-                streamingBytesPerSecond / loopCount);
+                streamingBytesPerSecond);
     }
 
     private static InetAddress parseAddress(String text) {

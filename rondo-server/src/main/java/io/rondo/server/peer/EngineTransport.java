@@ -95,7 +95,7 @@ public final class EngineTransport implements Network {
     @Override
     public int getMessageVersion(int nodeId) {
         Peer peer = peers.get(nodeId);
-        return peer == null ? MessageCodec.LOWEST_VERSION : peer.messageVersion;
+        return peer == null ? UNKNOWN_VERSION : peer.messageVersion;
     }
 
     /** Installs a newer node directory, and disconnects the nodes that were removed or have a new address. */
@@ -212,7 +212,7 @@ public final class EngineTransport implements Network {
     private final class Peer implements Link.Owner {
         private final int nodeId;
         private final Link link;
-        private int messageVersion = MessageCodec.LOWEST_VERSION;
+        private int messageVersion = UNKNOWN_VERSION;
 
         Peer(Node node) {
             nodeId = node.id();

@@ -11,6 +11,7 @@ import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.MessageRouter;
 import io.rondo.protocol.ring.Ranges;
@@ -62,6 +63,8 @@ public final class EngineGroup implements EngineTransport.Receiver {
         membership = environment.membership();
         observations = environment.observations();
         ranges = state.topology().ranges();
+        StreamingBudget streamingBudget =
+                StreamingBudget.create(environment.settings().snapshotBytesPerSecond());
         router = new MessageRouter(ranges, loops.size());
         for (int index = 0; index < loops.size(); index++) {
             EngineTransport transport = new EngineTransport(
@@ -76,6 +79,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
                     transport,
                     observations.getJournal(index),
                     environment.storage().getRowStore(index),
+                    streamingBudget,
                     environment.decoder(),
                     membership::requestTopology,
                     member.schemaFence()::getVersion,

@@ -28,7 +28,7 @@ class NodeConfigTest {
                 .isEqualTo(new NodeDescriptor(new Address("127.0.0.1", 7000), 9042, 9180, "a"));
         assertThat(config.dataDirectory()).isEqualTo(directory.resolve("data"));
         assertThat(config.faultFile()).isNull();
-        assertThat(config.engineSettings().apply(4)).isEqualTo(Settings.createDefault(4));
+        assertThat(config.engineSettings().apply(4)).isEqualTo(Settings.createDefault());
     }
 
     @Test

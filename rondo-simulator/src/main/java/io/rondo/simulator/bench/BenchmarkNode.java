@@ -13,6 +13,7 @@ import io.rondo.protocol.host.Network;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.ring.Topology;
@@ -61,11 +62,12 @@ final class BenchmarkNode implements Network, Journal, RowStore {
                 this,
                 this,
                 this,
+                StreamingBudget.create(Long.MAX_VALUE),
                 PlayerCommand::new,
                 (_, _) -> {},
                 () -> 0,
                 new Observer() {});
-        this.engine = new Engine(host, Settings.createDefault(1), topology);
+        this.engine = new Engine(host, Settings.createDefault(), topology);
     }
 
     Engine getEngine() {

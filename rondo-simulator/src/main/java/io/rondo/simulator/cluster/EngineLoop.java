@@ -7,6 +7,7 @@ import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Network;
+import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.MessageRouter;
@@ -40,7 +41,13 @@ public final class EngineLoop implements Replica, Network {
     private final Engine engine;
     private final ByteWriter encodingBuffer = new ByteWriter();
 
-    EngineLoop(NodeProcess process, NodeContext context, int loopIndex, NodeStorage storage, Topology topology) {
+    EngineLoop(
+            NodeProcess process,
+            NodeContext context,
+            int loopIndex,
+            NodeStorage storage,
+            StreamingBudget streamingBudget,
+            Topology topology) {
         this.process = process;
         this.cluster = process.getCluster();
         this.environment = cluster.getEnvironment();
@@ -58,6 +65,7 @@ public final class EngineLoop implements Replica, Network {
                 this,
                 journal,
                 new SimulatedRowStore(process, storage, loopIndex),
+                streamingBudget,
                 context.commandDecoder(),
                 context.topologyRequests(),
                 process.getMachine()::getSchemaFence,
@@ -130,7 +138,10 @@ public final class EngineLoop implements Replica, Network {
 
     @Override
     public int getMessageVersion(int nodeId) {
-        return MessageCodec.VERSION;
+        Machine peer = cluster.findMachine(nodeId);
+        return peer == null
+                ? UNKNOWN_VERSION
+                : Math.min(peer.getMessageVersion(), process.getMachine().getMessageVersion());
     }
 
     @Override

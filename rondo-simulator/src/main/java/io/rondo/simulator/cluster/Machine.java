@@ -3,6 +3,7 @@ package io.rondo.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.membership.rollback.Progress;
+import io.rondo.protocol.message.MessageCodec;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Trace;
 import io.rondo.simulator.disk.DataDirectory;
@@ -35,6 +36,7 @@ public final class Machine {
     private long taskMicros;
     private long schemaFence;
     private boolean isBacklogged;
+    private int messageVersion = MessageCodec.VERSION;
     private boolean isEnabled = true;
 
     Machine(Cluster cluster, int number, int loopCount) {
@@ -158,6 +160,15 @@ public final class Machine {
     public void setTaskMicros(long taskMicros) {
         environment.trace().log(this, "has task time", taskMicros);
         this.taskMicros = taskMicros;
+    }
+
+    public int getMessageVersion() {
+        return messageVersion;
+    }
+
+    /** Sets the version that the machine negotiates. It still receives every message. */
+    public void setMessageVersion(int version) {
+        messageVersion = version;
     }
 
     public void setBacklogged(boolean isBacklogged) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.simulator.core.Environment;
@@ -114,9 +115,11 @@ public final class NodeProcess {
         cluster.registerNode(context.nodeId(), machine);
         NodeStorage storage = openStorage(context);
         storage.recordRun();
+        StreamingBudget streamingBudget =
+                StreamingBudget.create(environment.parameters().settings().snapshotBytesPerSecond());
         cluster.getClaims().addTopology(topology);
         for (int loopIndex = 0; loopIndex < machine.getDataDirectory().getLoopCount(); loopIndex++) {
-            EngineLoop loop = new EngineLoop(this, context, loopIndex, storage, topology);
+            EngineLoop loop = new EngineLoop(this, context, loopIndex, storage, streamingBudget, topology);
             loops.add(loop);
             cluster.getClaims().reportStep(claim -> claim.onStart(loop));
         }

@@ -28,6 +28,8 @@ public enum Fault {
     ROW_STORE_BACKLOG,
     /** A node loses the rows of a key interval in which no other node has damage. */
     ROW_DAMAGE,
+    /** A node negotiates the message version of the previous release. */
+    OLD_MESSAGE_VERSION,
     /** A clock jumps by up to a few barrier intervals. */
     /** One node raises the schema fence, which spreads with its messages. */
     SCHEMA_CHANGE,

@@ -1,0 +1,110 @@
+package io.rondo.protocol.catchup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.CatchUpChunk;
+import io.rondo.protocol.message.CatchUpRequest;
+import io.rondo.protocol.message.RowDigests;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.TokenDependencies;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The progress of one range's copy. It outlasts a {@link CopySession}, so that any source can continue at the same key. */
+final class RangeCopy {
+    final RangeState range;
+    final ChunkWriter writer;
+    int attemptCount;
+    long nextAttemptMicros;
+
+    private final Context context;
+    private final ReplicaState state;
+    private final int lossEpoch;
+    /** Null unless a resumable snapshot has begun. */
+    private @Nullable RowCursor cursor;
+    /** The rows behind the cursor include every transaction below this. */
+    private long resumeMicros;
+    /** They include none at or above this. */
+    private long sourceBoundMicros;
+
+    RangeCopy(Context context, ReplicaState state, RangeState range) {
+        this.context = context;
+        this.state = state;
+        this.range = range;
+        this.lossEpoch = context.getRing().getLossEpoch(range.getIndex());
+        this.writer = new ChunkWriter(context, state, range, this::isValid);
+    }
+
+    /** False once the range has been dropped or forced. */
+    boolean isValid() {
+        return !range.isDropped() && lossEpoch == context.getRing().getLossEpoch(range.getIndex());
+    }
+
+    @Nullable
+    RowCursor findUnfinishedCursor() {
+        return cursor == null || cursor.isAtEnd() ? null : cursor;
+    }
+
+    /** The first request of a session, without its {@code rowRequest}. */
+    CatchUpRequest prepareSession(boolean canSourceResume) {
+        // Copied rows can be ahead of the frontiers that are reported for exceptions.
+        if (!canSourceResume || range.getWatermark().hasExceptions()) {
+            discardProgress();
+        }
+        long completeMicros = range.hasRows() ? range.getComplete().getLowestMicros() : CatchUpRequest.NO_ROWS;
+        long appliedMicros = Math.max(range.getComplete().micros(), range.getAppliedBoundMicros());
+        return new CatchUpRequest(
+                range.getIndex(),
+                context.getRing().getPlacementEpoch(range.getIndex()),
+                context.createRequestId(),
+                0,
+                cursor == null ? completeMicros : resumeMicros,
+                cursor == null ? appliedMicros : Math.max(appliedMicros, sourceBoundMicros),
+                range.getWatermark().exceptions().keySet().stream()
+                        .map(token -> new TokenDependencies(
+                                token, new Dependencies(state.getFrontier(range, token), List.of())))
+                        .toList(),
+                null);
+    }
+
+    /** Records {@code chunk}, the answer to {@code digests}, and returns the rows that {@link #writer} must store with it. */
+    RowCursor.Changes advance(CatchUpChunk chunk, @Nullable RowDigests digests) {
+        CatchUpChunk.Status status = chunk.status();
+        if (chunk.chunkIndex() == 0) {
+            start(chunk);
+        }
+        if (status != null) {
+            sourceBoundMicros = Math.max(sourceBoundMicros, status.appliedBoundMicros());
+            resumeMicros =
+                    status.hasMoreOutcomes() ? resumeMicros : chunk.complete().getLowestMicros();
+            if (status.comparison() != null) {
+                return requireNonNull(cursor).advance(requireNonNull(digests), status.comparison(), chunk.rows());
+            }
+        }
+        return new RowCursor.Changes(chunk.rows(), List.of(), 0);
+    }
+
+    void discardProgress() {
+        cursor = null;
+        writer.discardUnwritten();
+    }
+
+    private void start(CatchUpChunk firstChunk) {
+        if (!firstChunk.isSnapshot()) {
+            state.startCopy(range);
+            if (cursor != null) {
+                context.count(Event.SNAPSHOT_RESUMED);
+            }
+            return;
+        }
+        discardProgress();
+        boolean canCompare = firstChunk.status() != null;
+        state.startSnapshot(range, canCompare);
+        cursor = canCompare ? new RowCursor(context, state, range) : null;
+        resumeMicros = firstChunk.watermark().getLowestMicros();
+    }
+}

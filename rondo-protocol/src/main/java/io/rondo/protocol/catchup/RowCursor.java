@@ -1,0 +1,94 @@
+package io.rondo.protocol.catchup;
+
+import io.rondo.protocol.message.CatchUpChunk;
+import io.rondo.protocol.message.RowDigests;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The receiver's pass over its own rows of a range, which turns a source's answers into the writes that make them equal. Its
+ * rows may be read any time before the source's: a key that changes in between gets its last value from an outcome.
+ */
+final class RowCursor {
+    private static final int SEGMENTS_PER_CHUNK = 32;
+
+    /** @param comparedBytes the size of the receiver's rows in the interval */
+    record Changes(List<Write.Put> puts, List<Write.Delete> deletions, long comparedBytes) {}
+
+    private final Context context;
+    private final ReplicaState state;
+    private final byte[] endKey;
+    private byte[] nextKey;
+    /** The rows from {@code nextKey} to {@code loadedEndKey}. */
+    private List<Row> loadedRows = List.of();
+
+    private byte[] loadedEndKey;
+
+    RowCursor(Context context, ReplicaState state, RangeState range) {
+        this.context = context;
+        this.state = state;
+        this.endKey = context.getRing().getRanges().getEndKey(range.getIndex());
+        this.nextKey = context.getRing().getRanges().getStartKey(range.getIndex());
+        this.loadedEndKey = nextKey;
+    }
+
+    boolean isAtEnd() {
+        return Arrays.equals(nextKey, endKey);
+    }
+
+    boolean isLoaded() {
+        return !Arrays.equals(nextKey, loadedEndKey);
+    }
+
+    /** Deletes damaged rows, so that they are copied. If the read finds further damage, the caller has to load again. */
+    void loadRows(Runnable onFinished) {
+        state.deleteDamagedRows(nextKey, endKey);
+        Span span = new Span(
+                nextKey, endKey, false, Span.UNLIMITED, context.getSettings().chunkBytes());
+        context.getHost().rowStore().read(List.of(span), pages -> {
+            if (pages != null) {
+                loadedRows = pages.getFirst().rows();
+                loadedEndKey = pages.getFirst().getEndKey(endKey);
+            }
+            onFinished.run();
+        });
+    }
+
+    RowDigests createDigests() {
+        long salt = context.getHost().random().nextLong();
+        int maxSegmentBytes = context.getSettings().chunkBytes() / SEGMENTS_PER_CHUNK;
+        return new RowDigests(nextKey, loadedEndKey, salt, Segments.createSegments(loadedRows, salt, maxSegmentBytes));
+    }
+
+    /** Moves past the interval in which a source has compared {@code digests}. */
+    Changes advance(RowDigests digests, CatchUpChunk.Comparison comparison, List<Write.Put> sourceRows) {
+        List<Row> comparedRows = loadedRows.subList(0, Segments.skipRowsBelow(loadedRows, 0, comparison.endKey()));
+        loadedRows = List.copyOf(loadedRows.subList(comparedRows.size(), loadedRows.size()));
+        nextKey = comparison.endKey();
+
+        Changes changes = new Changes(new ArrayList<>(), new ArrayList<>(), Row.countBytes(comparedRows));
+        int sourceIndex = 0;
+        for (Row row : Segments.excludeSegments(comparedRows, digests, comparison.equalIndexes())) {
+            while (sourceIndex < sourceRows.size()
+                    && Keys.ORDER.compare(sourceRows.get(sourceIndex).key(), row.key()) < 0) {
+                changes.puts().add(sourceRows.get(sourceIndex++));
+            }
+            if (sourceIndex == sourceRows.size()
+                    || !Arrays.equals(sourceRows.get(sourceIndex).key(), row.key())) {
+                changes.deletions().add(new Write.Delete(row.key()));
+            } else if (Arrays.equals(sourceRows.get(sourceIndex).value(), row.value())) {
+                sourceIndex++;
+            }
+        }
+        changes.puts().addAll(sourceRows.subList(sourceIndex, sourceRows.size()));
+        return changes;
+    }
+}
