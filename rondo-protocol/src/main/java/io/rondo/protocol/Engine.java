@@ -24,6 +24,7 @@ import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Apply;
@@ -88,7 +89,6 @@ import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.BackoffSource;
 import io.rondo.protocol.runtime.CachedClock;
 import io.rondo.protocol.runtime.CongestionQueues;
-import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Peers;
@@ -169,7 +169,7 @@ public final class Engine implements Database {
         resumeGuard = new ResumeGuard(self, ring, scheduler, peers, settings.requestTimeoutMicros());
         backoffSource = new BackoffSource(settings, scheduler, outbox);
         CongestionQueues congestionQueues = new CongestionQueues(settings, scheduler, peers);
-        Context context = new Context(host, self, settings, ring, scheduler, peers, outbox);
+        StreamingBudget streamingBudget = host.streamingBudget();
 
         state = new ReplicaState(self, settings, ring, scheduler, outbox, observer, clock, journal, rowStore);
         prefetcher = state.createPrefetcher();
@@ -209,7 +209,8 @@ public final class Engine implements Database {
                 handshake,
                 waits,
                 watermarks);
-        rowRepair = new RowRepair(context, state, watermarks, waits);
+        rowRepair = new RowRepair(
+                self, settings, ring, scheduler, peers, outbox, observer, rowStore, state, watermarks, waits);
         learner = new Learner(self, ring, outbox, observer, state, waits, effect -> {
             rowSource.onApplied(effect);
             rowRepair.onApplied(effect);
@@ -249,11 +250,24 @@ public final class Engine implements Database {
                 handshake,
                 watermarks,
                 completion);
-        catchUpSource = new CatchUpSource(context, state);
-        catchUp = new CatchUp(context, state, learner, watermarks);
+        catchUpSource = new CatchUpSource(self, settings, ring, scheduler, outbox, streamingBudget, state);
+        catchUp = new CatchUp(
+                self,
+                settings,
+                ring,
+                scheduler,
+                peers,
+                outbox,
+                observer,
+                rowStore,
+                random,
+                streamingBudget,
+                state,
+                learner,
+                watermarks);
 
         backupSource = new BackupSource(settings, ring, scheduler, state);
-        scrubber = new Scrubber(context, state);
+        scrubber = new Scrubber(self, settings, ring, outbox, observer, state);
         storageGuard = new StorageGuard(settings, journal, rowStore);
         memoryGuard = new MemoryGuard(self, settings, ring, scheduler, state);
         Checkpointer checkpointer = new Checkpointer(self, settings, outbox, observer, journal, state, catchUpSource);
@@ -473,9 +487,9 @@ public final class Engine implements Database {
                 watermarks.reportTo(sender.nodeId(), range, false);
             }
             case CatchUpRequest request -> {
-watermarks.retainHistory(request.range());
-catchUpSource.onRequest(sender, request);
-}
+                watermarks.retainHistory(request.range());
+                catchUpSource.onRequest(sender, request);
+            }
         }
     }
 

@@ -126,8 +126,8 @@ public final class Watermarks {
     public void retainHistory(int range) {
         Reports reports = reportsByRange[range];
         if (reports != null) {
-            reports.copyLeaseEndMicros = scheduler.getNowMicros()
-                    + COPY_LEASE_IN_TIMEOUTS * settings.requestTimeoutMicros();
+            reports.copyLeaseEndMicros =
+                    scheduler.getNowMicros() + COPY_LEASE_IN_TIMEOUTS * settings.requestTimeoutMicros();
         }
     }
 

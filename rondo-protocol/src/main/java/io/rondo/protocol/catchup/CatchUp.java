@@ -1,25 +1,43 @@
 package io.rondo.protocol.catchup;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Network;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRefusal;
 import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.ring.Placement;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.random.RandomGenerator;
 
 /** Starts and ends the sessions that copy the ranges which are not current, a few at a time. */
 public final class CatchUp {
     private static final int MAX_SESSIONS = 8;
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Outbox outbox;
+    private final Observer observer;
+    private final RowStore rowStore;
+    private final RandomGenerator random;
+    private final StreamingBudget streamingBudget;
     final Watermarks watermarks;
     final LoadMonitor loadMonitor;
 
@@ -29,19 +47,41 @@ public final class CatchUp {
     private final Int2ObjectMap<RangeCopy> copiesByRange = new Int2ObjectOpenHashMap<>();
     private final SlowStart slowStart;
 
-    public CatchUp(Context context, ReplicaState state, Learner learner, Watermarks watermarks) {
-        this.context = context;
+    public CatchUp(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            Outbox outbox,
+            Observer observer,
+            RowStore rowStore,
+            RandomGenerator random,
+            StreamingBudget streamingBudget,
+            ReplicaState state,
+            Learner learner,
+            Watermarks watermarks) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.rowStore = rowStore;
+        this.random = random;
+        this.streamingBudget = streamingBudget;
         this.state = state;
         this.learner = learner;
         this.watermarks = watermarks;
-        this.loadMonitor = new LoadMonitor(context, state);
-        this.slowStart = new SlowStart(context.getSettings().barrierIntervalMicros());
+        this.loadMonitor = new LoadMonitor(settings, scheduler, state);
+        this.slowStart = new SlowStart(settings.barrierIntervalMicros());
     }
 
     /** Starts the copies for which there is capacity, and returns whether any range needs one. */
     public boolean startSessions() {
         boolean isNeeded = false;
-        long nowMicros = context.getNowMicros();
+        long nowMicros = scheduler.getNowMicros();
         int heldCount =
                 (int) state.getRanges().stream().filter(RangeState::hasRows).count();
         for (RangeState range : state.getRanges()) {
@@ -50,8 +90,9 @@ public final class CatchUp {
             }
             if (!range.isCurrent() && !isLeaving(range)) {
                 isNeeded = true;
-                RangeCopy copy =
-                        copiesByRange.computeIfAbsent(range.getIndex(), _ -> new RangeCopy(context, state, range));
+                RangeCopy copy = copiesByRange.computeIfAbsent(
+                        range.getIndex(),
+                        _ -> new RangeCopy(self, settings, ring, outbox, observer, rowStore, random, state, range));
                 if (nowMicros >= copy.nextAttemptMicros && (copy.attemptCount > 0 || admit(range, heldCount))) {
                     startSession(copy);
                 }
@@ -87,8 +128,8 @@ public final class CatchUp {
     void abortSession(CopySession session) {
         session.stop();
         sessions.remove(session.getId());
-        session.copy.nextAttemptMicros = context.getNowMicros()
-                + context.getPeers().getBackoffMicros(session.getTimeoutMicros(), session.copy.attemptCount);
+        session.copy.nextAttemptMicros = scheduler.getNowMicros()
+                + peers.getBackoffMicros(session.getTimeoutMicros(), session.copy.attemptCount);
     }
 
     void finishSession(CopySession session, CatchUpChunk lastChunk) {
@@ -96,19 +137,18 @@ public final class CatchUp {
         session.stop();
         sessions.remove(session.getId());
         copiesByRange.remove(range.getIndex());
-        context.count(range.hasRows() ? Event.CATCH_UP_FROM_JOURNAL : Event.CATCH_UP_FROM_SNAPSHOT);
+        observer.countEvent(range.hasRows() ? Event.CATCH_UP_FROM_JOURNAL : Event.CATCH_UP_FROM_SNAPSHOT);
         learner.markComplete(range, lastChunk.complete(), lastChunk.drainedEpoch());
         watermarks.reportToAll(range);
-        context.getOutbox().runAfterSync(this::startSessions);
+        outbox.runAfterSync(this::startSessions);
     }
 
     /** Only the first attempt on a range that adds load waits. A range on which this engine already votes never does. */
     private boolean admit(RangeState range, int heldCount) {
-        if (range.hasRows()
-                || context.getRing().getShards(range.getIndex()).voters().contains(context.getNodeId())) {
+        if (range.hasRows() || ring.getShards(range.getIndex()).voters().contains(self.getNodeId())) {
             return true;
         }
-        long nowMicros = context.getNowMicros();
+        long nowMicros = scheduler.getNowMicros();
         boolean isAdmitted = slowStart.mayStartCopy(heldCount, sessions.size(), loadMonitor.getLoad(), nowMicros);
         if (isAdmitted) {
             slowStart.recordStart(heldCount, nowMicros);
@@ -117,18 +157,30 @@ public final class CatchUp {
     }
 
     private boolean isLeaving(RangeState range) {
-        Placement placement = context.getRing().getPlacement(range.getIndex());
+        Placement placement = ring.getPlacement(range.getIndex());
         return placement.phase() == Placement.Phase.CLEANUP
-                && !placement.target().contains(context.getNodeId());
+                && !placement.target().contains(self.getNodeId());
     }
 
     private void startSession(RangeCopy copy) {
-        int[] sources = context.getRing().getBarrierShards(copy.range.getIndex()).voters().stream()
+        int[] sources = ring.getBarrierShards(copy.range.getIndex()).voters().stream()
                 .filter(this::isReachable)
                 .toArray();
         if (sources.length > 0) {
-            int rotation = copy.range.getIndex() / context.getHost().loopCount() + copy.attemptCount++;
-            CopySession session = new CopySession(context, this, copy, sources[rotation % sources.length]);
+            int rotation = copy.range.getIndex() / self.getLoopCount() + copy.attemptCount++;
+            CopySession session = new CopySession(
+                    self,
+                    settings,
+                    ring,
+                    scheduler,
+                    peers,
+                    outbox,
+                    observer,
+                    rowStore,
+                    streamingBudget,
+                    this,
+                    copy,
+                    sources[rotation % sources.length]);
             copy.nextAttemptMicros = Long.MAX_VALUE;
             sessions.put(session.getId(), session);
             session.requestNextChunk();
@@ -137,11 +189,10 @@ public final class CatchUp {
 
     /** A session needs the peer's version, so this connects to a peer whose version is unknown. */
     private boolean isReachable(int nodeId) {
-        if (nodeId == context.getNodeId()) {
+        if (nodeId == self.getNodeId()) {
             return false;
         }
-        context.getPeers().check(nodeId);
-        return !context.getPeers().isSuspected(nodeId)
-                && context.getHost().network().getMessageVersion(nodeId) != Network.UNKNOWN_VERSION;
+        peers.check(nodeId);
+        return !peers.isSuspected(nodeId) && outbox.getMessageVersion(nodeId) != Network.UNKNOWN_VERSION;
     }
 }

@@ -1,17 +1,21 @@
 package io.rondo.protocol.catchup;
 
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRefusal;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.CatchUpRequest.RowRequest;
 import io.rondo.protocol.message.CopyPriority;
 import io.rondo.protocol.message.RowDigests;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -40,17 +44,34 @@ public final class CatchUpSource {
 
     private record Difference(List<Write.Put> rows, CatchUpChunk.@Nullable Comparison comparison, long comparedBytes) {}
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Outbox outbox;
+    private final StreamingBudget streamingBudget;
     private final ReplicaState state;
 
     private final LoadMonitor loadMonitor;
     private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
 
-    public CatchUpSource(Context context, ReplicaState state) {
-        this.context = context;
+    public CatchUpSource(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Outbox outbox,
+            StreamingBudget streamingBudget,
+            ReplicaState state) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.outbox = outbox;
+        this.streamingBudget = streamingBudget;
         this.state = state;
 
-        this.loadMonitor = new LoadMonitor(context, state);
+        this.loadMonitor = new LoadMonitor(settings, scheduler, state);
     }
 
     public void onRequest(Address sender, CatchUpRequest request) {
@@ -66,7 +87,7 @@ public final class CatchUpSource {
             }
         }
         if (session == null) {
-            context.getOutbox().send(sender, new CatchUpRefusal(request.sessionId()));
+            outbox.send(sender, new CatchUpRefusal(request.sessionId()));
         } else {
             session.serve(request);
         }
@@ -101,7 +122,7 @@ public final class CatchUpSource {
     }
 
     private final class Session {
-        final long copyId = context.createRequestId();
+        final long copyId = self.createRequestId();
         final SessionKey key;
         final RangeState range;
         final int copyCount;
@@ -122,7 +143,7 @@ public final class CatchUpSource {
             this.range = range;
             this.copyCount = range.getCopyCount();
             this.isSnapshot = fromMicros < range.getHistory().getFloorMicros();
-            this.nextRowKey = context.getRing().getRanges().getStartKey(range.getIndex());
+            this.nextRowKey = ring.getRanges().getStartKey(range.getIndex());
             if (!isSnapshot) {
                 unsent.addAll(range.getHistory().getPositionsFrom(fromMicros));
             }
@@ -134,9 +155,9 @@ public final class CatchUpSource {
         void serve(CatchUpRequest request) {
             int chunkIndex = request.chunkIndex();
             expiry.cancel();
-            expiry = context.getScheduler().schedule(2 * context.getSettings().requestTimeoutMicros(), this::close);
+            expiry = scheduler.schedule(2 * settings.requestTimeoutMicros(), this::close);
             if (lastChunk != null && lastChunk.chunkIndex() == chunkIndex) {
-                context.getOutbox().send(key.receiver(), lastChunk);
+                outbox.send(key.receiver(), lastChunk);
             } else if (!range.isCurrent() || range.getCopyCount() != copyCount) {
                 refuse();
             } else if (chunkIndex == chunkCount && !isReading()) {
@@ -162,7 +183,7 @@ public final class CatchUpSource {
 
         private void refuse() {
             close();
-            context.getOutbox().send(key.receiver(), new CatchUpRefusal(key.sessionId()));
+            outbox.send(key.receiver(), new CatchUpRefusal(key.sessionId()));
         }
 
         /** If the chunk takes every unsent outcome and no rows remain, the copy ends with the range's state at this instant. */
@@ -186,10 +207,8 @@ public final class CatchUpSource {
                     long cost = loadMonitor
                             .getLoad()
                             .getCost(Write.countBytes(difference.rows()), difference.comparedBytes());
-                    long delayMicros = context.getHost()
-                            .streamingBudget()
-                            .outbound()
-                            .reserve(cost, rowRequest.priority(), context.getNowMicros());
+                    long delayMicros =
+                            streamingBudget.outbound().reserve(cost, rowRequest.priority(), scheduler.getNowMicros());
                     CatchUpChunk.Status status = request.rowRequest() == null
                             ? null
                             : new CatchUpChunk.Status(
@@ -218,7 +237,7 @@ public final class CatchUpSource {
         private RowRequest getRowRequest(CatchUpRequest request) {
             RowRequest rowRequest = request.rowRequest();
             if (rowRequest == null) {
-                byte[] endKey = context.getRing().getRanges().getEndKey(range.getIndex());
+                byte[] endKey = ring.getRanges().getEndKey(range.getIndex());
                 boolean needsRows = isSnapshot && !Arrays.equals(nextRowKey, endKey);
                 return new RowRequest(
                         CopyPriority.REPAIR,
@@ -235,11 +254,10 @@ public final class CatchUpSource {
         private void sendChunk(CatchUpChunk chunk, long delayMicros) {
             Runnable task = () -> {
                 lastChunk = chunk;
-                context.getOutbox().send(key.receiver(), chunk);
+                outbox.send(key.receiver(), chunk);
             };
             if (chunk.status() == null) {
-                context.getScheduler()
-                        .schedule(Math.min(delayMicros, context.getSettings().requestTimeoutMicros() / 2), task);
+                scheduler.schedule(Math.min(delayMicros, settings.requestTimeoutMicros() / 2), task);
             } else {
                 task.run();
             }
@@ -251,8 +269,7 @@ public final class CatchUpSource {
                 return;
             }
             // The digests describe a chunk of rows, and the interval may have grown.
-            int byteLimit =
-                    context.getSettings().chunkBytes() * (digests.segments().isEmpty() ? 1 : 2);
+            int byteLimit = settings.chunkBytes() * (digests.segments().isEmpty() ? 1 : 2);
             Span span = new Span(digests.startKey(), digests.endKey(), false, Span.UNLIMITED, byteLimit);
             state.readRows(range, List.of(span), pages -> {
                 if (pages == null) {

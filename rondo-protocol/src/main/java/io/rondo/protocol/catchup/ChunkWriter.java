@@ -1,13 +1,17 @@
 package io.rondo.protocol.catchup;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowFile;
+import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.AppliedOutcomes;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.TokenOutcome;
@@ -27,7 +31,11 @@ final class ChunkWriter {
 
     private static final int OUTCOME_OVERHEAD_BYTES = 128;
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Outbox outbox;
+    private final Observer observer;
+    private final RowStore rowStore;
     private final ReplicaState state;
     private final RangeState range;
     private final BooleanSupplier continuationCheck;
@@ -38,8 +46,20 @@ final class ChunkWriter {
     private long fileBytes;
 
     /** @param continuationCheck asked after every wait; if it returns false, the copy has ended */
-    ChunkWriter(Context context, ReplicaState state, RangeState range, BooleanSupplier continuationCheck) {
-        this.context = context;
+    ChunkWriter(
+            Identity self,
+            Settings settings,
+            Outbox outbox,
+            Observer observer,
+            RowStore rowStore,
+            ReplicaState state,
+            RangeState range,
+            BooleanSupplier continuationCheck) {
+        this.self = self;
+        this.settings = settings;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.rowStore = rowStore;
         this.state = state;
         this.range = range;
         this.continuationCheck = continuationCheck;
@@ -52,8 +72,7 @@ final class ChunkWriter {
             storeOutcomes();
         }
         state.copyRows(changes.deletions());
-        if (file == null
-                && Write.countBytes(changes.puts()) < context.getSettings().chunkBytes() / 2) {
+        if (file == null && Write.countBytes(changes.puts()) < settings.chunkBytes() / 2) {
             state.copyRows(changes.puts());
             onStored.run();
         } else {
@@ -89,23 +108,23 @@ final class ChunkWriter {
     /** A client of this node may still wait for the results, which the other replicas have evicted. */
     private void storeApplied(AppliedOutcomes applied) {
         state.copyApplied(range, applied);
-        applied.unreplicated().forEach(context::deliverLocally);
+        applied.unreplicated().forEach(outbox::deliverLocally);
         for (Outcome outcome : applied.toMessages()) {
-            if (outcome.id().getNodeId() == context.getNodeId()
+            if (outcome.id().getNodeId() == self.getNodeId()
                     && !outcome.results().isEmpty()) {
-                context.getOutbox().send(Address.ofCoordinator(outcome.id()), outcome);
+                outbox.send(Address.ofCoordinator(outcome.id()), outcome);
             }
         }
     }
 
     private void appendRows(List<Write.Put> rows, boolean isLast, Runnable onStored) {
         if (file == null) {
-            file = context.getHost().rowStore().createFile();
+            file = rowStore.createFile();
             fileBytes = 0;
         }
         RowFile openFile = file;
         fileBytes += Write.countBytes(rows);
-        long chunkBytes = context.getSettings().chunkBytes();
+        long chunkBytes = settings.chunkBytes();
         boolean isFull =
                 fileBytes >= MAX_CHUNKS_PER_FILE * chunkBytes || deferredBytes >= MAX_DEFERRED_CHUNKS * chunkBytes;
         Runnable nextStep = isFull || isLast ? () -> ingestFile(openFile, onStored) : onStored;
@@ -118,7 +137,7 @@ final class ChunkWriter {
 
     private void ingestFile(RowFile fullFile, Runnable onStored) {
         Runnable onDurable = guard(() -> {
-            context.count(Event.SNAPSHOT_FILE_INGESTED);
+            observer.countEvent(Event.SNAPSHOT_FILE_INGESTED);
             storeOutcomes();
             onStored.run();
         });

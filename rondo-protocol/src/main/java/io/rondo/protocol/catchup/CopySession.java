@@ -1,13 +1,20 @@
 package io.rondo.protocol.catchup;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.CopyPriority;
 import io.rondo.protocol.message.RowDigests;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Write;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +26,15 @@ final class CopySession {
     final RangeCopy copy;
 
     private final CatchUp owner;
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Outbox outbox;
+    private final Observer observer;
+    private final RowStore rowStore;
+    private final StreamingBudget streamingBudget;
     private final int sourceNodeId;
     private final boolean canSourceCompare;
     private CatchUpRequest request;
@@ -32,13 +47,32 @@ final class CopySession {
     private boolean isAwaitingChunk;
     private boolean hasMoreOutcomes;
 
-    CopySession(Context context, CatchUp owner, RangeCopy copy, int sourceNodeId) {
+    CopySession(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            Outbox outbox,
+            Observer observer,
+            RowStore rowStore,
+            StreamingBudget streamingBudget,
+            CatchUp owner,
+            RangeCopy copy,
+            int sourceNodeId) {
         this.owner = owner;
-        this.context = context;
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.rowStore = rowStore;
+        this.streamingBudget = streamingBudget;
         this.copy = copy;
         this.sourceNodeId = sourceNodeId;
-        this.canSourceCompare =
-                context.getHost().network().getMessageVersion(sourceNodeId) >= CatchUpRequest.ROW_REQUEST_VERSION;
+        this.canSourceCompare = outbox.getMessageVersion(sourceNodeId) >= CatchUpRequest.ROW_REQUEST_VERSION;
         this.request = copy.prepareSession(canSourceCompare);
     }
 
@@ -52,15 +86,14 @@ final class CopySession {
         }
         RowCursor cursor = copy.findUnfinishedCursor();
         boolean isThrottled = (cursor != null || !canSourceCompare) && getPriority() != CopyPriority.URGENT;
-        long waitMicros = isThrottled ? rowsDueMicros - context.getNowMicros() : 0;
-        long pollMicros =
-                hasMoreOutcomes ? 0 : context.getSettings().barrierIntervalMicros() / POLLS_PER_BARRIER_INTERVAL;
-        if (context.getHost().rowStore().isBacklogged()) {
-            context.getScheduler().schedule(context.getSettings().minRetryMicros(), this::requestNextChunk);
+        long waitMicros = isThrottled ? rowsDueMicros - scheduler.getNowMicros() : 0;
+        long pollMicros = hasMoreOutcomes ? 0 : settings.barrierIntervalMicros() / POLLS_PER_BARRIER_INTERVAL;
+        if (rowStore.isBacklogged()) {
+            scheduler.schedule(settings.minRetryMicros(), this::requestNextChunk);
         } else if (canSourceCompare && waitMicros > pollMicros) {
-            context.getScheduler().schedule(pollMicros, () -> sendRequest(null));
+            scheduler.schedule(pollMicros, () -> sendRequest(null));
         } else if (waitMicros > 0) {
-            context.getScheduler().schedule(waitMicros, this::requestNextChunk);
+            scheduler.schedule(waitMicros, this::requestNextChunk);
         } else if (cursor != null && !cursor.isLoaded()) {
             cursor.loadRows(this::requestNextChunk);
         } else {
@@ -87,7 +120,7 @@ final class CopySession {
             if (chunk.isLast()) {
                 owner.finishSession(this, chunk);
             } else {
-                context.getOutbox().runAfterSync(this::requestNextChunk);
+                outbox.runAfterSync(this::requestNextChunk);
             }
         });
     }
@@ -105,25 +138,25 @@ final class CopySession {
     }
 
     long getTimeoutMicros() {
-        return context.getPeers().getTimeoutMicros(context.getRing().getBarrierShards(copy.range.getIndex()));
+        return peers.getTimeoutMicros(ring.getBarrierShards(copy.range.getIndex()));
     }
 
     private void reserveRate(CatchUpChunk chunk, RowCursor.Changes changes) {
         CatchUpChunk.Status status = chunk.status();
-        long nowMicros = context.getNowMicros();
+        long nowMicros = scheduler.getNowMicros();
         long copiedBytes = Write.countBytes(chunk.rows());
         long cost = owner.loadMonitor.getLoad().getCost(copiedBytes, changes.comparedBytes());
-        long delayMicros = context.getHost().streamingBudget().inbound().reserve(cost, getPriority(), nowMicros);
+        long delayMicros = streamingBudget.inbound().reserve(cost, getPriority(), nowMicros);
         rowsDueMicros =
                 Math.max(rowsDueMicros, nowMicros + Math.max(delayMicros, status == null ? 0 : status.delayMicros()));
         hasMoreOutcomes = status != null && status.hasMoreOutcomes();
-        context.getObserver().onEvent(Event.SNAPSHOT_BYTES, Math.toIntExact(copiedBytes));
-        context.getObserver().onEvent(Event.SNAPSHOT_COMPARED_BYTES, Math.toIntExact(changes.comparedBytes()));
+        observer.onEvent(Event.SNAPSHOT_BYTES, Math.toIntExact(copiedBytes));
+        observer.onEvent(Event.SNAPSHOT_COMPARED_BYTES, Math.toIntExact(changes.comparedBytes()));
     }
 
     private CopyPriority getPriority() {
-        Shards shards = context.getRing().getShards(copy.range.getIndex());
-        int otherLiveMask = context.getPeers().getLiveMask(shards) & ~shards.getBit(context.getNodeId());
+        Shards shards = ring.getShards(copy.range.getIndex());
+        int otherLiveMask = peers.getLiveMask(shards) & ~shards.getBit(self.getNodeId());
         if (otherLiveMask == shards.getFullMask()) {
             return CopyPriority.MOVE;
         }
@@ -134,7 +167,7 @@ final class CopySession {
         digests = nextDigests;
         request = new CatchUpRequest(
                 request.range(),
-                context.getRing().getPlacementEpoch(request.range()),
+                ring.getPlacementEpoch(request.range()),
                 request.sessionId(),
                 chunkIndex,
                 request.fromMicros(),
@@ -144,7 +177,7 @@ final class CopySession {
                         ? new CatchUpRequest.RowRequest(getPriority(), copy.findUnfinishedCursor() != null, digests)
                         : null);
         isAwaitingChunk = true;
-        deadlineMicros = context.createDeadlineMicros();
+        deadlineMicros = scheduler.getNowMicros() + settings.requestTimeoutMicros();
         timer.cancel();
         repeatRequest();
     }
@@ -153,16 +186,14 @@ final class CopySession {
         if (!copy.isValid()) {
             return;
         }
-        context.getOutbox().send(sourceNodeId, request);
-        context.getRing().getShards(request.range()).voters().stream().forEach(context.getPeers()::check);
-        timer = context.getScheduler()
-                .schedule(context.getPeers().getBackoffMicros(getTimeoutMicros(), 10), this::onTimeout);
+        outbox.send(sourceNodeId, request);
+        ring.getShards(request.range()).voters().stream().forEach(peers::check);
+        timer = scheduler.schedule(peers.getBackoffMicros(getTimeoutMicros(), 10), this::onTimeout);
     }
 
     /** A source that cannot resume gets the whole request timeout, because the next one would start over. */
     private void onTimeout() {
-        if (context.getNowMicros() >= deadlineMicros
-                || (canSourceCompare && context.getPeers().isSuspected(sourceNodeId))) {
+        if (scheduler.getNowMicros() >= deadlineMicros || (canSourceCompare && peers.isSuspected(sourceNodeId))) {
             owner.abortSession(this);
         } else {
             repeatRequest();
@@ -171,8 +202,8 @@ final class CopySession {
 
     /** Repeats the last request while the disk delays the next, or the source would end the session. */
     private void keepSourceAlive() {
-        timer = context.getScheduler().schedule(context.getSettings().requestTimeoutMicros(), () -> {
-            context.getOutbox().send(sourceNodeId, request);
+        timer = scheduler.schedule(settings.requestTimeoutMicros(), () -> {
+            outbox.send(sourceNodeId, request);
             keepSourceAlive();
         });
     }

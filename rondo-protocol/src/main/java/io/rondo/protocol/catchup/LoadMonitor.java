@@ -1,6 +1,6 @@
 package io.rondo.protocol.catchup;
 
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
 
@@ -15,7 +15,8 @@ final class LoadMonitor {
     private static final int SMOOTHING_SAMPLE_COUNT = 16;
     private static final int TOLERATED_DELAYS_PER_RETRY = 5;
 
-    private final Context context;
+    private final Settings settings;
+    private final Scheduler scheduler;
     private final ReplicaState state;
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
     private long smoothedDelayMicros;
@@ -23,8 +24,9 @@ final class LoadMonitor {
     private long saturatedUntilMicros = Long.MIN_VALUE;
     private long sampleUntilMicros;
 
-    LoadMonitor(Context context, ReplicaState state) {
-        this.context = context;
+    LoadMonitor(Settings settings, Scheduler scheduler, ReplicaState state) {
+        this.settings = settings;
+        this.scheduler = scheduler;
         this.state = state;
     }
 
@@ -33,8 +35,8 @@ final class LoadMonitor {
         if (state.getTxnCount() < MIN_TRANSACTION_COUNT) {
             return Load.NORMAL;
         }
-        long nowMicros = context.getNowMicros();
-        sampleUntilMicros = nowMicros + 2 * context.getSettings().requestTimeoutMicros();
+        long nowMicros = scheduler.getNowMicros();
+        sampleUntilMicros = nowMicros + 2 * settings.requestTimeoutMicros();
         if (!timer.isScheduled()) {
             scheduleSample(nowMicros);
         }
@@ -44,17 +46,17 @@ final class LoadMonitor {
     }
 
     private void scheduleSample(long nowMicros) {
-        long intervalMicros = context.getSettings().minRetryMicros();
-        timer = context.getScheduler().schedule(intervalMicros, () -> takeSample(nowMicros + intervalMicros));
+        long intervalMicros = settings.minRetryMicros();
+        timer = scheduler.schedule(intervalMicros, () -> takeSample(nowMicros + intervalMicros));
     }
 
     private void takeSample(long dueMicros) {
-        long nowMicros = context.getNowMicros();
+        long nowMicros = scheduler.getNowMicros();
         smoothedDelayMicros += (nowMicros - dueMicros - smoothedDelayMicros) / SMOOTHING_SAMPLE_COUNT;
-        if (smoothedDelayMicros > context.getSettings().minRetryMicros() / TOLERATED_DELAYS_PER_RETRY) {
-            busyUntilMicros = nowMicros + context.getSettings().barrierIntervalMicros();
+        if (smoothedDelayMicros > settings.minRetryMicros() / TOLERATED_DELAYS_PER_RETRY) {
+            busyUntilMicros = nowMicros + settings.barrierIntervalMicros();
         }
-        if (smoothedDelayMicros > context.getSettings().minRetryMicros()) {
+        if (smoothedDelayMicros > settings.minRetryMicros()) {
             saturatedUntilMicros = busyUntilMicros;
         }
         if (nowMicros < sampleUntilMicros) {

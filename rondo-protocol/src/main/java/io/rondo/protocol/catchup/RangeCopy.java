@@ -2,16 +2,22 @@ package io.rondo.protocol.catchup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.RowDigests;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenDependencies;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The progress of one range's copy. It outlasts a {@link CopySession}, so that any source can continue at the same key. */
@@ -21,7 +27,12 @@ final class RangeCopy {
     int attemptCount;
     long nextAttemptMicros;
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Observer observer;
+    private final RowStore rowStore;
+    private final RandomGenerator random;
     private final ReplicaState state;
     private final int lossEpoch;
     /** Null unless a resumable snapshot has begun. */
@@ -31,17 +42,31 @@ final class RangeCopy {
     /** They include none at or above this. */
     private long sourceBoundMicros;
 
-    RangeCopy(Context context, ReplicaState state, RangeState range) {
-        this.context = context;
+    RangeCopy(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Outbox outbox,
+            Observer observer,
+            RowStore rowStore,
+            RandomGenerator random,
+            ReplicaState state,
+            RangeState range) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.observer = observer;
+        this.rowStore = rowStore;
+        this.random = random;
         this.state = state;
         this.range = range;
-        this.lossEpoch = context.getRing().getLossEpoch(range.getIndex());
-        this.writer = new ChunkWriter(context, state, range, this::isValid);
+        this.lossEpoch = ring.getLossEpoch(range.getIndex());
+        this.writer = new ChunkWriter(self, settings, outbox, observer, rowStore, state, range, this::isValid);
     }
 
     /** False once the range has been dropped or forced. */
     boolean isValid() {
-        return !range.isDropped() && lossEpoch == context.getRing().getLossEpoch(range.getIndex());
+        return !range.isDropped() && lossEpoch == ring.getLossEpoch(range.getIndex());
     }
 
     @Nullable
@@ -59,8 +84,8 @@ final class RangeCopy {
         long appliedMicros = Math.max(range.getComplete().micros(), range.getAppliedBoundMicros());
         return new CatchUpRequest(
                 range.getIndex(),
-                context.getRing().getPlacementEpoch(range.getIndex()),
-                context.createRequestId(),
+                ring.getPlacementEpoch(range.getIndex()),
+                self.createRequestId(),
                 0,
                 cursor == null ? completeMicros : resumeMicros,
                 cursor == null ? appliedMicros : Math.max(appliedMicros, sourceBoundMicros),
@@ -97,14 +122,14 @@ final class RangeCopy {
         if (!firstChunk.isSnapshot()) {
             state.startCopy(range);
             if (cursor != null) {
-                context.count(Event.SNAPSHOT_RESUMED);
+                observer.countEvent(Event.SNAPSHOT_RESUMED);
             }
             return;
         }
         discardProgress();
         boolean canCompare = firstChunk.status() != null;
         state.startSnapshot(range, canCompare);
-        cursor = canCompare ? new RowCursor(context, state, range) : null;
+        cursor = canCompare ? new RowCursor(settings, ring, rowStore, random, state, range) : null;
         resumeMicros = firstChunk.watermark().getLowestMicros();
     }
 }

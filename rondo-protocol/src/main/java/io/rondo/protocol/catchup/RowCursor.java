@@ -1,17 +1,20 @@
 package io.rondo.protocol.catchup;
 
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.RowDigests;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
-import io.rondo.protocol.runtime.Context;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * The receiver's pass over its own rows of a range, which turns a source's answers into the writes that make them equal. Its
@@ -23,7 +26,9 @@ final class RowCursor {
     /** @param comparedBytes the size of the receiver's rows in the interval */
     record Changes(List<Write.Put> puts, List<Write.Delete> deletions, long comparedBytes) {}
 
-    private final Context context;
+    private final Settings settings;
+    private final RowStore rowStore;
+    private final RandomGenerator random;
     private final ReplicaState state;
     private final byte[] endKey;
     private byte[] nextKey;
@@ -32,11 +37,19 @@ final class RowCursor {
 
     private byte[] loadedEndKey;
 
-    RowCursor(Context context, ReplicaState state, RangeState range) {
-        this.context = context;
+    RowCursor(
+            Settings settings,
+            Ring ring,
+            RowStore rowStore,
+            RandomGenerator random,
+            ReplicaState state,
+            RangeState range) {
+        this.settings = settings;
+        this.rowStore = rowStore;
+        this.random = random;
         this.state = state;
-        this.endKey = context.getRing().getRanges().getEndKey(range.getIndex());
-        this.nextKey = context.getRing().getRanges().getStartKey(range.getIndex());
+        this.endKey = ring.getRanges().getEndKey(range.getIndex());
+        this.nextKey = ring.getRanges().getStartKey(range.getIndex());
         this.loadedEndKey = nextKey;
     }
 
@@ -51,9 +64,8 @@ final class RowCursor {
     /** Deletes damaged rows, so that they are copied. If the read finds further damage, the caller has to load again. */
     void loadRows(Runnable onFinished) {
         state.deleteDamagedRows(nextKey, endKey);
-        Span span = new Span(
-                nextKey, endKey, false, Span.UNLIMITED, context.getSettings().chunkBytes());
-        context.getHost().rowStore().read(List.of(span), pages -> {
+        Span span = new Span(nextKey, endKey, false, Span.UNLIMITED, settings.chunkBytes());
+        rowStore.read(List.of(span), pages -> {
             if (pages != null) {
                 loadedRows = pages.getFirst().rows();
                 loadedEndKey = pages.getFirst().getEndKey(endKey);
@@ -63,8 +75,8 @@ final class RowCursor {
     }
 
     RowDigests createDigests() {
-        long salt = context.getHost().random().nextLong();
-        int maxSegmentBytes = context.getSettings().chunkBytes() / SEGMENTS_PER_CHUNK;
+        long salt = random.nextLong();
+        int maxSegmentBytes = settings.chunkBytes() / SEGMENTS_PER_CHUNK;
         return new RowDigests(nextKey, loadedEndKey, salt, Segments.createSegments(loadedRows, salt, maxSegmentBytes));
     }
 

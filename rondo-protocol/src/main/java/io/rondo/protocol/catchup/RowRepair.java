@@ -1,18 +1,24 @@
 package io.rondo.protocol.catchup;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
 import io.rondo.protocol.replica.Waits;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -39,7 +45,14 @@ import org.jspecify.annotations.Nullable;
 public final class RowRepair {
     private static final int MAX_CONCURRENT_CHUNKS = 4;
 
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Outbox outbox;
+    private final Observer observer;
+    private final RowStore rowStore;
     private final ReplicaState state;
     private final FrontierSync frontierSync;
     /** The rest of this pass over the damage, each interval within one range. One that fails waits for the next pass. */
@@ -48,8 +61,26 @@ public final class RowRepair {
     private final List<Chunk> chunks = new ArrayList<>();
     private long nextPassMicros;
 
-    public RowRepair(Context context, ReplicaState state, Watermarks watermarks, Waits waits) {
-        this.context = context;
+    public RowRepair(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Peers peers,
+            Outbox outbox,
+            Observer observer,
+            RowStore rowStore,
+            ReplicaState state,
+            Watermarks watermarks,
+            Waits waits) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.rowStore = rowStore;
         this.state = state;
         this.frontierSync = new FrontierSync(watermarks, waits);
     }
@@ -58,11 +89,11 @@ public final class RowRepair {
         if (state.getDamage().isEmpty() || !chunks.isEmpty() || nowMicros < nextPassMicros) {
             return;
         }
-        nextPassMicros = nowMicros + context.getSettings().barrierIntervalMicros();
-        for (int index = 0; index < context.getRing().getRanges().getCount(); index++) {
+        nextPassMicros = nowMicros + settings.barrierIntervalMicros();
+        for (int index = 0; index < ring.getRanges().getCount(); index++) {
             if (state.findRange(index) != null) {
                 queue.addAll(findDamage(index));
-            } else if (context.ownsRange(index)) {
+            } else if (self.ownsRange(index)) {
                 deleteDamagedRows(index);
             }
         }
@@ -71,18 +102,17 @@ public final class RowRepair {
 
     /** Gives up the damaged rows of a range that this engine does not hold, or that has no other replica left. */
     public void deleteDamagedRows(int rangeIndex) {
-        Ranges ranges = context.getRing().getRanges();
+        Ranges ranges = ring.getRanges();
         state.deleteDamagedRows(ranges.getStartKey(rangeIndex), ranges.getEndKey(rangeIndex));
     }
 
     public void onRequest(Address sender, RangeState range, RepairRequest request) {
-        Consumer<@Nullable List<Page>> reply = pages -> context.getOutbox()
-                .send(
-                        sender,
-                        new RepairReply(
-                                request.requestId(),
-                                pages == null ? null : pages.getFirst(),
-                                FrontierSync.getFrontiers(state, range, request.span())));
+        Consumer<@Nullable List<Page>> reply = pages -> outbox.send(
+                sender,
+                new RepairReply(
+                        request.requestId(),
+                        pages == null ? null : pages.getFirst(),
+                        FrontierSync.getFrontiers(state, range, request.span())));
         frontierSync.awaitFrontiers(range, request.applied(), isReached -> {
             if (isReached) {
                 state.readRows(range, List.of(request.span()), reply);
@@ -106,7 +136,7 @@ public final class RowRepair {
     }
 
     private List<Write.DeleteInterval> findDamage(int rangeIndex) {
-        Ranges ranges = context.getRing().getRanges();
+        Ranges ranges = ring.getRanges();
         return state.getDamage()
                 .intersect(ranges.getStartKey(rangeIndex), ranges.getEndKey(rangeIndex))
                 .toDeletions();
@@ -127,8 +157,8 @@ public final class RowRepair {
     /** Only a voter receives every transaction. */
     private boolean mayRepair(RangeState range) {
         return range.isCurrent()
-                && context.getRing().getShards(range.getIndex()).voters().contains(context.getNodeId())
-                && !context.getHost().rowStore().isBacklogged();
+                && ring.getShards(range.getIndex()).voters().contains(self.getNodeId())
+                && !rowStore.isBacklogged();
     }
 
     /** The repair of the first rows of an interval. */
@@ -147,38 +177,28 @@ public final class RowRepair {
             this.range = range;
             this.copyCount = range.getCopyCount();
             this.interval = interval;
-            this.shards = context.getRing().getShards(range.getIndex());
-            this.askedMask = shards.getBit(context.getNodeId());
-            this.span = new Span(
-                    interval.key(),
-                    interval.end(),
-                    false,
-                    Span.UNLIMITED,
-                    context.getSettings().chunkBytes());
+            this.shards = ring.getShards(range.getIndex());
+            this.askedMask = shards.getBit(self.getNodeId());
+            this.span = new Span(interval.key(), interval.end(), false, Span.UNLIMITED, settings.chunkBytes());
         }
 
         void askNextPeer() {
-            int mask = context.getPeers().getLiveMask(shards) & ~askedMask;
+            int mask = peers.getLiveMask(shards) & ~askedMask;
             if (mask == 0 || !isValid()) {
-                context.getScheduler().defer(this::finish);
+                scheduler.defer(this::finish);
                 return;
             }
-            int nodeId = context.getPeers().selectNearest(shards, mask);
+            int nodeId = peers.selectNearest(shards, mask);
             askedMask |= shards.getBit(nodeId);
-            requestId = context.createRequestId();
+            requestId = self.createRequestId();
             laterWrites.clear();
-            int epoch = context.getRing().getPlacementEpoch(range.getIndex());
-            context.getOutbox()
-                    .send(
-                            nodeId,
-                            new RepairRequest(
-                                    range.getIndex(),
-                                    epoch,
-                                    requestId,
-                                    span,
-                                    FrontierSync.getFrontiers(state, range, span)));
-            context.getPeers().check(nodeId);
-            timeout = context.getScheduler().schedule(context.getSettings().requestTimeoutMicros(), this::askNextPeer);
+            int epoch = ring.getPlacementEpoch(range.getIndex());
+            outbox.send(
+                    nodeId,
+                    new RepairRequest(
+                            range.getIndex(), epoch, requestId, span, FrontierSync.getFrontiers(state, range, span)));
+            peers.check(nodeId);
+            timeout = scheduler.schedule(settings.requestTimeoutMicros(), this::askNextPeer);
         }
 
         void onReply(RepairReply reply) {
@@ -192,7 +212,7 @@ public final class RowRepair {
                 if (isReached && isValid()) {
                     storeRows(page);
                 }
-                context.getOutbox().runAfterSync(this::finish);
+                outbox.runAfterSync(this::finish);
             });
         }
 
@@ -210,7 +230,7 @@ public final class RowRepair {
             List<Write> writes = new ArrayList<>(List.of(new Write.DeleteInterval(interval.key(), end)));
             rows.subMap(interval.key(), end).forEach((key, value) -> writes.add(new Write.Put(key, value)));
             state.replaceRows(range.getIndex(), writes);
-            context.getObserver().onEvent(Event.ROWS_REPAIRED, writes.size() - 1);
+            observer.onEvent(Event.ROWS_REPAIRED, writes.size() - 1);
             state.getDamage().intersect(end, interval.end()).toDeletions().forEach(queue::addFirst);
         }
 

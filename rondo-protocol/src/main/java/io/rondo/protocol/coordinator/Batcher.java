@@ -93,7 +93,7 @@ public final class Batcher {
         if (usedCount >= settings.maxRequests()
                 || (queue == null && shedder.shouldRefuse(token, singleTokenQueues.size() + multiTokenQueues.size()))
                 || coordinator.isFull(token)
-|| memoryGuard.isStalledAndFull(token)
+                || memoryGuard.isStalledAndFull(token)
                 || StorageGuard.isBacklogged(journal)) {
             observer.failRequest(callback, Failure.OVERLOADED);
             return;

@@ -2,15 +2,19 @@ package io.rondo.protocol.scrub;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Scrub;
+import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Context;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Bound;
@@ -33,13 +37,21 @@ import org.jspecify.annotations.Nullable;
  * frontiers differ.
  */
 public final class Scrubber {
-    private final Context context;
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Outbox outbox;
+    private final Observer observer;
     private final ReplicaState state;
     private int rangeCursor;
     private byte @Nullable [] nextKey;
 
-    public Scrubber(Context context, ReplicaState state) {
-        this.context = context;
+    public Scrubber(Identity self, Settings settings, Ring ring, Outbox outbox, Observer observer, ReplicaState state) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.outbox = outbox;
+        this.observer = observer;
         this.state = state;
     }
 
@@ -49,34 +61,24 @@ public final class Scrubber {
             return;
         }
         RangeState range = ranges.get(rangeCursor % ranges.size());
-        byte[] firstKey = Keys.getTokenStart(context.getRing().getRanges().getFirstToken(range.getIndex()));
-        byte[] endKey = Keys.getTokenEnd(context.getRing().getRanges().getLastToken(range.getIndex()));
-        boolean isResuming = nextKey != null && context.getRing().getRange(Keys.getToken(nextKey)) == range.getIndex();
+        byte[] firstKey = Keys.getTokenStart(ring.getRanges().getFirstToken(range.getIndex()));
+        byte[] endKey = Keys.getTokenEnd(ring.getRanges().getLastToken(range.getIndex()));
+        boolean isResuming = nextKey != null && ring.getRange(Keys.getToken(nextKey)) == range.getIndex();
         Span span = new Span(
-                isResuming ? requireNonNull(nextKey) : firstKey,
-                endKey,
-                false,
-                Span.UNLIMITED,
-                context.getSettings().chunkBytes());
+                isResuming ? requireNonNull(nextKey) : firstKey, endKey, false, Span.UNLIMITED, settings.chunkBytes());
         readDigests(range, span, digests -> {
             nextKey = digests == null || Arrays.equals(digests.endKey(), endKey) ? null : digests.endKey();
             rangeCursor = nextKey == null ? (rangeCursor + 1) % Math.max(1, ranges.size()) : rangeCursor;
             if (digests != null) {
-                Shards shards = context.getRing().getShards(range.getIndex());
-                context.getOutbox()
-                        .sendToVoters(shards, shards.getFullMask() & ~shards.getBit(context.getNodeId()), digests);
+                Shards shards = ring.getShards(range.getIndex());
+                outbox.sendToVoters(shards, shards.getFullMask() & ~shards.getBit(self.getNodeId()), digests);
             }
         });
     }
 
     public void onScrub(Address sender, RangeState range, Scrub theirs) {
         // Rows beyond this limit are not compared here, but when this replica scrubs the range.
-        Span span = new Span(
-                theirs.startKey(),
-                theirs.endKey(),
-                false,
-                Span.UNLIMITED,
-                2 * context.getSettings().chunkBytes());
+        Span span = new Span(theirs.startKey(), theirs.endKey(), false, Span.UNLIMITED, 2 * settings.chunkBytes());
         readDigests(range, span, ours -> {
             if (ours != null && Arrays.equals(ours.endKey(), theirs.endKey())) {
                 compare(sender.nodeId(), ours, theirs);
@@ -93,9 +95,9 @@ public final class Scrubber {
             Scrub.TokenDigest our = ourTokens.getOrDefault(token, createEmptyDigest(ours, token));
             Scrub.TokenDigest their = theirTokens.getOrDefault(token, createEmptyDigest(theirs, token));
             if (our.label() != null && our.label().equals(their.label())) {
-                context.count(Event.SCRUB_COMPARED);
+                observer.countEvent(Event.SCRUB_COMPARED);
                 if (our.checksum() != their.checksum()) {
-                    context.getObserver().onReplicasDiffer(ours.range(), token, peerNodeId);
+                    observer.onReplicasDiffer(ours.range(), token, peerNodeId);
                 }
             }
         }
