@@ -26,3 +26,8 @@ were right, but went through the wrong coordinator. A node that has taken anothe
 
 New commands must wait until no member runs 0.4.0. Each node registers its release like an address, so the test is atomic with joins. Release 0.4.0 drops the field when it writes a state, so nodes check
 their entry every 5 s.
+
+## Evidence
+
+`bin/rondo verify --scenario address` passed with the seeds 1 and 2, with 106 of 93,041 and 0 of 57,323 requests unserved. With seed 1 it failed when nodes did not gossip their addresses, and when a
+replacement could be in any zone. Only the Java driver was tested.
