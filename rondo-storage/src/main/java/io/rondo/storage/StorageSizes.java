@@ -11,19 +11,23 @@ final class StorageSizes {
     /** A flush's worth of writes takes several times its size in the journal, with the protocol's other records. */
     private static final int UNFLUSHED_JOURNAL_FLUSHES = 4;
 
-    /** Bounds what a loop replays after a crash. */
-    private static final long MAX_WRITE_BUFFER_BYTES = 64 * MIB;
+    /** Bounds what a loop replays after a crash, besides the records since the last checkpoints. */
+    private static final long MAX_UNFLUSHED_JOURNAL_BYTES_PER_LOOP = 64 * MIB;
 
-    private static final int FLUSH_DIVISOR = 16;
+    /** The journal's bound would flush a larger buffer before it is full. */
+    private static final long MAX_WRITE_BUFFER_BYTES = 48 * MIB;
+
+    private static final int FLUSH_DIVISOR = 12;
 
     private StorageSizes() {}
 
     static JournalOptions createJournalOptions(StorageOptions options) {
         long flushBytes = getFlushBytes(options);
         int segmentBytes = Math.clamp(flushBytes / 4, 2 << 20, 32 << 20);
-        long maxUnflushedBytes = UNFLUSHED_JOURNAL_FLUSHES * flushBytes;
+        long maxUnflushedBytes = Math.min(
+                UNFLUSHED_JOURNAL_FLUSHES * flushBytes, MAX_UNFLUSHED_JOURNAL_BYTES_PER_LOOP * options.loopCount());
         // A flush frees this many segments at once. They are all needed again before the next one.
-        int maxSpareSegments = Math.toIntExact(maxUnflushedBytes / segmentBytes + 2);
+        int maxSpareSegments = Math.toIntExact((maxUnflushedBytes + 2 * flushBytes) / segmentBytes + 2);
         return new JournalOptions(options.loopCount(), segmentBytes, maxSpareSegments, maxUnflushedBytes);
     }
 

@@ -17,7 +17,7 @@ import java.util.List;
  *
  * <pre>
  * block  = header:4 slot:4* keySuffix* value*
- * header = isPrefetched:1 itemCount:15 directoryLength:16   in bits
+ * header = wasLoadedWhole:1 itemCount:15 directoryLength:16   in bits
  * slot   = flags:3 keyEnd:13 valueEnd:16                    in bits
  * </pre>
  *
@@ -29,7 +29,7 @@ final class CachedToken {
     private static final int DIRECTORY_OFFSET = Integer.BYTES;
     private static final int SLOT_BYTES = Integer.BYTES;
 
-    private static final int PREFETCHED_FLAG = 1 << 31;
+    private static final int LOADED_WHOLE_FLAG = 1 << 31;
     private static final int ITEM_COUNT_SHIFT = 16;
     private static final int LENGTH_MASK = 0xFFFF;
 
@@ -50,7 +50,7 @@ final class CachedToken {
 
     private long token;
     private boolean hasBlock;
-    private boolean isPrefetched;
+    private boolean wasLoadedWhole;
     private int itemCount;
     private int directoryLength;
 
@@ -63,8 +63,8 @@ final class CachedToken {
         token = newToken;
         hasBlock = arena.selectBlock(newToken);
         int header = hasBlock ? arena.readInt(0) : 0;
-        isPrefetched = (header & PREFETCHED_FLAG) != 0;
-        itemCount = (header & ~PREFETCHED_FLAG) >>> ITEM_COUNT_SHIFT;
+        wasLoadedWhole = (header & LOADED_WHOLE_FLAG) != 0;
+        itemCount = (header & ~LOADED_WHOLE_FLAG) >>> ITEM_COUNT_SHIFT;
         directoryLength = header & LENGTH_MASK;
         if (hasBlock) {
             arena.readBytes(DIRECTORY_OFFSET, directory, 0, directoryLength);
@@ -73,21 +73,21 @@ final class CachedToken {
     }
 
     /** Whether loading the token whole would add nothing: that was done, or the token is too large. */
-    boolean isPrefetched() {
-        return isPrefetched;
+    boolean wasLoadedWhole() {
+        return wasLoadedWhole;
     }
 
     /** The view must be loaded again before its next use. */
-    void markPrefetched() {
+    void markLoadedWhole() {
         if (hasBlock) {
-            arena.writeInt(0, arena.readInt(0) | PREFETCHED_FLAG);
+            arena.writeInt(0, arena.readInt(0) | LOADED_WHOLE_FLAG);
         } else {
             forgetItems();
         }
     }
 
     private void forgetItems() {
-        isPrefetched = true;
+        wasLoadedWhole = true;
         clearNewBlock();
         storeNewBlock();
     }
@@ -222,7 +222,7 @@ final class CachedToken {
         buildNewBlock(start, end, rows);
         if (isNewBlockTooLarge()) {
             itemCount = 0;
-            isPrefetched = true;
+            wasLoadedWhole = true;
             buildNewBlock(start, end, rows);
         }
         storeNewBlock();
@@ -328,7 +328,7 @@ final class CachedToken {
         }
         arena.writeInt(
                 0,
-                (isPrefetched ? PREFETCHED_FLAG : 0)
+                (wasLoadedWhole ? LOADED_WHOLE_FLAG : 0)
                         | ((slotsLength / SLOT_BYTES) << ITEM_COUNT_SHIFT)
                         | newDirectoryLength);
         arena.writeBytes(DIRECTORY_OFFSET, newSlots.array(), 0, slotsLength);

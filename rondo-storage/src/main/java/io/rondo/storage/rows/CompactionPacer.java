@@ -13,7 +13,6 @@ final class CompactionPacer implements AutoCloseable {
     private static final long MIN_BYTES_PER_SECOND_AND_LOOP = 16 << 20;
     private static final int MAX_DOUBLINGS = 8;
     private static final long REFILL_PERIOD_MICROS = 1000;
-    private static final int MAX_LEVEL0_FILES = 3 * DatabaseOptions.LEVEL0_FILES;
 
     private final long minBytesPerSecond;
     private final RateLimiter rateLimiter;
@@ -27,11 +26,9 @@ final class CompactionPacer implements AutoCloseable {
         return rateLimiter;
     }
 
-    /** Adjusts the rate, and returns whether compactions are so far behind that flushes must wait. */
-    boolean adjustRate(int level0FileCount) {
+    void adjustRate(int level0FileCount) {
         rateLimiter.setBytesPerSecond(
                 minBytesPerSecond << Math.clamp(level0FileCount - DatabaseOptions.LEVEL0_FILES, 0, MAX_DOUBLINGS));
-        return level0FileCount >= MAX_LEVEL0_FILES;
     }
 
     @Override

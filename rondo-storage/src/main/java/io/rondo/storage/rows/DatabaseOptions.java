@@ -22,13 +22,9 @@ import org.rocksdb.WriteOptions;
 
 /** The configuration of RocksDB. journal/write-buffer.md has the measurements behind it. */
 final class DatabaseOptions implements AutoCloseable {
-    /** The number of flushes that one compaction merges into the next level. */
-    static final int LEVEL0_FILES = 10;
+    /** The number of flushes that one compaction merges into the next level, which is as large as they are together. */
+    static final int LEVEL0_FILES = 8;
 
-    /** The size of that level, in flushes. */
-    private static final int BASE_LEVEL_FLUSHES = 20;
-
-    private static final int LEVEL_MULTIPLIER = 8;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int INDEX_RESTART_INTERVAL = 8;
 
@@ -109,8 +105,7 @@ final class DatabaseOptions implements AutoCloseable {
     private void configureCompaction(int loopCount, long flushBytes) {
         options.setMaxBackgroundJobs(Math.max(2, loopCount))
                 .setLevel0FileNumCompactionTrigger(LEVEL0_FILES)
-                .setMaxBytesForLevelBase(BASE_LEVEL_FLUSHES * flushBytes)
-                .setMaxBytesForLevelMultiplier(LEVEL_MULTIPLIER)
+                .setMaxBytesForLevelBase(LEVEL0_FILES * flushBytes)
                 .setTargetFileSizeBase(Math.clamp(flushBytes / 2, 8L << 20, 128L << 20))
                 .setRateLimiter(pacer.getRateLimiter())
                 .setWritableFileMaxBufferSize(CompactionPacer.SLICE_BYTES)

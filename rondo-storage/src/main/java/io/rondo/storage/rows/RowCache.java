@@ -146,13 +146,13 @@ final class RowCache implements AutoCloseable {
      * Whether a miss should load all rows of {@code token}. That warms the cache with fewer reads, but once the cache
      * is full, it displaces rows that are more likely to be read.
      */
-    boolean shouldPrefetch(long token) {
-        return !arena.isFull() && !(cached.load(token) && cached.isPrefetched());
+    boolean shouldLoadWhole(long token) {
+        return !arena.isFull() && !(cached.load(token) && cached.wasLoadedWhole());
     }
 
-    void markPrefetched(long token) {
+    void markLoadedWhole(long token) {
         cached.load(token);
-        cached.markPrefetched();
+        cached.markLoadedWhole();
     }
 
     /** Leaves part of the cache's memory to others. */

@@ -162,10 +162,12 @@ final class RowDatabase implements AutoCloseable {
                 .orElse(0);
     }
 
-    /** Adjusts the rate of compactions, and returns whether they are so far behind that flushes must wait. */
-    boolean paceCompactions() throws IOException {
-        String fileCount = guarded.execute(database -> database.getProperty("rocksdb.num-files-at-level0"));
-        return guarded.getOptions().getPacer().adjustRate(Integer.parseInt(fileCount));
+    /** Adjusts the rate of compactions to the number of files in level 0, and returns that number. */
+    int paceCompactions() throws IOException {
+        int fileCount =
+                Integer.parseInt(guarded.execute(database -> database.getProperty("rocksdb.num-files-at-level0")));
+        guarded.getOptions().getPacer().adjustRate(fileCount);
+        return fileCount;
     }
 
     long getProperty(String name) throws IOException {

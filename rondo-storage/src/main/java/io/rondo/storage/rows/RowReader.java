@@ -25,8 +25,8 @@ final class RowReader {
     /** Probing the Bloom filters takes 3 µs, so a read of more keys than this leaves them to a reader thread. */
     private static final int MAX_PROBES_ON_LOOP = 32;
 
-    private static final int MAX_PREFETCH_ROWS = 64;
-    private static final int MAX_PREFETCH_BYTES = 16 << 10;
+    private static final int MAX_WHOLE_TOKEN_ROWS = 64;
+    private static final int MAX_WHOLE_TOKEN_BYTES = 16 << 10;
 
     /** Reader threads return reads unstarted while this much waits for the event loop. See journal/read-memory.md. */
     private static final long MAX_UNDELIVERED_BYTES = 8 << 20;
@@ -96,8 +96,8 @@ final class RowReader {
         List<Page> pages = spans.size() == 1 ? readOneFromMemory(spans.getFirst()) : readAllFromMemory(spans, maxBytes);
         if (pages != null) {
             deliverPages(spans, pages, callback);
-        } else if (shouldPrefetch(spans)) {
-            prefetchToken(List.copyOf(spans), maxBytes, callback);
+        } else if (shouldLoadWhole(spans)) {
+            loadWholeToken(List.copyOf(spans), maxBytes, callback);
         } else {
             startRead(spans, maxBytes, callback);
         }
@@ -161,23 +161,23 @@ final class RowReader {
         callback.accept(pages);
     }
 
-    private boolean shouldPrefetch(List<Span> spans) {
+    private boolean shouldLoadWhole(List<Span> spans) {
         long token = spans.getFirst().getFirstToken();
         for (Span span : spans) {
             if (span.getFirstToken() != token || span.getLastToken() != token) {
                 return false;
             }
         }
-        return cache.shouldPrefetch(token);
+        return cache.shouldLoadWhole(token);
     }
 
     /** Caches the token of {@code spans} and then reads them. It reads backward, because write-once rows come first. */
-    private void prefetchToken(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+    private void loadWholeToken(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
         long token = spans.getFirst().getFirstToken();
         Span tokenSpan = new Span(
-                Keys.getTokenStart(token), Keys.getTokenEnd(token), true, MAX_PREFETCH_ROWS, MAX_PREFETCH_BYTES);
+                Keys.getTokenStart(token), Keys.getTokenEnd(token), true, MAX_WHOLE_TOKEN_ROWS, MAX_WHOLE_TOKEN_BYTES);
         startRead(List.of(tokenSpan), Long.MAX_VALUE, _ -> {
-            cache.markPrefetched(token);
+            cache.markLoadedWhole(token);
             startRead(spans, maxBytes, callback);
         });
     }

@@ -23,6 +23,11 @@ public final class RowWriter {
     /** Steps follow each other without a pause once an active buffer is this full. */
     private static final double URGENT_FILL_RATIO = 0.75;
 
+    /** The numbers of files in level 0 at which more wait for a compaction. Copies wait first, so that clients need not. */
+    private static final int MAX_LEVEL0_FILES_FOR_IMPORT = 2 * DatabaseOptions.LEVEL0_FILES;
+
+    private static final int MAX_LEVEL0_FILES_FOR_FLUSH = 4 * DatabaseOptions.LEVEL0_FILES;
+
     /** What a {@linkplain #runStep step} has found. */
     public enum Progress {
         /** There is no work until {@link RowStoreHost#requestWriting}. */
@@ -106,9 +111,10 @@ public final class RowWriter {
     }
 
     private Progress advance(boolean canWait) throws IOException, RocksDBException {
-        Progress progress = flush == null ? startFlush(canWait) : Progress.ADVANCED;
-        // After the choice of buffers, so that a file precedes every later write.
-        if (ingestSyncedFiles()) {
+        boolean wasFlushing = flush != null;
+        Progress progress = wasFlushing ? Progress.ADVANCED : startFlush(canWait);
+        // A file must precede every later write, so it cannot wait once buffers are chosen.
+        if (ingestSyncedFiles(wasFlushing || flush == null)) {
             progress = Progress.ADVANCED;
         }
         if (flush != null && !flush.runSlice(CompactionPacer.SLICE_BYTES)) {
@@ -122,7 +128,7 @@ public final class RowWriter {
             return Progress.BLOCKED;
         }
         List<FrozenBuffer> buffers = listFrozenBuffers();
-        boolean isCompactionBehind = database.paceCompactions();
+        boolean isCompactionBehind = database.paceCompactions() >= MAX_LEVEL0_FILES_FOR_FLUSH;
         if (buffers.isEmpty()) {
             return canWait && freezeBuffersIfNeeded() ? Progress.BLOCKED : Progress.IDLE;
         }
@@ -179,13 +185,13 @@ public final class RowWriter {
         }
     }
 
-    private boolean ingestSyncedFiles() throws IOException {
+    private boolean ingestSyncedFiles(boolean canWait) throws IOException {
         List<Import> syncedImports = imports.isEmpty()
                 ? List.of()
                 : imports.stream()
                         .filter(file -> isSynced(file.loopIndex(), file.journalPosition()))
                         .toList();
-        if (syncedImports.isEmpty()) {
+        if (syncedImports.isEmpty() || (canWait && database.paceCompactions() >= MAX_LEVEL0_FILES_FOR_IMPORT)) {
             return false;
         }
         for (Import file : syncedImports) {
