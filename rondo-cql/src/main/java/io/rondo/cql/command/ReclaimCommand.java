@@ -1,14 +1,18 @@
 package io.rondo.cql.command;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.horizon.Horizon;
+import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
@@ -87,6 +91,30 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
                                 Row.countBytes(run)));
     }
 
+    /**
+     * Like {@link #coverRun}, for the rows from {@code startIndex} to {@code endIndex} of the ascending {@code rows} that {@code span}
+     * gave. An interval extends backward over the absent keys, so those of successive pages merge, and a read skips them at once.
+     */
+    public static List<Span> coverExpiredRun(Span span, List<Row> rows, int startIndex, int endIndex) {
+        List<Span> parts = coverRun(rows.subList(startIndex, endIndex));
+        if (endIndex - startIndex < MIN_INTERVAL_ROWS) {
+            return parts;
+        }
+        Span run = parts.getFirst();
+        byte[] start = run.start();
+        byte[] end = run.end();
+        if (span.isReversed()) {
+            end = Keys.min(
+                    Keys.getTokenEnd(run.getFirstToken()),
+                    endIndex < rows.size() ? rows.get(endIndex).key() : requireNonNull(span.end()));
+        } else {
+            start = Keys.max(
+                    Keys.getTokenStart(run.getFirstToken()),
+                    startIndex > 0 ? Keys.getSuccessor(rows.get(startIndex - 1).key()) : span.start());
+        }
+        return List.of(new Span(start, end, span.isReversed(), run.rowLimit(), run.byteLimit()));
+    }
+
     static ReclaimCommand read(ByteReader reader) {
         return new ReclaimCommand(
                 ReadCommand.read(reader).spans(),
@@ -113,14 +141,19 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
     }
 
     private static void deleteExpiredRows(Workspace workspace, Span span, long timestampMicros) {
-        List<Row> rows = workspace.scan(span).rows();
+        Page page = workspace.scan(span);
+        List<Row> rows = span.isReversed() ? page.rows().reversed() : page.rows();
         int startIndex = 0;
         for (int index = 0; index <= rows.size(); index++) {
-            if (index == rows.size() || !isExpiredRow(rows.get(index).value(), timestampMicros)) {
-                coverRun(rows.subList(startIndex, index)).forEach(part -> deleteSpan(workspace, part));
+            if (index == rows.size() || !isExpiredTableRow(rows.get(index), timestampMicros)) {
+                coverExpiredRun(span, rows, startIndex, index).forEach(part -> deleteSpan(workspace, part));
                 startIndex = index + 1;
             }
         }
+    }
+
+    private static boolean isExpiredTableRow(Row row, long timestampMicros) {
+        return Partition.getTableId(row.key()) != Partition.NO_TABLE && isExpiredRow(row.value(), timestampMicros);
     }
 
     private static void deleteSpan(Workspace workspace, Span span) {

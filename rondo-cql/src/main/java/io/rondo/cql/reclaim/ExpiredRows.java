@@ -5,9 +5,9 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
-import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -18,10 +18,11 @@ public final class ExpiredRows {
     private ExpiredRows() {}
 
     /** The commands that delete the expired rows of each page of {@code result} that has at least {@code minRowCount}. */
-    public static List<ReclaimCommand> createCommands(ReadResult result, int minRowCount) {
+    public static List<ReclaimCommand> createCommands(List<Span> spans, ReadResult result, int minRowCount) {
         Garbage garbage = new Garbage(result.observedMicros(), 0, _ -> false);
         List<ReclaimCommand> commands = new ArrayList<>();
-        for (Page page : result.pages()) {
+        for (int index = 0; index < result.pages().size(); index++) {
+            Page page = result.pages().get(index);
             List<Row> rows = page.rows();
             if (rows.size() >= minRowCount
                     && rows.stream()
@@ -29,9 +30,7 @@ public final class ExpiredRows {
                                     .limit(minRowCount)
                                     .count()
                             == minRowCount) {
-                boolean isReversed =
-                        Keys.ORDER.compare(rows.getFirst().key(), rows.getLast().key()) > 0;
-                commands.addAll(garbage.createCommands(isReversed ? rows.reversed() : rows, 0));
+                commands.addAll(garbage.createCommands(spans.get(index), page, 0));
             }
         }
         return commands;

@@ -5,6 +5,7 @@ import io.rondo.cql.command.RequestId;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
@@ -34,7 +35,8 @@ record Garbage(long nowMicros, long calendarMicros, IntPredicate isRetiredTable)
         return getKind(row) != Kind.LIVE;
     }
 
-    List<ReclaimCommand> createCommands(List<Row> rows, long horizonToken) {
+    List<ReclaimCommand> createCommands(Span span, Page page, long horizonToken) {
+        List<Row> rows = span.isReversed() ? page.rows().reversed() : page.rows();
         List<Kind> kinds = rows.stream().map(this::getKind).toList();
         List<Deletion> deletions = new ArrayList<>();
         int startIndex = 0;
@@ -45,8 +47,10 @@ record Garbage(long nowMicros, long calendarMicros, IntPredicate isRetiredTable)
                     || !canShareInterval(
                             kind, rows.get(index - 1).key(), rows.get(index).key())) {
                 if (kind != Kind.LIVE) {
-                    ReclaimCommand.coverRun(rows.subList(startIndex, index))
-                            .forEach(span -> deletions.add(new Deletion(kind, span)));
+                    List<Span> parts = kind == Kind.EXPIRED_ROW
+                            ? ReclaimCommand.coverExpiredRun(span, rows, startIndex, index)
+                            : ReclaimCommand.coverRun(rows.subList(startIndex, index));
+                    parts.forEach(part -> deletions.add(new Deletion(kind, part)));
                 }
                 startIndex = index;
             }

@@ -110,7 +110,8 @@ public final class Sweeper {
         // After a failure, the rest of the range waits for the next pass.
         position = null;
         Span span = new Span(start, Keys.getTokenEnd(ranges.getLastToken(range)), false, PAGE_ROWS, PAGE_BYTES);
-        database.read(List.of(span), track(result -> reclaim(result.pages().getFirst(), result.observedMicros())));
+        database.read(
+                List.of(span), track(result -> reclaim(span, result.pages().getFirst(), result.observedMicros())));
     }
 
     private byte @Nullable [] startNextRange() {
@@ -124,7 +125,7 @@ public final class Sweeper {
         return null;
     }
 
-    private void reclaim(Page page, long nowMicros) {
+    private void reclaim(Span span, Page page, long nowMicros) {
         Garbage garbage = new Garbage(nowMicros, clock.getCalendarMicros(), retiredTableIds.get());
         position = page.isTruncated() ? getResumeKey(page.rows().getLast(), garbage) : null;
         long earnedBytes = CREDIT_PER_GARBAGE_BYTE
@@ -132,7 +133,7 @@ public final class Sweeper {
         creditBytes = Math.clamp(
                 creditBytes + earnedBytes - Row.countBytes(page.rows()) - READ_OVERHEAD_BYTES, 0, MAX_CREDIT_BYTES);
         submitInTurn(
-                garbage.createCommands(page.rows(), ranges.getLastToken(range)).iterator());
+                garbage.createCommands(span, page, ranges.getLastToken(range)).iterator());
     }
 
     /** One at a time, because they share the token of the horizon, and together would hold up an event loop. */

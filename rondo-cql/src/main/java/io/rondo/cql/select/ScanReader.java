@@ -8,6 +8,7 @@ import io.rondo.cql.reclaim.ExpiredRows;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -75,9 +76,11 @@ final class ScanReader implements Callback<List<ReadResult>> {
     private void reclaimExpiredRows(List<ReadResult> results) {
         if (!isReclaiming && execution.isUpgradeComplete()) {
             isReclaiming = true;
-            List<ReclaimCommand> commands = results.stream()
-                    .flatMap(result -> ExpiredRows.createCommands(result, ReclaimCommand.MIN_INTERVAL_ROWS).stream())
-                    .toList();
+            List<ReclaimCommand> commands = new ArrayList<>();
+            for (int index = 0; index < results.size(); index++) {
+                commands.addAll(ExpiredRows.createCommands(
+                        List.of(source.getFetchedSpan(index)), results.get(index), ReclaimCommand.MIN_INTERVAL_ROWS));
+            }
             ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), isDone -> isReclaiming = !isDone);
         }
     }

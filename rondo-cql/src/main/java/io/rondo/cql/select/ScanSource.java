@@ -86,6 +86,10 @@ final class ScanSource {
         }
     }
 
+    Span getFetchedSpan(int index) {
+        return fetched.get(index);
+    }
+
     /** Makes all later fetches smaller than the last one, or returns false if that read a single range. */
     boolean tryReduceReadAhead() {
         if (readCount == 1) {

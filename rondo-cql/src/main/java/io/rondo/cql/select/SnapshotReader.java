@@ -85,6 +85,11 @@ final class SnapshotReader implements Callback<ReadResult> {
         if (page != null) {
             execution.complete(page);
             builder.release();
+            if (fetchCount > 1 && execution.isUpgradeComplete()) {
+                List<ReclaimCommand> commands =
+                        ExpiredRows.createCommands(fetchedSpans, result, ReclaimCommand.MIN_INTERVAL_ROWS);
+                ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), _ -> {});
+            }
         } else if (fetchCount == MAX_FETCH_COUNT) {
             onFailure(Failure.TIMEOUT);
         } else {
@@ -95,7 +100,7 @@ final class SnapshotReader implements Callback<ReadResult> {
     /** Deleting a long run of expired rows takes the place of higher limits, so the fetches stay small. */
     private void reclaimAndFetch(ReadResult result) {
         List<ReclaimCommand> commands = reclaimCount < MAX_RECLAIM_COUNT && execution.isUpgradeComplete()
-                ? ExpiredRows.createCommands(result, MIN_RECLAIMED_ROWS)
+                ? ExpiredRows.createCommands(fetchedSpans, result, MIN_RECLAIMED_ROWS)
                 : List.of();
         if (commands.isEmpty()) {
             fetch(result.pages());

@@ -6,6 +6,9 @@ import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,8 +82,11 @@ final class SweeperTest {
     void keepsRowsThatWereWrittenAfterTheRead() {
         IntStream.range(0, 300).forEach(item -> insertItem(0, 2 * item, "TTL 1"));
         database.advanceSeconds(2);
-        List<ReclaimCommand> commands =
-                new Garbage(database.getClusterMicros(), 0, _ -> false).createCommands(database.getRows(), 0);
+        List<ReclaimCommand> commands = new Garbage(database.getClusterMicros(), 0, _ -> false)
+                .createCommands(
+                        Span.ofInterval(Keys.getTokenStart(Long.MIN_VALUE), Keys.getTokenEnd(Long.MAX_VALUE)),
+                        new Page(database.getRows(), false),
+                        0);
         insertItem(0, 200, "TTL 0");
         insertItem(0, 401, "TTL 0");
         commands.forEach(database::execute);
