@@ -33,7 +33,9 @@ final class StorageSizes {
 
     static RowStoreOptions createRowStoreOptions(StorageOptions options, Path directory) {
         long flushBytes = getFlushBytes(options);
-        long rowCacheBytes = options.memoryBytes() - 2 * flushBytes;
+        long rowCacheBytes = options.memoryBytes()
+                - 2 * flushBytes
+                - createJournalOptions(options).segmentBytes();
         return new RowStoreOptions(
                 directory,
                 options.loopCount(),

@@ -1,5 +1,5 @@
 /**
- * The row store: one RocksDB database per node, and for each event loop a cache and an overlay of the writes that the
- * database does not hold yet.
+ * The row store: one RocksDB database per node, and for each event loop a cache and the buffers of the writes that the
+ * database lacks.
  */
 package io.rondo.storage.rows;

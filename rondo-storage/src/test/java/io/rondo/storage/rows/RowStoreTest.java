@@ -202,6 +202,26 @@ class RowStoreTest {
     }
 
     @Test
+    void cacheShrinksByTheMemoryOfIndexesAndFilters() throws IOException {
+        IntStream.range(0, 30).forEach(token -> insertRows(token, 20));
+        IntStream.range(0, 80_000).forEach(rowIndex -> write(new Write.Put(createKey(100, rowIndex), new byte[1])));
+        fixture.flushWrites();
+        Runnable readTokens = () -> IntStream.range(0, 30)
+                .forEach(token -> assertThat(
+                                fixture.readPage(createTokenSpan(token, 100)).rows())
+                        .hasSize(20));
+        readTokens.run();
+        readTokens.run();
+        assertThat(getFileReadCount()).isEqualTo(30);
+
+        assertThat(fixture.store.getIndexBytes()).isGreaterThan(CacheArena.MIN_BYTES / 2);
+        fixture.store.balanceMemory();
+        fixture.runTasks();
+        readTokens.run();
+        assertThat(getFileReadCount()).isGreaterThan(40);
+    }
+
+    @Test
     void readSkipsALargeIntervalThatIsDeletedInAWriteBuffer() {
         insertRows(7, 50_000);
         fixture.flushWrites();
