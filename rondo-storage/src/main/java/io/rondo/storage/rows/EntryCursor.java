@@ -29,7 +29,11 @@ final class EntryCursor {
     /** Moves to the next entry, and returns whether there is one. After the last, it must not be called again. */
     boolean advance() {
         if (entry != NO_ENTRY) {
-            descendFrom(entries.getChild(entry, !isReversed));
+            for (int node = entries.getChild(entry, !isReversed);
+                    node != NO_ENTRY;
+                    node = entries.getChild(node, isReversed)) {
+                path.add(node);
+            }
         }
         while (path.isEmpty() || compareToInterval(path.topInt()) != 0) {
             if (!tokens.advance()) {
