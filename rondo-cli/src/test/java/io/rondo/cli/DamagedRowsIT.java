@@ -6,7 +6,10 @@ import static org.awaitility.Awaitility.await;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
+import io.rondo.cli.admin.AdminClient;
+import io.rondo.cli.admin.StatusReport;
 import io.rondo.server.admin.ClusterStatus;
+import io.rondo.server.metrics.NodeStatus;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -28,17 +31,7 @@ class DamagedRowsIT {
     @Test
     void damagedNodeKeepsItsVotesWhileAnotherIsRebuilt() throws IOException {
         try (TestCluster cluster = new TestCluster(directory)) {
-            cluster.start("");
-            Counters counters;
-            try (CqlSession session = cluster.connect(1)) {
-                counters = new Counters(session);
-                session.execute("CREATE TABLE game.items (id int PRIMARY KEY, value blob)");
-                for (int id = 0; id < ROW_COUNT; id++) {
-                    session.execute("INSERT INTO game.items (id, value) VALUES (?, ?)", id, createValue(id));
-                }
-            }
-            cluster.run("stop");
-            flipBits(cluster.getNodeDirectory(1).resolve("data/rows"));
+            Counters counters = createDamagedCluster(cluster);
             cluster.run("start");
             cluster.run("wipe --node 3");
 
@@ -64,6 +57,45 @@ class DamagedRowsIT {
                 counters.assertNothingLost(session, null);
             }
         }
+    }
+
+    @Test
+    void onePassOfTheScrubRepairsRowsThatNoClientReads() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            createDamagedCluster(cluster);
+            cluster.run("start --set scrub_interval_ms=20");
+
+            await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> {
+                NodeStatus status = StatusReport.collect(new AdminClient(null), cluster.getAdminAddress(1))
+                        .nodeStatuses()
+                        .get(1);
+                assertThat(status).isNotNull();
+                assertThat(status.lastScrubMicros()).isPositive();
+                assertThat(status.hasDamagedRows()).isFalse();
+                assertThat(status.replicaDifferenceCount()).isZero();
+            });
+            assertThat(cluster.readEventCount(1, "rows_repaired")).isPositive();
+            cluster.run("kill --node 2");
+            try (CqlSession session = cluster.connect(1)) {
+                assertAllRows(session, cluster.getHost(1));
+            }
+        }
+    }
+
+    /** Leaves the cluster stopped. */
+    private static Counters createDamagedCluster(TestCluster cluster) throws IOException {
+        cluster.start("");
+        Counters counters;
+        try (CqlSession session = cluster.connect(1)) {
+            counters = new Counters(session);
+            session.execute("CREATE TABLE game.items (id int PRIMARY KEY, value blob)");
+            for (int id = 0; id < ROW_COUNT; id++) {
+                session.execute("INSERT INTO game.items (id, value) VALUES (?, ?)", id, createValue(id));
+            }
+        }
+        cluster.run("stop");
+        flipBits(cluster.getNodeDirectory(1).resolve("data/rows"));
+        return counters;
     }
 
     private static ByteBuffer createValue(int id) {

@@ -66,6 +66,7 @@ import io.rondo.protocol.message.RestartNotice;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.RowsTooLarge;
 import io.rondo.protocol.message.Scrub;
+import io.rondo.protocol.message.ScrubReply;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.read.ReadBatcher;
 import io.rondo.protocol.read.Reader;
@@ -98,6 +99,7 @@ import io.rondo.protocol.scrub.Scrubber;
 import io.rondo.protocol.state.CachePrefetcher;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.ScrubCursor;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -211,9 +213,11 @@ public final class Engine implements Database {
                 watermarks);
         rowRepair = new RowRepair(
                 self, settings, ring, scheduler, peers, outbox, observer, rowStore, state, watermarks, waits);
+        scrubber = new Scrubber(self, settings, ring, scheduler, outbox, observer, state, rowRepair);
         learner = new Learner(self, ring, outbox, observer, state, waits, effect -> {
             rowSource.onApplied(effect);
             rowRepair.onApplied(effect);
+            scrubber.onApplied(effect);
         });
         executor = new Executor(
                 self, settings, ring, scheduler, peers, outbox, observer, commandDecoder, state, rowSource, replicator);
@@ -267,7 +271,6 @@ public final class Engine implements Database {
                 watermarks);
 
         backupSource = new BackupSource(settings, ring, scheduler, state);
-        scrubber = new Scrubber(self, settings, ring, outbox, observer, state);
         storageGuard = new StorageGuard(settings, journal, rowStore);
         memoryGuard = new MemoryGuard(self, settings, ring, scheduler, state);
         Checkpointer checkpointer = new Checkpointer(self, settings, outbox, observer, journal, state, catchUpSource);
@@ -384,6 +387,14 @@ public final class Engine implements Database {
     /** Has the other replicas compare the next {@code chunkBytes} of this engine's rows. The host sets the pace. */
     public void scrubNextChunk() {
         scrubber.scrubNextChunk();
+    }
+
+    public ScrubCursor getScrubCursor() {
+        return state.getScrubCursor();
+    }
+
+    public boolean hasDamagedRows() {
+        return !state.getDamage().isEmpty();
     }
 
     public BackupSource getBackupSource() {
@@ -512,6 +523,7 @@ public final class Engine implements Database {
             case ReadRefusal refusal -> reader.onRefusal(sender, refusal);
             case BarrierReply reply -> barriers.onReply(sender, reply);
             case NoticeStored stored -> handshake.onNoticeStored(sender, stored);
+            case ScrubReply reply -> scrubber.onReply(sender, reply);
             case RepairReply reply -> rowRepair.onReply(reply);
             case CatchUpChunk chunk -> catchUp.onChunk(chunk);
             case CatchUpRefusal refusal -> catchUp.onRefusal(refusal);

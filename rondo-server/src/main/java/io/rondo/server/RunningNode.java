@@ -25,6 +25,7 @@ import io.rondo.protocol.api.Register;
 import io.rondo.protocol.backup.RestoreCommand;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.ring.RangeStatus;
+import io.rondo.protocol.state.ScrubCursor;
 import io.rondo.server.admin.AdminApi;
 import io.rondo.server.admin.AdministeredNode;
 import io.rondo.server.admin.HttpInitializer;
@@ -428,16 +429,35 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 loopMetrics.stream()
                         .mapToLong(LoopMetrics::getReplicaDifferenceCount)
                         .sum(),
+                statuses.stream().anyMatch(EngineStatus::hasDamagedRows),
+                statuses.stream()
+                        .mapToDouble(status -> status.scrubCursor().getProgress())
+                        .average()
+                        .orElse(0),
+                statuses.stream()
+                        .mapToLong(status -> status.scrubCursor().lastPassEndMicros())
+                        .min()
+                        .orElse(0),
                 membership.getClock().getOffsetMicros());
     }
 
-    private record EngineStatus(boolean isReady, int transactionCount, List<Integer> laggingRanges) {
+    private record EngineStatus(
+            boolean isReady,
+            int transactionCount,
+            List<Integer> laggingRanges,
+            boolean hasDamagedRows,
+            ScrubCursor scrubCursor) {
         static EngineStatus of(Engine engine) {
             List<Integer> laggingRanges = engine.getRangeStatuses().stream()
                     .filter(status -> !status.isCurrent())
                     .map(RangeStatus::range)
                     .toList();
-            return new EngineStatus(engine.isReady(), engine.getTransactionCount(), laggingRanges);
+            return new EngineStatus(
+                    engine.isReady(),
+                    engine.getTransactionCount(),
+                    laggingRanges,
+                    engine.hasDamagedRows(),
+                    engine.getScrubCursor());
         }
     }
 }

@@ -41,7 +41,10 @@ public record StatusReport(ClusterStatus cluster, Map<Integer, NodeStatus> nodeS
                 client.findDiskWaitReason(member.getAdminAddress()).ifPresent(reason -> problems.add(name + reason));
             }
             if (status.replicaDifferenceCount() > 0) {
-                problems.add(name + "holds rows that differ from another replica's; see its log");
+                problems.add(name + "has found rows that differ between replicas; see its log");
+            }
+            if (status.hasDamagedRows()) {
+                problems.add(name + "has damaged rows that no replica has replaced yet; see its log");
             }
             if (Math.abs(status.clockOffsetMicros()) > CLOCK_WARNING_MICROS) {
                 problems.add(name + "has a clock offset of %+d ms".formatted(status.clockOffsetMicros() / 1000));
@@ -70,7 +73,18 @@ public record StatusReport(ClusterStatus cluster, Map<Integer, NodeStatus> nodeS
                 "Cluster %s, epoch %d, replication factor %d%n",
                 cluster.clusterId(), cluster.epoch(), cluster.replicationFactor());
         Table table = new Table(
-                "ID", "ADDRESS", "ZONE", "STATE", "UP", "RANGES", "GOAL", "LAGGING", "STREAMED_MIB", "CLOCK_MS");
+                "ID",
+                "ADDRESS",
+                "ZONE",
+                "STATE",
+                "UP",
+                "RANGES",
+                "GOAL",
+                "LAGGING",
+                "STREAMED_MIB",
+                "CLOCK_MS",
+                "SCRUB",
+                "LAST_SCRUB");
         for (ClusterStatus.Member member : cluster.nodes()) {
             NodeStatus status = nodeStatuses.get(member.id());
             table.addRow(
@@ -83,7 +97,11 @@ public record StatusReport(ClusterStatus cluster, Map<Integer, NodeStatus> nodeS
                     member.goalRangeCount(),
                     status == null ? "-" : status.laggingRangeCount(),
                     status == null ? "-" : "%.1f".formatted(status.streamedBytes() / BYTES_PER_MIB),
-                    status == null ? "-" : "%+.1f".formatted(status.clockOffsetMicros() / 1000.0));
+                    status == null ? "-" : "%+.1f".formatted(status.clockOffsetMicros() / 1000.0),
+                    status == null ? "-" : "%.0f%%".formatted(100 * status.scrubProgress()),
+                    status == null || status.lastScrubMicros() == 0
+                            ? "-"
+                            : TimeFormat.formatInstant(status.lastScrubMicros()));
         }
         table.print(output);
         if (cluster.clusterMicros() != 0) {

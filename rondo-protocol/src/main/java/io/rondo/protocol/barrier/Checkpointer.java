@@ -73,6 +73,7 @@ public final class Checkpointer {
             state.saveRange(range);
         }
         state.saveRecoveryBounds();
+        state.saveScrubCursor();
         excludeOwnWrites(checkpointPosition);
         long neededPosition = findNeededPosition();
         releasedPosition = neededPosition;

@@ -160,7 +160,8 @@ final class CopySession {
         if (otherLiveMask == shards.getFullMask()) {
             return CopyPriority.MOVE;
         }
-        return shards.hasMajority(otherLiveMask) ? CopyPriority.REPAIR : CopyPriority.URGENT;
+        boolean isNeededForMajority = shards.voters().contains(self.getNodeId()) && !shards.hasMajority(otherLiveMask);
+        return isNeededForMajority ? CopyPriority.URGENT : CopyPriority.REPAIR;
     }
 
     private void sendRequest(@Nullable RowDigests nextDigests) {

@@ -8,6 +8,7 @@ import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
 import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
@@ -100,6 +101,11 @@ public final class RowRepair {
         startChunks();
     }
 
+    /** Replaces the readable but wrong rows of {@code interval} with those on which {@code agreeingNodes} agree. */
+    public void repairDifference(Write.DeleteInterval interval, NodeSet agreeingNodes) {
+        startChunk(interval, agreeingNodes);
+    }
+
     /** Gives up the damaged rows of a range that this engine does not hold, or that has no other replica left. */
     public void deleteDamagedRows(int rangeIndex) {
         Ranges ranges = ring.getRanges();
@@ -144,13 +150,16 @@ public final class RowRepair {
 
     private void startChunks() {
         while (chunks.size() < MAX_CONCURRENT_CHUNKS && !queue.isEmpty()) {
-            Write.DeleteInterval interval = queue.remove();
-            RangeState range = state.findRangeOfToken(Keys.getToken(interval.key()));
-            if (range != null && mayRepair(range)) {
-                Chunk chunk = new Chunk(range, interval);
-                chunks.add(chunk);
-                chunk.askNextPeer();
-            }
+            startChunk(queue.remove(), null);
+        }
+    }
+
+    private void startChunk(Write.DeleteInterval interval, @Nullable NodeSet agreeingNodes) {
+        RangeState range = state.findRangeOfToken(Keys.getToken(interval.key()));
+        if (range != null && mayRepair(range)) {
+            Chunk chunk = new Chunk(range, interval, agreeingNodes);
+            chunks.add(chunk);
+            chunk.askNextPeer();
         }
     }
 
@@ -165,6 +174,8 @@ public final class RowRepair {
     private final class Chunk {
         final RangeState range;
         final int copyCount;
+        final int lossEpoch;
+        final boolean isForDamage;
         final Write.DeleteInterval interval;
         final Span span;
         final List<Write> laterWrites = new ArrayList<>();
@@ -173,12 +184,15 @@ public final class RowRepair {
         long requestId;
         Scheduler.Timer timeout = Scheduler.Timer.NONE;
 
-        Chunk(RangeState range, Write.DeleteInterval interval) {
+        /** @param agreeingNodes null for damaged rows, which any peer can replace */
+        Chunk(RangeState range, Write.DeleteInterval interval, @Nullable NodeSet agreeingNodes) {
+            this.isForDamage = agreeingNodes == null;
             this.range = range;
             this.copyCount = range.getCopyCount();
+            this.lossEpoch = ring.getLossEpoch(range.getIndex());
             this.interval = interval;
             this.shards = ring.getShards(range.getIndex());
-            this.askedMask = shards.getBit(self.getNodeId());
+            this.askedMask = agreeingNodes == null ? shards.getBit(self.getNodeId()) : ~shards.getMask(agreeingNodes);
             this.span = new Span(interval.key(), interval.end(), false, Span.UNLIMITED, settings.chunkBytes());
         }
 
@@ -234,11 +248,12 @@ public final class RowRepair {
             state.getDamage().intersect(end, interval.end()).toDeletions().forEach(queue::addFirst);
         }
 
-        /** Whether the rows are still damaged, and have changed by {@link #laterWrites} alone. */
+        /** Whether the rows still need the repair, and have changed by {@link #laterWrites} alone. */
         private boolean isValid() {
             return range.isCurrent()
                     && range.getCopyCount() == copyCount
-                    && state.getDamage().intersects(span);
+                    && lossEpoch == ring.getLossEpoch(range.getIndex())
+                    && (!isForDamage || state.getDamage().intersects(span));
         }
 
         private void finish() {

@@ -58,6 +58,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     RepairReply,
                     Rows,
                     RowsTooLarge,
+                    ScrubReply,
                     Vote {}
 
     /** Reports state that must survive a crash, and so leaves only after the journal has synced. */

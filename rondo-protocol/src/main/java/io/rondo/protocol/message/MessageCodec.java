@@ -56,7 +56,8 @@ public final class MessageCodec {
             new Type(CommandRows.class, CommandRows::readFrom),
             new Type(Backoff.class, Backoff::readFrom),
             new Type(RepairRequest.class, RepairRequest::readFrom),
-            new Type(RepairReply.class, RepairReply::readFrom));
+            new Type(RepairReply.class, RepairReply::readFrom),
+            new Type(ScrubReply.class, ScrubReply::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

@@ -1,143 +1,221 @@
 package io.rondo.protocol.scrub;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.catchup.RowRepair;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Scrub;
+import io.rondo.protocol.message.ScrubReply;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Keys;
-import io.rondo.protocol.row.Page;
-import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
-import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.state.ScrubCursor;
+import io.rondo.protocol.txn.Effect;
 import io.rondo.protocol.txn.Timestamp;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Walks the ranges of an engine and sends checksums to their other replicas, which report differences. Two replicas whose
  * frontiers on a token are equal must have equal rows, so the comparison needs no pause in writes. It skips a token whose
- * frontiers differ.
+ * frontiers differ. Reading the rows also reveals damaged blocks. A token on which a majority agrees against this replica is repaired.
  */
 public final class Scrubber {
+    private static final int MAX_ATTEMPTS_PER_CHUNK = 4;
+    private static final int CHUNKS_PER_SAVED_CURSOR = 16;
+    /** A replica with a slow disk skips the further chunks of its peers. */
+    private static final int MAX_PENDING_READS = 8;
+
+    /** The last chunk, with the differences that each peer has reported. */
+    private record SentChunk(
+            Scrub digests, ScrubCursor cursor, Map<Integer, List<Scrub.TokenDigest>> differencesByNode) {}
+
     private final Identity self;
     private final Settings settings;
     private final Ring ring;
+    private final Scheduler scheduler;
     private final Outbox outbox;
     private final Observer observer;
     private final ReplicaState state;
-    private int rangeCursor;
-    private byte @Nullable [] nextKey;
+    private final RowRepair rowRepair;
+    private final DigestReader reader;
+    private @Nullable SentChunk sentChunk;
+    private byte @Nullable [] attemptedKey;
+    private int attemptCount;
+    private long chunkCount;
+    private boolean isReading;
 
-    public Scrubber(Identity self, Settings settings, Ring ring, Outbox outbox, Observer observer, ReplicaState state) {
+    public Scrubber(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Outbox outbox,
+            Observer observer,
+            ReplicaState state,
+            RowRepair rowRepair) {
         this.self = self;
         this.settings = settings;
         this.ring = ring;
+        this.scheduler = scheduler;
         this.outbox = outbox;
         this.observer = observer;
         this.state = state;
+        this.rowRepair = rowRepair;
+        this.reader = new DigestReader(state);
     }
 
     public void scrubNextChunk() {
-        List<RangeState> ranges = state.getRanges();
-        if (ranges.isEmpty()) {
+        if (isReading) {
             return;
         }
-        RangeState range = ranges.get(rangeCursor % ranges.size());
-        byte[] firstKey = Keys.getTokenStart(ring.getRanges().getFirstToken(range.getIndex()));
-        byte[] endKey = Keys.getTokenEnd(ring.getRanges().getLastToken(range.getIndex()));
-        boolean isResuming = nextKey != null && ring.getRange(Keys.getToken(nextKey)) == range.getIndex();
-        Span span = new Span(
-                isResuming ? requireNonNull(nextKey) : firstKey, endKey, false, Span.UNLIMITED, settings.chunkBytes());
-        readDigests(range, span, digests -> {
-            nextKey = digests == null || Arrays.equals(digests.endKey(), endKey) ? null : digests.endKey();
-            rangeCursor = nextKey == null ? (rangeCursor + 1) % Math.max(1, ranges.size()) : rangeCursor;
-            if (digests != null) {
-                Shards shards = ring.getShards(range.getIndex());
-                outbox.sendToVoters(shards, shards.getFullMask() & ~shards.getBit(self.getNodeId()), digests);
-            }
-        });
+        ScrubCursor cursor = state.getScrubCursor();
+        RangeState range = findNextRange(cursor.nextKey());
+        if (range == null) {
+            state.setScrubCursor(ScrubCursor.createAtStart(scheduler.getClusterMicros()));
+            return;
+        }
+        byte[] startKey = Keys.max(cursor.nextKey(), ring.getRanges().getStartKey(range.getIndex()));
+        byte[] endKey = ring.getRanges().getEndKey(range.getIndex());
+        List<Write.DeleteInterval> damage =
+                state.getDamage().intersect(startKey, endKey).toDeletions();
+        if (damage.isEmpty()) {
+            scrubChunk(range, startKey, endKey);
+        } else if (Arrays.equals(damage.getFirst().key(), startKey)) {
+            advanceCursor(damage.getFirst().end());
+        } else {
+            scrubChunk(range, startKey, damage.getFirst().key());
+        }
+    }
+
+    public void onApplied(Effect effect) {
+        reader.onApplied(effect.token());
     }
 
     public void onScrub(Address sender, RangeState range, Scrub theirs) {
+        if (reader.getPendingCount() >= MAX_PENDING_READS) {
+            return;
+        }
         // Rows beyond this limit are not compared here, but when this replica scrubs the range.
         Span span = new Span(theirs.startKey(), theirs.endKey(), false, Span.UNLIMITED, 2 * settings.chunkBytes());
-        readDigests(range, span, ours -> {
-            if (ours != null && Arrays.equals(ours.endKey(), theirs.endKey())) {
-                compare(sender.nodeId(), ours, theirs);
+        reader.readDigests(range, span, ours -> {
+            if (ours == null || !Arrays.equals(ours.endKey(), theirs.endKey())) {
+                return;
+            }
+            List<Scrub.TokenDigest> differences = findDifferences(ours, theirs);
+            differences.forEach(digest -> observer.onReplicasDiffer(ours.range(), digest.token(), sender.nodeId()));
+            boolean isComparable = ours.watermark().equals(theirs.watermark());
+            if (!isComparable || !differences.isEmpty()) {
+                outbox.send(sender, new ScrubReply(theirs.startKey(), theirs.endKey(), isComparable, differences));
             }
         });
     }
 
-    private void compare(int peerNodeId, Scrub ours, Scrub theirs) {
+    public void onReply(Address sender, ScrubReply reply) {
+        SentChunk chunk = sentChunk;
+        if (chunk == null
+                || !Arrays.equals(chunk.digests().startKey(), reply.startKey())
+                || !Arrays.equals(chunk.digests().endKey(), reply.endKey())) {
+            return;
+        }
+        if (!reply.isComparable() && !isReading && attemptCount < MAX_ATTEMPTS_PER_CHUNK) {
+            state.setScrubCursor(chunk.cursor());
+        }
+        chunk.differencesByNode().put(sender.nodeId(), reply.differences());
+        Shards shards = ring.getShards(chunk.digests().range());
+        for (Scrub.TokenDigest digest : reply.differences()) {
+            NodeSet agreeing = NodeSet.of(shards.voters().stream()
+                    .filter(nodeId -> chunk.differencesByNode()
+                            .getOrDefault(nodeId, List.of())
+                            .contains(digest))
+                    .toArray());
+            if (shards.hasMajority(shards.getMask(agreeing))) {
+                rowRepair.repairDifference(
+                        new Write.DeleteInterval(
+                                Keys.max(
+                                        Keys.getTokenStart(digest.token()),
+                                        chunk.digests().startKey()),
+                                Keys.min(
+                                        Keys.getTokenEnd(digest.token()),
+                                        chunk.digests().endKey())),
+                        agreeing);
+            }
+        }
+    }
+
+    /** The first range of this engine that ends above {@code key}. */
+    private @Nullable RangeState findNextRange(byte[] key) {
+        Ranges ranges = ring.getRanges();
+        int index = ranges.getRange(Keys.getToken(key));
+        RangeState range = Keys.ORDER.compare(key, ranges.getEndKey(index)) < 0 ? state.findRange(index) : null;
+        while (range == null && ranges.getLastToken(index) < Long.MAX_VALUE) {
+            index = ranges.getRange(ranges.getLastToken(index) + 1);
+            range = state.findRange(index);
+        }
+        return range;
+    }
+
+    /** A range that stays behind is left to its copy. */
+    private void scrubChunk(RangeState range, byte[] startKey, byte[] endKey) {
+        attemptCount = Arrays.equals(startKey, attemptedKey) ? attemptCount % MAX_ATTEMPTS_PER_CHUNK + 1 : 1;
+        attemptedKey = startKey;
+        isReading = true;
+        reader.readDigests(range, new Span(startKey, endKey, false, Span.UNLIMITED, settings.chunkBytes()), digests -> {
+            isReading = false;
+            if (digests != null) {
+                sentChunk = new SentChunk(digests, state.getScrubCursor(), new HashMap<>());
+                Shards shards = ring.getShards(range.getIndex());
+                outbox.sendToVoters(shards, shards.getFullMask() & ~shards.getBit(self.getNodeId()), digests);
+                advanceCursor(digests.endKey());
+            } else if (attemptCount == MAX_ATTEMPTS_PER_CHUNK) {
+                advanceCursor(endKey);
+            }
+        });
+    }
+
+    private void advanceCursor(byte[] nextKey) {
+        state.setScrubCursor(new ScrubCursor(nextKey, state.getScrubCursor().lastPassEndMicros()));
+        if (++chunkCount % CHUNKS_PER_SAVED_CURSOR == 0) {
+            state.saveScrubCursor();
+        }
+    }
+
+    private List<Scrub.TokenDigest> findDifferences(Scrub ours, Scrub theirs) {
         Long2ObjectMap<Scrub.TokenDigest> ourTokens = indexByToken(ours);
         Long2ObjectMap<Scrub.TokenDigest> theirTokens = indexByToken(theirs);
         LongSet tokens = new LongOpenHashSet(ourTokens.keySet());
         tokens.addAll(theirTokens.keySet());
+        List<Scrub.TokenDigest> differences = new ArrayList<>();
         for (long token : tokens) {
             Scrub.TokenDigest our = ourTokens.getOrDefault(token, createEmptyDigest(ours, token));
             Scrub.TokenDigest their = theirTokens.getOrDefault(token, createEmptyDigest(theirs, token));
             if (our.label() != null && our.label().equals(their.label())) {
                 observer.countEvent(Event.SCRUB_COMPARED);
                 if (our.checksum() != their.checksum()) {
-                    observer.onReplicasDiffer(ours.range(), token, peerNodeId);
+                    differences.add(our);
                 }
             }
         }
-    }
-
-    /** The result ends where the read did. It is null if the replica is not current or its watermark moved. */
-    private void readDigests(RangeState range, Span span, Consumer<@Nullable Scrub> consumer) {
-        Bound watermark = range.getWatermark();
-        Long2ObjectMap<Timestamp> frontiersBefore = getFrontiers(range);
-        state.readRows(range, List.of(span), pages -> {
-            if (pages == null || !range.getWatermark().equals(watermark)) {
-                consumer.accept(null);
-                return;
-            }
-            Page page = pages.getFirst();
-            Long2ObjectMap<CRC32C> checksums = new Long2ObjectLinkedOpenHashMap<>();
-            getFrontiers(range).keySet().forEach(token -> checksums.put(token, new CRC32C()));
-            for (Row row : page.rows()) {
-                CRC32C checksum = checksums.computeIfAbsent(Keys.getToken(row.key()), _ -> new CRC32C());
-                checksum.update(row.key());
-                checksum.update(row.value());
-            }
-            List<Scrub.TokenDigest> tokens = new ArrayList<>(checksums.size());
-            checksums.forEach((token, checksum) -> {
-                Timestamp label = state.getFrontier(range, token);
-                boolean isUnchanged = label.equals(
-                        frontiersBefore.getOrDefault(token, Timestamp.createBound(watermark.getMicros(token))));
-                tokens.add(new Scrub.TokenDigest(token, isUnchanged ? label : null, checksum.getValue()));
-            });
-            byte[] endKey =
-                    page.isTruncated() ? Keys.getSuccessor(page.rows().getLast().key()) : requireNonNull(span.end());
-            consumer.accept(new Scrub(range.getIndex(), span.start(), endKey, watermark, tokens));
-        });
-    }
-
-    private Long2ObjectMap<Timestamp> getFrontiers(RangeState range) {
-        Long2ObjectMap<Timestamp> frontiers = new Long2ObjectOpenHashMap<>();
-        range.findActiveTokens(Long.MIN_VALUE, Long.MAX_VALUE)
-                .forEach(token -> frontiers.put(token, state.getFrontier(range, token)));
-        return frontiers;
+        return differences;
     }
 
     private static Long2ObjectMap<Scrub.TokenDigest> indexByToken(Scrub scrub) {

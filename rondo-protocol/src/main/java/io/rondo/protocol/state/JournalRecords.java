@@ -45,6 +45,8 @@ final class JournalRecords {
     private static final int RECOVERY_BOUNDS = 7;
     /** The row store has ingested a file, which no replay can restore. */
     private static final int INGESTION = 8;
+    /** The {@link ScrubCursor}. */
+    private static final int SCRUB_CURSOR = 9;
 
     /** The short form of a first {@code TRANSACTION} record with one token: the vote and the definition. */
     private static final int VOTE = 16;
@@ -147,6 +149,12 @@ final class JournalRecords {
         dropRange(append(buffer -> buffer.writeByte(DROP).writeInt(range.index)), range);
     }
 
+    void appendScrubCursor() {
+        ScrubCursor cursor = tables.scrubCursor;
+        append(buffer ->
+                buffer.writeByte(SCRUB_CURSOR).writeBytes(cursor.nextKey()).writeLong(cursor.lastPassEndMicros()));
+    }
+
     void appendRecoveryBounds() {
         append(buffer ->
                 buffer.writeByte(RECOVERY_BOUNDS).writeList(tables.recoveryBounds.toList(), TxnCodec::writeId));
@@ -165,6 +173,7 @@ final class JournalRecords {
                 case ROWS -> writeRows(position, buffer.readList(RowCodec::readWrite));
                 case INGESTION -> rowStore.requireVersion(buffer.readLong());
                 case DROP -> dropRange(position, tables.getOrCreateRange(buffer.readInt()));
+                case SCRUB_CURSOR -> tables.scrubCursor = new ScrubCursor(buffer.readBytes(), buffer.readLong());
                 case RECOVERY_BOUNDS -> buffer.readList(TxnCodec::readId).forEach(tables.recoveryBounds::add);
                 default ->
                     throw new IllegalStateException("unknown journal record type " + type + " at position " + position);

@@ -561,6 +561,18 @@ public final class ReplicaState {
         records.appendRange(range);
     }
 
+    public ScrubCursor getScrubCursor() {
+        return tables.scrubCursor;
+    }
+
+    public void setScrubCursor(ScrubCursor cursor) {
+        tables.scrubCursor = cursor;
+    }
+
+    public void saveScrubCursor() {
+        records.appendScrubCursor();
+    }
+
     public void saveRecoveryBounds() {
         records.appendRecoveryBounds();
     }

@@ -46,6 +46,7 @@ final class Tables {
     final Map<TxnId, TxnState> txns = new HashMap<>();
     final FrontierTable frontiers = new FrontierTable();
     final RecoveryBounds recoveryBounds = new RecoveryBounds();
+    ScrubCursor scrubCursor = ScrubCursor.createAtStart(0);
 
     /** By node ID, the highest incarnation of a notice in any range. Most votes then need no visit to the notices. */
     private final Int2IntMap highestNoticeIncarnations = new Int2IntOpenHashMap();

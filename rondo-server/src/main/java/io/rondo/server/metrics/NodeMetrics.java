@@ -137,6 +137,14 @@ public final class NodeMetrics {
                         "rondo_replica_differences",
                         "Differences between replicas that the scrub found.",
                         status.replicaDifferenceCount()),
+                createGauge(
+                        "rondo_damaged_rows",
+                        "1 while unreadable rows wait for their repair.",
+                        status.hasDamagedRows() ? 1 : 0),
+                createGauge(
+                        "rondo_last_scrub_timestamp_seconds",
+                        "The cluster time of the end of the last scrub pass, or 0.",
+                        status.lastScrubMicros() / 1e6),
                 createGauge("rondo_client_connections", "Open CQL connections.", status.clientConnectionCount()),
                 createGauge("rondo_transactions_in_memory", "Transactions not yet evicted.", status.transactionCount()),
                 createGauge(

@@ -8,6 +8,9 @@ package io.rondo.server.metrics;
  * @param laggingRangeCount the ranges that the node is still to receive, or cannot yet serve from its own rows
  * @param streamedBytes the rows that the node has copied from peers since it started
  * @param replicaDifferenceCount how often the scrub has found that a peer holds other rows
+ * @param hasDamagedRows whether unreadable rows wait for their repair
+ * @param scrubProgress the part of the token ring that the event loops' current passes have covered on average, from 0 to 1
+ * @param lastScrubMicros the cluster time at which the earliest of the event loops' last passes ended, or 0
  */
 public record NodeStatus(
         Phase phase,
@@ -19,6 +22,9 @@ public record NodeStatus(
         int laggingRangeCount,
         long streamedBytes,
         long replicaDifferenceCount,
+        boolean hasDamagedRows,
+        double scrubProgress,
+        long lastScrubMicros,
         long clockOffsetMicros) {
 
     public enum Phase {

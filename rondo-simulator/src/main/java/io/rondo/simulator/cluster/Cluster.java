@@ -27,6 +27,7 @@ public final class Cluster {
     private final Map<String, Long> eventCounts = new TreeMap<>();
     private final CRC32C messageDigest = new CRC32C();
     private BiConsumer<Machine, Object> stepListener = (_, _) -> {};
+    private boolean hasAlteredRows;
     private long messageCount;
     private long lastActivityMicros;
 
@@ -60,6 +61,15 @@ public final class Cluster {
                 .flatMap(machine -> Stream.ofNullable(machine.getProcess()))
                 .filter(NodeProcess::isServing)
                 .toList();
+    }
+
+    public boolean hasAlteredRows() {
+        return hasAlteredRows;
+    }
+
+    /** Lets a scrub find differences. The final checks still require equal replicas. */
+    public void markRowsAltered() {
+        hasAlteredRows = true;
     }
 
     /** Whether a node that will run again has rows that await their repair. */

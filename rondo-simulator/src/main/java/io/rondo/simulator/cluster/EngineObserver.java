@@ -100,7 +100,8 @@ final class EngineObserver implements Observer {
 
     @Override
     public void onReplicasDiffer(int range, long token, int peerNodeId) {
-        throw Invariant.CONVERGENCE.createViolation("%s and n%d differ in %s", loop, peerNodeId, trace.describe(token));
+        Invariant.CONVERGENCE.require(
+                cluster.hasAlteredRows(), "%s and n%d differ in %s", loop, peerNodeId, trace.describe(token));
     }
 
     @Override

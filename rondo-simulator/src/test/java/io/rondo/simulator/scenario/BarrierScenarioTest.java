@@ -164,6 +164,8 @@ class BarrierScenarioTest {
                 .getFirst()
                 .getRows()
                 .put(TestRows.getKey(TOKEN_A, 1), new byte[4]);
+        // The metadata range comes first.
+        scenario.getLoop(1).execute(Engine::scrubNextChunk);
         scenario.getLoop(1).execute(Engine::scrubNextChunk);
         assertViolation(Invariant.CONVERGENCE, () -> scenario.runFor(MILLISECOND));
     }

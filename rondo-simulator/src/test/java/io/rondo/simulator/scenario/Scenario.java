@@ -169,6 +169,12 @@ final class Scenario {
         return cluster.getNetwork();
     }
 
+    /** Changes a row of {@code nodeId} in a way that no block checksum reveals. */
+    void alterRow(int nodeId, byte[] key) {
+        cluster.markRowsAltered();
+        getMachine(nodeId).getDataDirectory().rowTables().getFirst().getRows().put(key, new byte[4]);
+    }
+
     void healNetwork() {
         cluster.getNetwork().removeAllRules();
     }

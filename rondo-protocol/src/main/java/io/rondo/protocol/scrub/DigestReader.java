@@ -1,0 +1,70 @@
+package io.rondo.protocol.scrub;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.message.Scrub;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.ReplicaState;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the checksums of rows while writes continue. A token that is written during the read gets no label. */
+final class DigestReader {
+    private static final class PendingRead {
+        final LongSet writtenTokens = new LongOpenHashSet();
+    }
+
+    private final ReplicaState state;
+    private final List<PendingRead> pendingReads = new ArrayList<>();
+
+    DigestReader(ReplicaState state) {
+        this.state = state;
+    }
+
+    void onApplied(long token) {
+        for (int index = 0; index < pendingReads.size(); index++) {
+            pendingReads.get(index).writtenTokens.add(token);
+        }
+    }
+
+    int getPendingCount() {
+        return pendingReads.size();
+    }
+
+    /** The result ends where the read did. It is null if the rows are damaged or not current. */
+    void readDigests(RangeState range, Span span, Consumer<@Nullable Scrub> consumer) {
+        PendingRead read = new PendingRead();
+        pendingReads.add(read);
+        state.readRows(range, List.of(span), pages -> {
+            pendingReads.remove(read);
+            consumer.accept(pages == null ? null : createDigests(range, span, pages.getFirst(), read.writtenTokens));
+        });
+    }
+
+    private Scrub createDigests(RangeState range, Span span, Page page, LongSet writtenTokens) {
+        byte[] endKey = page.getEndKey(requireNonNull(span.end()));
+        Long2ObjectMap<CRC32C> checksums = new Long2ObjectLinkedOpenHashMap<>();
+        range.findActiveTokens(span.getFirstToken(), Keys.getToken(endKey))
+                .forEach(token -> checksums.put(token, new CRC32C()));
+        for (Row row : page.rows()) {
+            CRC32C checksum = checksums.computeIfAbsent(Keys.getToken(row.key()), _ -> new CRC32C());
+            checksum.update(row.key());
+            checksum.update(row.value());
+        }
+        List<Scrub.TokenDigest> tokens = new ArrayList<>(checksums.size());
+        checksums.forEach((token, checksum) -> tokens.add(new Scrub.TokenDigest(
+                token, writtenTokens.contains(token) ? null : state.getFrontier(range, token), checksum.getValue())));
+        return new Scrub(range.getIndex(), span.start(), endKey, range.getWatermark(), tokens);
+    }
+}
