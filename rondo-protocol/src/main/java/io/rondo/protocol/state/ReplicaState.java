@@ -452,7 +452,7 @@ public final class ReplicaState {
     }
 
     public void markComplete(RangeState range, Bound bound, int drainedEpoch) {
-        boolean hasStatusChanged = !range.hasRows || drainedEpoch > range.drainedEpoch;
+        boolean hasStatusChanged = !range.isCurrent() || drainedEpoch > range.drainedEpoch;
         range.hasRows = true;
         range.setComplete(Bound.max(range.getComplete(), bound));
         if (range.getComplete().hasExceptions()) {
