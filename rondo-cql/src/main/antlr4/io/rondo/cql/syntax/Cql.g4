@@ -304,6 +304,10 @@ LESS_OR_EQUAL : '<=' ;
 GREATER : '>' ;
 GREATER_OR_EQUAL : '>=' ;
 SEMICOLON : ';' ;
+COMMA : ',' ;
+COLON : ':' ;
+MINUS : '-' ;
+QUESTION_MARK : '?' ;
 
 BOOLEAN : 'true' | 'false' ;
 STRING : '\'' (~'\'' | '\'\'')* '\'' | '$$' .*? '$$' ;

@@ -19,6 +19,7 @@ public final class ByteBufPrimitives implements PrimitiveCodec<ByteBuf> {
 
     private static final int NULL_LENGTH = -1;
     private static final int UNSET_LENGTH = -2;
+    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
     private ByteBufPrimitives() {}
 
@@ -190,11 +191,13 @@ public final class ByteBufPrimitives implements PrimitiveCodec<ByteBuf> {
     }
 
     private static String readText(ByteBuf input, int length) {
-        checkLength(input, length);
-        if (!ByteBufUtil.isText(input, input.readerIndex(), length, UTF_8)) {
+        String text = new String(readArray(input, length), UTF_8);
+        // Decoding has replaced any malformed input, but the text may also contain that character itself.
+        if (text.indexOf(REPLACEMENT_CHARACTER) >= 0
+                && !ByteBufUtil.isText(input, input.readerIndex() - length, length, UTF_8)) {
             throw new IllegalArgumentException("a string is not valid UTF-8");
         }
-        return input.readString(length, UTF_8);
+        return text;
     }
 
     private static byte[] readArray(ByteBuf input, int length) {

@@ -108,8 +108,11 @@ final class PlannedStatement {
         return !(parsed.statement() instanceof DataStatement.Select);
     }
 
+    List<ColumnSpec> getVariables() {
+        return plan == null ? List.of() : plan.getVariables();
+    }
+
     Prepared toPrepared(byte[] id) {
-        List<ColumnSpec> variables = plan == null ? List.of() : plan.getVariables();
         int[] keyIndexes = plan == null
                 ? null
                 : plan.getPartitionKeyIndexes().stream()
@@ -118,7 +121,7 @@ final class PlannedStatement {
         RowsMetadata resultMetadata = resultColumns.isEmpty()
                 ? new RowsMetadata(0, null, null, null)
                 : Responses.toMetadata(resultColumns, null);
-        return new Prepared(id, null, Responses.toMetadata(variables, keyIndexes), resultMetadata);
+        return new Prepared(id, null, Responses.toMetadata(getVariables(), keyIndexes), resultMetadata);
     }
 
     /** Whether every client that has prepared the statement knows the columns of all its results. */

@@ -91,10 +91,21 @@ final class Request implements Execution {
         return preparedVersion;
     }
 
+    boolean hasRequestIdPayload() {
+        return frame.requestId() != null;
+    }
+
+    /** Unless {@code boundValues} is empty, {@link #executeStatement} uses it in place of the values of the message. */
+    void setBoundValues(byte[] @Nullable [] boundValues) {
+        values = boundValues;
+    }
+
     void executeStatement(PlannedStatement planned, Plan plan) {
         metadataCache = planned.getMetadataCache();
         omitsColumns = skipsMetadata() && planned.hasKnownResultColumns();
-        values = BoundValues.bind(plan.getVariables(), (StatementMessage) frame.message());
+        if (values.length == 0) {
+            values = BoundValues.bind(plan.getVariables(), (StatementMessage) frame.message());
+        }
         Table generatedTable = planned.getGeneratedTable();
         if (generatedTable != null) {
             database = SystemTables.generate(
@@ -235,6 +246,7 @@ final class Request implements Execution {
     private void restart() {
         schemaVersion = Command.ANY_SCHEMA_VERSION;
         mayHaveWritten = false;
+        values = StatementMessage.NO_VALUES;
         if (++restartCount > MAX_RESTART_COUNT) {
             respondWithError(new StaleSchemaException());
         } else {

@@ -148,15 +148,7 @@ public final class RequestProcessor {
         switch (request.getMessage()) {
             case StatementMessage execute
             when execute.id != null -> executePrepared(request, requireNonNull(execute.id));
-            case StatementMessage query ->
-                runBySize(
-                        request,
-                        query.text.length(),
-                        () -> textStatements.plan(
-                                request,
-                                query,
-                                environment.schema().getVersion(),
-                                statement -> execute(request, statement)));
+            case StatementMessage query -> runBySize(request, query.text.length(), () -> executeText(request, query));
             case Prepare prepare -> runOnExecutor(request, () -> prepare(request, prepare.cqlQuery));
             case BatchMessage batch -> runBySize(request, batch.getTextLength(), () -> executeBatch(request, batch));
             default -> throw CqlException.protocol("Unexpected message with opcode " + request.getMessage().opcode);
@@ -232,6 +224,23 @@ public final class RequestProcessor {
                     request.getSession().recordPreparation(statement);
                     request.respond(statement.getPlanned().toPrepared(statement.getId()));
                 });
+    }
+
+    private void executeText(Request request, StatementMessage query) {
+        String keyspace = request.getKeyspace();
+        TextStatements.BoundText bound = textStatements.tryBind(
+                query,
+                request.hasRequestIdPayload(),
+                keyspace,
+                environment.schema().getSnapshot());
+        request.setBoundValues(bound == null ? StatementMessage.NO_VALUES : bound.values());
+        if (bound == null) {
+            ParsedStatement parsed = StatementParser.parse(query.text);
+            request.resolve(
+                    schema -> new PlannedStatement(parsed, keyspace, schema), planned -> execute(request, planned));
+        } else {
+            execute(request, bound.planned());
+        }
     }
 
     private void execute(Request request, PlannedStatement statement) {
@@ -326,7 +335,7 @@ public final class RequestProcessor {
         PlannedBatch planned = PlannedBatch.combine(batch.kind, statements);
         for (int index = 0; index < statements.size(); index++) {
             BoundValues.checkCount(
-                    requireNonNull(statements.get(index).getPlan()).getVariables(),
+                    statements.get(index).getVariables(),
                     batch.entries.get(index).values().length);
         }
         if (isPermitted(request, planned.requiredGrants())) {

@@ -187,7 +187,7 @@ final class ExpressionBuilder {
                         .toList());
     }
 
-    private static Expression buildLiteral(Token token) {
+    static Expression buildLiteral(Token token) {
         return switch (token.getType()) {
             case CqlLexer.STRING -> new Literal(Literal.Kind.STRING, Identifiers.readString(token));
             case CqlLexer.INTEGER -> new Literal(Literal.Kind.INTEGER, token.getText());
@@ -204,7 +204,7 @@ final class ExpressionBuilder {
     }
 
     /** Folds the sign into a literal, because the lowest value of an integer type has no positive counterpart. */
-    private static Expression negate(Expression operand) {
+    static Expression negate(Expression operand) {
         if (operand instanceof Literal(Literal.Kind kind, String text)
                 && (kind == Literal.Kind.INTEGER || kind == Literal.Kind.FLOAT || kind == Literal.Kind.DURATION)) {
             return text.equals("NaN") ? operand : new Literal(kind, "-" + text);

@@ -69,13 +69,7 @@ public final class TermCompiler {
         return switch (expression) {
             case Expression.Null _ -> Term.ofConstant(type, null);
             case Expression.Marker marker -> compileMarker(marker, name, type);
-            case Expression.Literal literal -> {
-                if (!(type instanceof NativeType scalar) || !Literals.accepts(scalar, literal.kind())) {
-                    throw invalid("Invalid %s constant (%.100s) for \"%s\" of type %s"
-                            .formatted(literal.kind(), literal.text(), name, type));
-                }
-                yield Term.ofConstant(type, Literals.parse(scalar, literal.text()));
-            }
+            case Expression.Literal literal -> Term.ofConstant(type, Literals.parseAs(literal, name, type));
             case Expression.Tuple tuple
             when tuple.elements().size() == 1 && !(type instanceof TupleType) ->
                 compile(tuple.elements().getFirst(), name, type);

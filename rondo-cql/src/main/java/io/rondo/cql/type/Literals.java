@@ -67,6 +67,15 @@ public final class Literals {
         };
     }
 
+    /** The value of {@code literal} for the receiver {@code name} of {@code type}. */
+    public static byte[] parseAs(Literal literal, String name, DataType type) {
+        if (!(type instanceof NativeType scalar) || !accepts(scalar, literal.kind())) {
+            throw invalid("Invalid %s constant (%.100s) for \"%s\" of type %s"
+                    .formatted(literal.kind(), literal.text(), name, type));
+        }
+        return parse(scalar, literal.text());
+    }
+
     /** Parses {@code text}, in the form of {@link Literal#text}. */
     public static byte[] parse(NativeType type, String text) {
         if (type.isNumeric() && text.length() > MAX_NUMBER_LENGTH) {

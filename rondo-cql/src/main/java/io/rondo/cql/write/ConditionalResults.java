@@ -1,5 +1,6 @@
 package io.rondo.cql.write;
 
+import io.rondo.cql.bytes.ThreadCache;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.RowTarget;
 import io.rondo.cql.command.Status;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ConditionalResults {
     private static final byte[] TRUE = Values.ofBoolean(true);
     private static final byte[] FALSE = Values.ofBoolean(false);
+    private static final ThreadCache<RowView> VIEWS = new ThreadCache<>(RowView::new);
 
     private final TableLayout layout;
     private final boolean spansTables;
@@ -87,7 +89,7 @@ final class ConditionalResults {
             return Result.Rows.ofRow(failureSpecs, FALSE, Values.ofInt(result.failedStatement()));
         }
         ResultRows rows = new ResultRows();
-        RowView view = new RowView();
+        RowView view = VIEWS.take();
         NavigableMap<byte[], byte[]> existingRows = getExistingRows(result, targets);
         existingRows.forEach((key, value) -> {
             if (!view.isInPartitionOf(key)) {
@@ -100,6 +102,7 @@ final class ConditionalResults {
                 rows.finishRow();
             }
         });
+        VIEWS.release(view.reset(layout));
         return rows.getRowCount() == 0 ? notApplied : new Result.Rows(failureSpecs, rows, null);
     }
 

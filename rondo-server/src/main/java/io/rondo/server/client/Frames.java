@@ -26,6 +26,7 @@ import io.rondo.cql.request.ByteBufPrimitives;
 import io.rondo.cql.request.RequestFrame;
 import io.rondo.cql.request.RowsMessage;
 import io.rondo.cql.request.StatementMessage;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -144,7 +145,7 @@ final class Frames {
         byte[] requestId = null;
         byte[] requestToken = null;
         for (int count = (flags & FrameFlag.CUSTOM_PAYLOAD) == 0 ? 0 : frame.readUnsignedShort(); count > 0; count--) {
-            String key = ByteBufPrimitives.INSTANCE.readString(frame);
+            String key = new String(ByteBufPrimitives.INSTANCE.readShortBytes(frame), StandardCharsets.ISO_8859_1);
             byte[] value = ByteBufPrimitives.readValue(frame);
             requestId = key.equals(RequestFrame.REQUEST_ID_KEY) ? value : requestId;
             requestToken = key.equals(RequestFrame.REQUEST_TOKEN_KEY) ? value : requestToken;
