@@ -45,6 +45,7 @@ versions are measured against it.
 - [Cold JVMs](warm-up.md)
 - [Watermark exceptions](watermark-exceptions.md)
 - [The journal's layout and its way to the disk](write-ahead-log.md)
+- [Write buffers in place of the overlay and the memtable](write-buffer.md)
 - [The choice of the protocol and its fast quorums](protocol-choice.md)
 - [The roofline of the main job](roofline.md)
 - [The flat engine](flat-engine.md)

@@ -25,8 +25,9 @@ The checksum is XXH3 plus a value derived from the file and the offset. In
 place of implementing both, the store writes the block, reads it, and takes the difference from RocksDB's error. The library's version
 is pinned, and `RowDamageTest` fails if the text changes.
 
-The lower bound of the lost keys is the last key that a scan of the file returns. The upper bound comes from bisecting the tokens for
-the first seek that passes the block by. With rows of 200 bytes, one flipped bit costs at most 23 of them.
+The lower bound of the lost keys follows the last key that a scan of the file returns. The upper bound comes from bisecting the tokens for
+the first seek that passes the block by. With rows of 200 bytes, one flipped bit costs at most 23 rows of its file. The interval also holds the rows of other files, which are many around the
+sparse keys of a flush. Those files therefore have an index of whole keys, which ends the interval at the block's last token.
 
 Damage outside the data blocks falls back to deleting the file, and in level 0 to replacing the database.
 

@@ -1,5 +1,7 @@
 # What stands between an event loop and RocksDB
 
+The overlay, the batches and the memtable have since given way to [write buffers](write-buffer.md).
+
 ## Problem
 
 The first estimate gave RocksDB 13 of the 30 µs of an operation: 5 µs for a get or put, and 20 µs for a slice. And a loop must

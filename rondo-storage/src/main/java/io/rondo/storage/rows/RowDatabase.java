@@ -125,6 +125,7 @@ final class RowDatabase implements AutoCloseable {
 
     /** Ingests a file that holds {@code newMetadata}, unless the metadata is no longer {@code oldMetadata}. */
     boolean tryIngestFlush(Path file, StoreMetadata oldMetadata, StoreMetadata newMetadata) throws IOException {
+        guarded.getOptions().getPacer().countFlush();
         return guarded.tryCommit(oldMetadata, newMetadata, database -> ingestFiles(database, List.of(file)));
     }
 
@@ -162,12 +163,16 @@ final class RowDatabase implements AutoCloseable {
                 .orElse(0);
     }
 
-    /** Adjusts the rate of compactions to the number of files in level 0, and returns that number. */
+    /** Adjusts the rate of compactions to their backlog, and returns the number of files in level 0. */
     int paceCompactions() throws IOException {
         int fileCount =
                 Integer.parseInt(guarded.execute(database -> database.getProperty("rocksdb.num-files-at-level0")));
-        guarded.getOptions().getPacer().adjustRate(fileCount);
+        guarded.getOptions().getPacer().adjustRate(fileCount, getPendingCompactionBytes() > 0);
         return fileCount;
+    }
+
+    long getPendingCompactionBytes() throws IOException {
+        return getProperty("rocksdb.estimate-pending-compaction-bytes");
     }
 
     long getProperty(String name) throws IOException {

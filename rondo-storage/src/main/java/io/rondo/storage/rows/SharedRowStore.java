@@ -110,7 +110,7 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
     }
 
     public long getPendingCompactionBytes() throws IOException {
-        return database.getProperty("rocksdb.estimate-pending-compaction-bytes");
+        return database.getPendingCompactionBytes();
     }
 
     /** Closes the store without flushing it. No other call may be in progress. */
