@@ -375,7 +375,7 @@ public final class Engine implements Database {
 
     @Override
     public void read(List<Span> spans, Callback<ReadResult> callback) {
-        prefetcher.addToken(spans.getFirst().getFirstToken(), true);
+        prefetcher.addToken(spans.getFirst().getFirstToken(), false);
         readBatcher.read(spans, callback);
     }
 

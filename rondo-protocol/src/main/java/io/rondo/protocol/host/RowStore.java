@@ -40,8 +40,7 @@ public interface RowStore {
      */
     void flush(long writePosition, long journalPosition, Runnable onFlushed);
 
-    /** A hint that the rows of the first {@code count} of {@code tokens} are about to be read or written. It must not read the disk. */
-    default void prefetch(long[] tokens, int count) {}
+    
 
     RowFile createFile();
 

@@ -10,24 +10,24 @@ public final class CachePrefetcher {
     private static final int BATCH_SIZE = 64;
 
     private final Tables tables;
-    private final RowStore rowStore;
+    
     private final long[] tokens = new long[BATCH_SIZE];
-    private final long[] rowTokens = new long[BATCH_SIZE];
+    private final long[] writtenTokens = new long[BATCH_SIZE];
     private int tokenCount;
-    private int rowTokenCount;
+    private int writtenTokenCount;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
     private long loadedSum;
 
-    CachePrefetcher(Tables tables, RowStore rowStore) {
+    CachePrefetcher(Tables tables) {
         this.tables = tables;
-        this.rowStore = rowStore;
+        
     }
 
-    public void addToken(long token, boolean needsRows) {
+    public void addToken(long token, boolean isWritten) {
         tokens[tokenCount++] = token;
-        if (needsRows) {
-            rowTokens[rowTokenCount++] = token;
+        if (isWritten) {
+            writtenTokens[writtenTokenCount++] = token;
         }
         if (tokenCount == BATCH_SIZE) {
             loadBatch();
@@ -47,13 +47,13 @@ public final class CachePrefetcher {
             RangeState range = tables.rangesByIndex[tables.ranges.getRange(tokens[index])];
             sum += tables.frontiers.loadSlot(tokens[index]) + (range == null ? 0 : range.loadFields());
         }
-        for (int index = 0; index < rowTokenCount; index++) {
-            RangeState range = tables.rangesByIndex[tables.ranges.getRange(rowTokens[index])];
+        for (int index = 0; index < writtenTokenCount; index++) {
+            RangeState range = tables.rangesByIndex[tables.ranges.getRange(writtenTokens[index])];
             sum += range == null ? 0 : range.applied.loadEnd();
         }
         loadedSum = sum;
-        rowStore.prefetch(rowTokens, rowTokenCount);
+        
         tokenCount = 0;
-        rowTokenCount = 0;
+        writtenTokenCount = 0;
     }
 }

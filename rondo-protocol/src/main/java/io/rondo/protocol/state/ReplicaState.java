@@ -88,7 +88,7 @@ public final class ReplicaState {
     }
 
     public CachePrefetcher createPrefetcher() {
-        return new CachePrefetcher(tables, rowStore);
+        return new CachePrefetcher(tables);
     }
 
     // Queries

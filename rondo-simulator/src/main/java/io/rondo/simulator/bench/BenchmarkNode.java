@@ -41,7 +41,7 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     /** The sender and encoding of each message that is in flight to this node. */
     private ByteWriter inbox = new ByteWriter();
 
-    private ByteWriter spareInbox = new ByteWriter();
+    private ByteWriter arrived = new ByteWriter();
 
     private long endPosition = 1;
     private long requestedPosition = 1;
@@ -86,12 +86,13 @@ final class BenchmarkNode implements Network, Journal, RowStore {
         return messageBytes;
     }
 
-    /** Completes the last sync, delivers the messages that have arrived, and polls the engine. */
+    /** Makes the messages in flight arrive. */
+void swapInbox() { ByteWriter handled = arrived; arrived = inbox; inbox = handled.clear(); }
+
+/** Completes the last sync, delivers the messages that have arrived, and polls the engine. */
     void runIteration() {
         syncedPosition = requestedPosition;
-        ByteWriter arrived = inbox;
-        inbox = spareInbox.clear();
-        spareInbox = arrived;
+        
         for (ByteReader input = arrived.toReader(); input.isReadable(); ) {
             senderNodeIds.add(input.readByte());
             messages.add(MessageCodec.decode(input));

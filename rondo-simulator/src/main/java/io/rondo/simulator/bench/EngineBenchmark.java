@@ -118,7 +118,8 @@ public final class EngineBenchmark implements Clock, IntFunction<double[]> {
         }
     }
 
-    private void runIteration() {
+    /** Each message takes one iteration, so the proposals of different engines conflict on the hot tokens. */
+private void runIteration() { nodes.forEach(BenchmarkNode::swapInbox);
         for (BenchmarkNode node : nodes) {
             nowMicros += ITERATION_MICROS / nodes.size();
             node.runIteration();
