@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.OutcomeReplicated;
 import io.rondo.storage.DurableFiles;
@@ -61,6 +62,15 @@ class ArchitectureTest {
     void modulesDependOnlyOnLowerModules() {
         ALLOWED_DEPENDENCIES.forEach(
                 (module, allowed) -> forbidOtherModules(module, allowed).check(CLASSES));
+    }
+
+    @Test
+    void packagesOfAModuleHaveNoCycle() {
+        SlicesRuleDefinition.slices()
+                .matching("io.rondo.(*).(*)..")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES);
     }
 
     @Test

@@ -9,7 +9,6 @@ import io.rondo.protocol.backup.BackupSource;
 import io.rondo.protocol.barrier.BarrierRounds;
 import io.rondo.protocol.barrier.Checkpointer;
 import io.rondo.protocol.barrier.Completion;
-import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.catchup.CatchUp;
 import io.rondo.protocol.catchup.CatchUpSource;
 import io.rondo.protocol.catchup.RowRepair;
@@ -75,12 +74,13 @@ import io.rondo.protocol.recovery.OutcomeSearch;
 import io.rondo.protocol.recovery.Resolver;
 import io.rondo.protocol.replica.Acceptor;
 import io.rondo.protocol.replica.DecisionSource;
+import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.MemoryGuard;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.StallDetector;
 import io.rondo.protocol.replica.StorageGuard;
-import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.ring.Ring;
@@ -192,7 +192,7 @@ public final class Engine implements Database {
                 replicator,
                 this::executeForCoordinator);
         frontierFetcher = new FrontierFetcher(ring, scheduler, peers, state, decisions, watermarks, resolver);
-        Waits waits = new Waits(settings, ring, scheduler, peers, state, frontierFetcher);
+        DependencyWaits waits = new DependencyWaits(settings, ring, scheduler, peers, state, frontierFetcher);
         StallDetector stalls = new StallDetector(settings, ring, scheduler, peers, waits);
         acceptor = new Acceptor(
                 self, settings, ring, scheduler, outbox, observer, schemaFence, state, handshake, decisions, stalls);

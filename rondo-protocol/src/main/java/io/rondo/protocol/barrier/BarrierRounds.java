@@ -8,6 +8,7 @@ import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.BarrierScope;
 import io.rondo.protocol.replica.RestartHandshake;
+import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;

@@ -6,11 +6,12 @@ import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.recovery.Resolver;
 import io.rondo.protocol.replica.Learner;
+import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Identity;
-import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Definition;
@@ -202,7 +203,7 @@ public final class Completion {
 
     /** An applied transaction keeps its entry until it is replicated. */
     private boolean isResolved(TxnRef ref) {
-        Entry entry = state.findEntry(ref.id(), ref.token());
+        TokenEntry entry = state.findEntry(ref.id(), ref.token());
         return entry != null ? entry.getTxn().isInvalid() : state.hasApplied(ref.id(), ref.token());
     }
 

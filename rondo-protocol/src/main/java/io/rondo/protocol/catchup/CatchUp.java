@@ -1,7 +1,6 @@
 package io.rondo.protocol.catchup;
 
 import io.rondo.protocol.Settings;
-import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.host.Observer;
@@ -10,6 +9,7 @@ import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRefusal;
 import io.rondo.protocol.replica.Learner;
+import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Identity;

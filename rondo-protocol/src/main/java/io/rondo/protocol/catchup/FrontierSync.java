@@ -1,7 +1,7 @@
 package io.rondo.protocol.catchup;
 
-import io.rondo.protocol.barrier.Watermarks;
-import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.replica.DependencyWaits;
+import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -12,7 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 
 /** Lets one replica reach what another has applied. It waits for no pending transaction, which might need the damaged rows. */
-record FrontierSync(Watermarks watermarks, Waits waits) {
+record FrontierSync(Watermarks watermarks, DependencyWaits waits) {
     static Frontiers getFrontiers(ReplicaState state, RangeState range, Span span) {
         return new Frontiers(
                 range.getWatermark(),
@@ -22,12 +22,13 @@ record FrontierSync(Watermarks watermarks, Waits waits) {
                         .toList());
     }
 
-    void awaitFrontiers(RangeState range, Frontiers frontiers, Waits.Continuation continuation) {
+    void awaitFrontiers(RangeState range, Frontiers frontiers, DependencyWaits.Continuation continuation) {
         watermarks.adopt(range, frontiers.watermark());
         awaitTokens(range, frontiers.tokens().iterator(), continuation);
     }
 
-    private void awaitTokens(RangeState range, Iterator<TokenDependencies> tokens, Waits.Continuation continuation) {
+    private void awaitTokens(
+            RangeState range, Iterator<TokenDependencies> tokens, DependencyWaits.Continuation continuation) {
         while (tokens.hasNext()) {
             TokenDependencies next = tokens.next();
             if (!waits.isSatisfied(range, next.token(), next.dependencies(), null)) {

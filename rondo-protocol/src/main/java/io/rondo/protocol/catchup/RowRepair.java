@@ -1,13 +1,13 @@
 package io.rondo.protocol.catchup;
 
 import io.rondo.protocol.Settings;
-import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
-import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.replica.DependencyWaits;
+import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
@@ -73,7 +73,7 @@ public final class RowRepair {
             RowStore rowStore,
             ReplicaState state,
             Watermarks watermarks,
-            Waits waits) {
+            DependencyWaits waits) {
         this.self = self;
         this.settings = settings;
         this.ring = ring;

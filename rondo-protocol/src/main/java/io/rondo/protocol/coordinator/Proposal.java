@@ -19,7 +19,7 @@ import io.rondo.protocol.recovery.AcceptRound;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Scheduler;
-import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
@@ -116,7 +116,7 @@ final class Proposal {
         for (int index = 0; index < shards.length; index++) {
             if (definition.isMember()[index]) {
                 long token = definition.tokens()[index];
-                Entry entry = coordinator.state.castVote(
+                TokenEntry entry = coordinator.state.castVote(
                         requireNonNull(coordinator.state.findRangeOfToken(token)), id, token);
                 votes.setMemberDependencies(index, entry.getTokenState().getDependencies(id, id.micros()));
                 txn = entry.getTxn();

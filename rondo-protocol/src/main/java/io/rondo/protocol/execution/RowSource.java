@@ -9,7 +9,7 @@ import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.RowsTooLarge;
 import io.rondo.protocol.replica.DecisionSource;
-import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
@@ -18,9 +18,9 @@ import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Scheduler;
-import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Ballot;
@@ -55,7 +55,7 @@ public final class RowSource {
     private final Outbox outbox;
     private final CommandDecoder commandDecoder;
     private final ReplicaState state;
-    private final Waits waits;
+    private final DependencyWaits waits;
     private final DecisionSource decisions;
     private final Set<RemoteRead> remoteReads = new HashSet<>();
     private final Long2ObjectMap<Map<TxnId, Prefetch>> prefetchesByToken = new Long2ObjectOpenHashMap<>();
@@ -71,7 +71,7 @@ public final class RowSource {
             Outbox outbox,
             CommandDecoder commandDecoder,
             ReplicaState state,
-            Waits waits,
+            DependencyWaits waits,
             DecisionSource decisions) {
         this.self = self;
         this.settings = settings;
@@ -219,7 +219,7 @@ public final class RowSource {
 
     private boolean hasOtherPending(TxnId id, long token) {
         TokenState tokenState = state.findToken(token);
-        Entry pending = tokenState == null ? null : tokenState.getFirstPending();
+        TokenEntry pending = tokenState == null ? null : tokenState.getFirstPending();
         return pending != null
                 && (pending.getNextPending() != null
                         || !pending.getTxn().getId().equals(id));

@@ -40,8 +40,6 @@ public interface RowStore {
      */
     void flush(long writePosition, long journalPosition, Runnable onFlushed);
 
-    
-
     RowFile createFile();
 
     /** During a replay, marks all keys as damaged if the store has lost the file whose ingestion gave {@code version}. */

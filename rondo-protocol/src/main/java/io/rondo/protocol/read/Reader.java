@@ -6,7 +6,6 @@ import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
-import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.ForwardedRead;
@@ -15,8 +14,9 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Probe;
 import io.rondo.protocol.message.ProbeReply;
 import io.rondo.protocol.message.ReadRefusal;
+import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.replica.RestartHandshake;
-import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.KeyIntervals;
@@ -55,7 +55,7 @@ public final class Reader {
     private final CongestionQueues congestionQueues;
     private final ReplicaState state;
     private final RestartHandshake handshake;
-    private final Waits waits;
+    private final DependencyWaits waits;
     private final Watermarks watermarks;
     private final LoadShedder shedder;
     private final Long2ObjectMap<Read> reads = new Long2ObjectOpenHashMap<>();
@@ -72,7 +72,7 @@ public final class Reader {
             CongestionQueues congestionQueues,
             ReplicaState state,
             RestartHandshake handshake,
-            Waits waits,
+            DependencyWaits waits,
             Watermarks watermarks) {
         this.self = self;
         this.settings = settings;

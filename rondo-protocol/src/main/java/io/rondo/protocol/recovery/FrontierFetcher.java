@@ -1,17 +1,17 @@
 package io.rondo.protocol.recovery;
 
-import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.replica.DecisionSource;
-import io.rondo.protocol.replica.Waits;
+import io.rondo.protocol.replica.DependencyWaits;
+import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
-import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Timestamp;
@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Obtains the outcomes of a token up to a frontier. A frontier names only a timestamp, not the transactions below it. */
-public final class FrontierFetcher implements Waits.Unblocker {
+public final class FrontierFetcher implements DependencyWaits.Unblocker {
     private final Ring ring;
     private final Scheduler scheduler;
     private final Peers peers;
@@ -73,7 +73,7 @@ public final class FrontierFetcher implements Waits.Unblocker {
         // The peers that applied the missing transactions may have crashed before anything was synced.
         List<TxnId> candidates = new ArrayList<>();
         TokenState tokenState = state.findToken(token);
-        for (Entry entry = tokenState == null ? null : tokenState.getFirstPending();
+        for (TokenEntry entry = tokenState == null ? null : tokenState.getFirstPending();
                 entry != null;
                 entry = entry.getNextPending()) {
             if (entry.getTxn().getId().micros() <= frontier.micros()) {
@@ -89,7 +89,7 @@ public final class FrontierFetcher implements Waits.Unblocker {
      */
     public void onFetch(Address sender, Fetch fetch) {
         TokenState token = fetch.through().isBound() ? null : state.findToken(fetch.token());
-        for (Entry entry = token == null ? null : token.getFirstPending();
+        for (TokenEntry entry = token == null ? null : token.getFirstPending();
                 entry != null;
                 entry = entry.getNextPending()) {
             TxnId id = entry.getTxn().getId();

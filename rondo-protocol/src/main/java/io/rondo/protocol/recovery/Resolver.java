@@ -23,8 +23,8 @@ import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
-import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Ballot;
@@ -148,7 +148,7 @@ public final class Resolver {
 
     public void resolveTransaction(TxnId id, long token) {
         TxnState txn = state.findTxn(id);
-        Entry entry = txn == null ? null : txn.findEntry(token);
+        TokenEntry entry = txn == null ? null : txn.findEntry(token);
         if (entry == null && state.hasApplied(id, token)) {
             return;
         }
@@ -246,7 +246,7 @@ public final class Resolver {
     private void advanceTokens(long[] tokens) {
         for (long token : tokens) {
             TokenState tokenState = state.findToken(token);
-            Entry lowest = tokenState == null ? null : tokenState.findLowestCommitted();
+            TokenEntry lowest = tokenState == null ? null : tokenState.findLowestCommitted();
             if (lowest != null
                     && lowest.getOutcome() == null
                     && !isCoordinatorExecuting(lowest.getTxn().getId(), token)
@@ -273,7 +273,7 @@ public final class Resolver {
     }
 
     private boolean isAwaited(TokenState token) {
-        for (Entry entry = token.getFirstPending(); entry != null; entry = entry.getNextPending()) {
+        for (TokenEntry entry = token.getFirstPending(); entry != null; entry = entry.getNextPending()) {
             if (resolutions.containsKey(entry.getTxn().getId())) {
                 return true;
             }
@@ -321,9 +321,9 @@ public final class Resolver {
         }
         List<TxnRef> blockers = new ArrayList<>(0);
         Commit commit = txn.getCommit();
-        for (Entry entry : txn.getEntries()) {
+        for (TokenEntry entry : txn.getEntries()) {
             TokenState token = entry.getTokenState();
-            Entry lowest = token.getRange().isCurrent() ? token.findLowestCommitted() : null;
+            TokenEntry lowest = token.getRange().isCurrent() ? token.findLowestCommitted() : null;
             if (lowest != null && txn.getTimestamp().isAfter(lowest.getTxn().getTimestamp())) {
                 blockers.add(lowest.toRef());
             } else if (lowest != null && commit != null) {

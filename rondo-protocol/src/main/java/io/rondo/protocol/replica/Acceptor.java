@@ -17,9 +17,9 @@ import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Scheduler;
-import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Acceptance;
@@ -86,7 +86,7 @@ public final class Acceptor {
             long token = definition.tokens()[index];
             boolean hasVotedAsMember = definition.isMember()[index] && id.getNodeId() == self.getNodeId();
             RangeState range = hasVotedAsMember ? null : admitToken(sender, id, Ballot.ZERO, token, true);
-            Entry entry = range == null ? null : findOrCastVote(sender, range, request, token);
+            TokenEntry entry = range == null ? null : findOrCastVote(sender, range, request, token);
             if (entry != null) {
                 txn = entry.getTxn();
                 votes.add(new Vote.TokenVote(
@@ -107,7 +107,7 @@ public final class Acceptor {
         if (value.isInvalidation() && value.ballot().isZero()) {
             acceptBelowWatermark(sender, request);
         }
-        List<Entry> entries = witnessAdmitted(sender, request, value.ballot(), true);
+        List<TokenEntry> entries = witnessAdmitted(sender, request, value.ballot(), true);
         if (entries.isEmpty()) {
             return;
         }
@@ -116,7 +116,7 @@ public final class Acceptor {
                 value,
                 value.isInvalidation() ? dropIfFull(request.definition(), entries) : request.definition());
         List<TokenDependencies> dependencies = new ArrayList<>(entries.size());
-        for (Entry entry : entries) {
+        for (TokenEntry entry : entries) {
             TokenState token = entry.getTokenState();
             dependencies.add(
                     new TokenDependencies(token.getToken(), token.getDependencies(request.id(), value.micros())));
@@ -129,14 +129,14 @@ public final class Acceptor {
             return;
         }
         TxnId id = request.id();
-        List<Entry> entries = witnessAdmitted(sender, request, request.ballot(), false);
+        List<TokenEntry> entries = witnessAdmitted(sender, request, request.ballot(), false);
         if (entries.isEmpty()) {
             return;
         }
         TxnState txn = entries.getFirst().getTxn();
         state.savePromise(txn, request.ballot(), dropIfFull(request.definition(), entries));
         List<Promise.TokenPromise> tokens = new ArrayList<>(entries.size());
-        for (Entry entry : entries) {
+        for (TokenEntry entry : entries) {
             TokenState token = entry.getTokenState();
             Notice notice = token.getRange().findNotice(id.getNodeId());
             tokens.add(new Promise.TokenPromise(
@@ -147,7 +147,7 @@ public final class Acceptor {
     }
 
     /** Recovery needs a definition only from the replicas that have voted or accepted a timestamp. */
-    private @Nullable Definition dropIfFull(@Nullable Definition definition, List<Entry> entries) {
+    private @Nullable Definition dropIfFull(@Nullable Definition definition, List<TokenEntry> entries) {
         return memoryGuard.isFull(entries.getFirst().getTokenState().getToken()) ? null : definition;
     }
 
@@ -204,10 +204,10 @@ public final class Acceptor {
         }
     }
 
-    private @Nullable Entry findOrCastVote(Address sender, RangeState range, PreAccept request, long token) {
+    private @Nullable TokenEntry findOrCastVote(Address sender, RangeState range, PreAccept request, long token) {
         TxnId id = request.id();
-        Entry entry = state.findEntry(id, token);
-        if (entry != null && entry.getVoteMicros() != Entry.NO_VOTE) {
+        TokenEntry entry = state.findEntry(id, token);
+        if (entry != null && entry.getVoteMicros() != TokenEntry.NO_VOTE) {
             return entry;
         }
         if (id.getEpoch() < range.getFenceEpoch()
@@ -237,9 +237,9 @@ public final class Acceptor {
         return state.castVote(range, id, token);
     }
 
-    private List<Entry> witnessAdmitted(
+    private List<TokenEntry> witnessAdmitted(
             Address sender, Message.ForTransaction request, Ballot ballot, boolean needsHandshake) {
-        List<Entry> entries = new ArrayList<>(1);
+        List<TokenEntry> entries = new ArrayList<>(1);
         for (long token : request.tokens()) {
             RangeState range = admitToken(sender, request.id(), ballot, token, needsHandshake);
             if (range != null) {

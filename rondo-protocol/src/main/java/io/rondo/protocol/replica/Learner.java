@@ -13,9 +13,9 @@ import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Bound;
@@ -37,7 +37,7 @@ public final class Learner {
     private final Outbox outbox;
     private final Observer observer;
     private final ReplicaState state;
-    private final Waits waits;
+    private final DependencyWaits waits;
     private final Consumer<Effect> applyListener;
     private final LongSet blockedTokens = new LongOpenHashSet();
 
@@ -47,7 +47,7 @@ public final class Learner {
             Outbox outbox,
             Observer observer,
             ReplicaState state,
-            Waits waits,
+            DependencyWaits waits,
             Consumer<Effect> applyListener) {
         this.applyListener = applyListener;
         this.self = self;
@@ -104,7 +104,7 @@ public final class Learner {
 
     /** Examines every pending entry of {@code range}. */
     public void advanceRange(RangeState range) {
-        for (Entry entry : range.getEntries()) {
+        for (TokenEntry entry : range.getEntries()) {
             if (entry.isApplied() || entry.getTxn().isInvalid()) {
                 continue;
             }
@@ -120,14 +120,14 @@ public final class Learner {
     }
 
     private void advanceTokens(TxnState txn) {
-        for (Entry entry : txn.getEntries()) {
+        for (TokenEntry entry : txn.getEntries()) {
             advanceToken(entry.getTokenState());
         }
     }
 
     private void advanceToken(TokenState token) {
         RangeState range = token.getRange();
-        for (Entry next = findLowestOutcome(token); next != null; next = findLowestOutcome(token)) {
+        for (TokenEntry next = findLowestOutcome(token); next != null; next = findLowestOutcome(token)) {
             TokenOutcome part = requireNonNull(next.getOutcome());
             Timestamp predecessor = part.effect().predecessor();
             if (!state.hasReached(range, token.getToken(), predecessor)) {
@@ -140,9 +140,9 @@ public final class Learner {
         waits.wake(token.getToken());
     }
 
-    private static @Nullable Entry findLowestOutcome(TokenState token) {
-        Entry lowest = null;
-        Entry entry = token.getRange().isCurrent() ? token.getFirstPending() : null;
+    private static @Nullable TokenEntry findLowestOutcome(TokenState token) {
+        TokenEntry lowest = null;
+        TokenEntry entry = token.getRange().isCurrent() ? token.getFirstPending() : null;
         for (; entry != null; entry = entry.getNextPending()) {
             if (entry.getOutcome() != null
                     && (lowest == null

@@ -2,7 +2,6 @@ package io.rondo.protocol.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.protocol.barrier.Watermarks;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.NoticeStored;
@@ -17,9 +16,9 @@ import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.AppliedTxn;
-import io.rondo.protocol.state.Entry;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.TxnId;
@@ -158,7 +157,7 @@ public final class RestartHandshake {
         Stream.concat(
                         range.findApplied(AppliedTxn::hasVote).stream().map(AppliedTxn::id),
                         range.getEntries().stream()
-                                .filter(entry -> entry.getVoteMicros() != Entry.NO_VOTE)
+                                .filter(entry -> entry.getVoteMicros() != TokenEntry.NO_VOTE)
                                 .map(entry -> entry.getTxn().getId()))
                 .filter(id -> Address.ofCoordinator(id).equals(self.getAddress()))
                 .forEach(id -> survivors.merge(

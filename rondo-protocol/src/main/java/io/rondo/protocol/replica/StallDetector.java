@@ -4,7 +4,7 @@ import io.rondo.protocol.Settings;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
-import io.rondo.protocol.state.Entry;
+import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
@@ -28,9 +28,9 @@ public final class StallDetector {
     private final Ring ring;
     private final Scheduler scheduler;
     private final Peers peers;
-    private final Waits waits;
+    private final DependencyWaits waits;
 
-    public StallDetector(Settings settings, Ring ring, Scheduler scheduler, Peers peers, Waits waits) {
+    public StallDetector(Settings settings, Ring ring, Scheduler scheduler, Peers peers, DependencyWaits waits) {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
@@ -70,7 +70,7 @@ public final class StallDetector {
 
     private static @Nullable TxnId findOldestMultiTokenTxn(TokenState token) {
         TxnId oldest = null;
-        for (Entry entry = token.getFirstPending(); entry != null; entry = entry.getNextPending()) {
+        for (TokenEntry entry = token.getFirstPending(); entry != null; entry = entry.getNextPending()) {
             Definition definition = entry.getTxn().getDefinition();
             if (definition != null
                     && definition.tokens().length > 1

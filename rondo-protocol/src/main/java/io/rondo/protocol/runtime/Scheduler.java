@@ -6,12 +6,14 @@ import io.rondo.protocol.host.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs an engine's timers and deferred tasks. Nearly every timer is cancelled long before its deadline, so new timers stay
- * in an unsorted list until the earliest of them is due, and only those that are still scheduled then enter the heap.
+ * Runs an engine's timers and deferred tasks. Nearly every timer is cancelled long before its deadline, so timers stay in an unsorted
+ * bucket for each 4 ms until the earliest of its timers is due, and only those that are still scheduled then enter the heap.
  */
 public final class Scheduler {
     /** A task that runs once, unless it is cancelled. */
@@ -44,13 +46,26 @@ public final class Scheduler {
         }
     }
 
+    private static final int BUCKET_SHIFT = 12;
+
+    private static final class Bucket {
+        final long key;
+        final List<Timer> timers = new ArrayList<>();
+        long earliestMicros = Long.MAX_VALUE;
+
+        Bucket(long key) {
+            this.key = key;
+        }
+    }
+
     private final Clock clock;
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>((first, second) -> Long.compare(first.deadlineMicros, second.deadlineMicros));
-    private final List<Timer> newTimers = new ArrayList<>();
+    private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
     private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
     private final ArrayDeque<Runnable> followUps = new ArrayDeque<>();
-    private long earliestNewDeadlineMicros = Long.MAX_VALUE;
+    private @Nullable Bucket lastBucket;
+    private long earliestBucketMicros = Long.MAX_VALUE;
 
     public Scheduler(Clock clock) {
         this.clock = clock;
@@ -67,8 +82,13 @@ public final class Scheduler {
 
     public Timer schedule(long delayMicros, Runnable task) {
         Timer timer = new Timer(clock.getMonotonicMicros() + Math.max(1, delayMicros), task);
-        newTimers.add(timer);
-        earliestNewDeadlineMicros = Math.min(earliestNewDeadlineMicros, timer.deadlineMicros);
+        long key = timer.deadlineMicros >> BUCKET_SHIFT;
+        if (lastBucket == null || lastBucket.key != key) {
+            lastBucket = buckets.computeIfAbsent(key, Bucket::new);
+        }
+        lastBucket.timers.add(timer);
+        lastBucket.earliestMicros = Math.min(lastBucket.earliestMicros, timer.deadlineMicros);
+        earliestBucketMicros = Math.min(earliestBucketMicros, timer.deadlineMicros);
         return timer;
     }
 
@@ -93,8 +113,8 @@ public final class Scheduler {
     public void runDueTasks() {
         runDeferredTasks();
         long nowMicros = clock.getMonotonicMicros();
-        if (earliestNewDeadlineMicros <= nowMicros) {
-            moveNewTimersToHeap();
+        while (earliestBucketMicros <= nowMicros) {
+            moveFirstBucketToHeap();
         }
         while (getHeapDeadlineMicros() <= nowMicros) {
             timers.remove().runNow();
@@ -104,17 +124,18 @@ public final class Scheduler {
 
     /** When {@link #runDueTasks} must run next. This can be the deadline of a cancelled timer. */
     public long getNextDeadlineMicros() {
-        return Math.min(earliestNewDeadlineMicros, getHeapDeadlineMicros());
+        return Math.min(earliestBucketMicros, getHeapDeadlineMicros());
     }
 
-    private void moveNewTimersToHeap() {
-        for (Timer timer : newTimers) {
+    private void moveFirstBucketToHeap() {
+        for (Timer timer : buckets.pollFirstEntry().getValue().timers) {
             if (timer.isScheduled()) {
                 timers.add(timer);
             }
         }
-        newTimers.clear();
-        earliestNewDeadlineMicros = Long.MAX_VALUE;
+        lastBucket = null;
+        earliestBucketMicros =
+                buckets.isEmpty() ? Long.MAX_VALUE : buckets.firstEntry().getValue().earliestMicros;
     }
 
     private long getHeapDeadlineMicros() {

@@ -1,7 +1,5 @@
 package io.rondo.protocol.state;
 
-import io.rondo.protocol.host.RowStore;
-
 /**
  * Loads the state of a batch of tokens into the processor's cache. Loads in one short loop overlap, while each handler would wait
  * for its own. It changes nothing. See journal/flat-engine.md.
@@ -9,8 +7,8 @@ import io.rondo.protocol.host.RowStore;
 public final class CachePrefetcher {
     private static final int BATCH_SIZE = 64;
 
-    private final Tables tables;
-    
+    private final ReplicaIndexes indexes;
+
     private final long[] tokens = new long[BATCH_SIZE];
     private final long[] writtenTokens = new long[BATCH_SIZE];
     private int tokenCount;
@@ -19,9 +17,8 @@ public final class CachePrefetcher {
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
     private long loadedSum;
 
-    CachePrefetcher(Tables tables) {
-        this.tables = tables;
-        
+    CachePrefetcher(ReplicaIndexes indexes) {
+        this.indexes = indexes;
     }
 
     public void addToken(long token, boolean isWritten) {
@@ -44,15 +41,15 @@ public final class CachePrefetcher {
     private void loadTokens() {
         long sum = 0;
         for (int index = 0; index < tokenCount; index++) {
-            RangeState range = tables.rangesByIndex[tables.ranges.getRange(tokens[index])];
-            sum += tables.frontiers.loadSlot(tokens[index]) + (range == null ? 0 : range.loadFields());
+            RangeState range = indexes.rangesByIndex[indexes.ranges.getRange(tokens[index])];
+            sum += indexes.frontiers.loadSlot(tokens[index]) + (range == null ? 0 : range.loadFields());
         }
         for (int index = 0; index < writtenTokenCount; index++) {
-            RangeState range = tables.rangesByIndex[tables.ranges.getRange(writtenTokens[index])];
+            RangeState range = indexes.rangesByIndex[indexes.ranges.getRange(writtenTokens[index])];
             sum += range == null ? 0 : range.applied.loadEnd();
         }
         loadedSum = sum;
-        
+
         tokenCount = 0;
         writtenTokenCount = 0;
     }

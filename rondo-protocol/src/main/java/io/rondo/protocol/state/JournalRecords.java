@@ -54,15 +54,15 @@ final class JournalRecords {
     private final Journal journal;
     private final RowStore rowStore;
     private final Observer observer;
-    private final Tables tables;
+    private final ReplicaIndexes indexes;
     private final ByteWriter recordBuffer = new ByteWriter();
     private final Journal.RecordWriter recordCopier = recordBuffer::copyTo;
 
-    JournalRecords(Journal journal, RowStore rowStore, Observer observer, Tables tables) {
+    JournalRecords(Journal journal, RowStore rowStore, Observer observer, ReplicaIndexes indexes) {
         this.journal = journal;
         this.rowStore = rowStore;
         this.observer = observer;
-        this.tables = tables;
+        this.indexes = indexes;
     }
 
     void appendTransaction(TxnState txn) {
@@ -74,14 +74,14 @@ final class JournalRecords {
             writeTransaction(recordBuffer.writeByte(TRANSACTION), txn, definition);
         }
         txn.isDefinitionJournaled = txn.definition != null;
-        tables.setFirstPosition(txn, Math.min(txn.firstPosition, appendRecordBuffer()));
+        indexes.setFirstPosition(txn, Math.min(txn.firstPosition, appendRecordBuffer()));
     }
 
     private static void writeTransaction(ByteWriter buffer, TxnState txn, @Nullable Definition definition) {
         Commit commit = txn.commit;
         TxnCodec.writeId(buffer, txn.id);
         buffer.writeVarint(txn.entries.length);
-        for (Entry entry : txn.entries) {
+        for (TokenEntry entry : txn.entries) {
             buffer.writeLong(entry.token.token).writeLong(entry.voteMicros);
         }
         buffer.writeLong(txn.witnessedMicros).writeLong(commit != null ? commit.micros() : txn.decidedMicros);
@@ -138,7 +138,7 @@ final class JournalRecords {
 
     /** Its replay need not set the position: the start of a snapshot sets it again. */
     void appendErasure(RangeState range) {
-        tables.earlierWritePositions[range.index] = appendRows(tables.createErasure(range));
+        indexes.earlierWritePositions[range.index] = appendRows(indexes.createErasure(range));
     }
 
     void appendIngestion(long storeVersion) {
@@ -150,14 +150,14 @@ final class JournalRecords {
     }
 
     void appendScrubCursor() {
-        ScrubCursor cursor = tables.scrubCursor;
+        ScrubCursor cursor = indexes.scrubCursor;
         append(buffer ->
                 buffer.writeByte(SCRUB_CURSOR).writeBytes(cursor.nextKey()).writeLong(cursor.lastPassEndMicros()));
     }
 
     void appendRecoveryBounds() {
         append(buffer ->
-                buffer.writeByte(RECOVERY_BOUNDS).writeList(tables.recoveryBounds.toList(), TxnCodec::writeId));
+                buffer.writeByte(RECOVERY_BOUNDS).writeList(indexes.recoveryBounds.toList(), TxnCodec::writeId));
     }
 
     void replay() {
@@ -172,9 +172,9 @@ final class JournalRecords {
                 case RANGE -> replayRange(buffer);
                 case ROWS -> writeRows(position, buffer.readList(RowCodec::readWrite));
                 case INGESTION -> rowStore.requireVersion(buffer.readLong());
-                case DROP -> dropRange(position, tables.getOrCreateRange(buffer.readInt()));
-                case SCRUB_CURSOR -> tables.scrubCursor = new ScrubCursor(buffer.readBytes(), buffer.readLong());
-                case RECOVERY_BOUNDS -> buffer.readList(TxnCodec::readId).forEach(tables.recoveryBounds::add);
+                case DROP -> dropRange(position, indexes.getOrCreateRange(buffer.readInt()));
+                case SCRUB_CURSOR -> indexes.scrubCursor = new ScrubCursor(buffer.readBytes(), buffer.readLong());
+                case RECOVERY_BOUNDS -> buffer.readList(TxnCodec::readId).forEach(indexes.recoveryBounds::add);
                 default ->
                     throw new IllegalStateException("unknown journal record type " + type + " at position " + position);
             }
@@ -194,62 +194,62 @@ final class JournalRecords {
 
     private void replayVote(long position, long microsAboveProposal, Definition definition) {
         long token = definition.tokens()[0];
-        Entry entry = tables.getOrCreateEntry(getRangeOfToken(token), definition.id(), token);
+        TokenEntry entry = indexes.getOrCreateEntry(getRangeOfToken(token), definition.id(), token);
         entry.voteMicros = definition.id().micros() + microsAboveProposal;
-        tables.setDefinition(entry.txn, definition);
+        indexes.setDefinition(entry.txn, definition);
         entry.txn.isDefinitionJournaled = true;
-        tables.setFirstPosition(entry.txn, Math.min(entry.txn.firstPosition, position));
-        tables.witnessTimestamp(entry.txn, entry.voteMicros);
+        indexes.setFirstPosition(entry.txn, Math.min(entry.txn.firstPosition, position));
+        indexes.witnessTimestamp(entry.txn, entry.voteMicros);
     }
 
     private void replayTransaction(long position, ByteReader buffer) {
         TxnId id = TxnCodec.readId(buffer);
         for (int remaining = buffer.readVarint(); remaining > 0; remaining--) {
             long token = buffer.readLong();
-            Entry entry = tables.getOrCreateEntry(getRangeOfToken(token), id, token);
+            TokenEntry entry = indexes.getOrCreateEntry(getRangeOfToken(token), id, token);
             entry.voteMicros = buffer.readLong();
-            if (entry.voteMicros != Entry.NO_VOTE) {
-                tables.setVotePosition(entry.token.range, id, token, position);
+            if (entry.voteMicros != TokenEntry.NO_VOTE) {
+                indexes.setVotePosition(entry.token.range, id, token, position);
             }
         }
-        TxnState txn = requireNonNull(tables.txns.get(id));
-        tables.setFirstPosition(txn, Math.min(txn.firstPosition, position));
-        tables.witnessTimestamp(txn, buffer.readLong());
+        TxnState txn = requireNonNull(indexes.txns.get(id));
+        indexes.setFirstPosition(txn, Math.min(txn.firstPosition, position));
+        indexes.witnessTimestamp(txn, buffer.readLong());
         long decidedMicros = buffer.readLong();
-        tables.promise(txn, TxnCodec.readBallot(buffer));
+        indexes.promise(txn, TxnCodec.readBallot(buffer));
         txn.accepted = buffer.readNullable(TxnCodec::readAcceptance);
         Definition definition = buffer.readNullable(TxnCodec::readDefinition);
         if (definition != null) {
-            tables.setDefinition(txn, definition);
+            indexes.setDefinition(txn, definition);
             txn.isDefinitionJournaled = true;
         }
         if (decidedMicros == Acceptance.INVALID) {
-            tables.learnInvalidation(txn);
+            indexes.learnInvalidation(txn);
         }
         List<Dependencies> dependencies = buffer.readList(TxnCodec::readDependencies);
         if (!dependencies.isEmpty() && txn.definition != null) {
             Commit commit = new Commit(txn.definition, decidedMicros, dependencies);
             // A crash may have come between the sync of a quorum fast-path commit and its announcement.
             observer.onCommitted(id, commit.getTimestamp(), commit.tokens(), dependencies);
-            tables.learnCommit(txn, commit);
+            indexes.learnCommit(txn, commit);
         }
         List<Outcome> outcomes = buffer.readList(OutcomeCodec::readOutcome);
         for (Outcome outcome : outcomes) {
             txn.forgetDecision();
-            tables.learnOutcome(txn, outcome);
+            indexes.learnOutcome(txn, outcome);
         }
         if (outcomes.isEmpty() && dependencies.isEmpty() && !txn.isInvalid() && decidedMicros != TxnState.UNDECIDED) {
             txn.markReplicated(decidedMicros);
         }
-        tables.removeFinishedEntries(txn);
+        indexes.removeFinishedEntries(txn);
     }
 
     private void replayApplied(long position, ByteReader buffer, boolean shouldWriteRows) {
         TokenOutcome part = OutcomeCodec.readPart(buffer);
         RangeState range = getRangeOfToken(part.token());
-        tables.markApplied(range, part, position);
+        indexes.markApplied(range, part, position);
         if (buffer.isReadable() && buffer.readBoolean()) {
-            tables.setVotePosition(range, part.id(), part.token(), position);
+            indexes.setVotePosition(range, part.id(), part.token(), position);
         }
         if (shouldWriteRows) {
             writeRows(position, part.effect().writes());
@@ -257,7 +257,7 @@ final class JournalRecords {
     }
 
     private void replayRange(ByteReader buffer) {
-        RangeState range = tables.getOrCreateRange(buffer.readInt());
+        RangeState range = indexes.getOrCreateRange(buffer.readInt());
         range.fenceMicros = buffer.readLong();
         range.fenceEpoch = buffer.readInt();
         range.setComplete(Bound.of(buffer.readLong()));
@@ -267,20 +267,20 @@ final class JournalRecords {
         range.history.raiseFloor(buffer.readLong());
         Bound watermark = Bound.of(buffer.readLong());
         range.notices.clear();
-        buffer.readList(TxnCodec::readNotice).forEach(notice -> tables.putNotice(range, notice));
+        buffer.readList(TxnCodec::readNotice).forEach(notice -> indexes.putNotice(range, notice));
         if (buffer.isReadable()) {
             range.exceptedMicros = buffer.readLong();
             range.setComplete(
                     TxnCodec.readExceptions(buffer, range.getComplete().micros()));
             watermark = TxnCodec.readExceptions(buffer, watermark.micros());
         }
-        tables.evictBelow(range, watermark);
+        indexes.evictBelow(range, watermark);
     }
 
     private void dropRange(long position, RangeState range) {
-        tables.dropRange(range);
-        tables.earlierWritePositions[range.index] = position;
-        writeRows(position, tables.createErasure(range));
+        indexes.dropRange(range);
+        indexes.earlierWritePositions[range.index] = position;
+        writeRows(position, indexes.createErasure(range));
     }
 
     private void writeRows(long position, List<Write> writes) {
@@ -290,6 +290,6 @@ final class JournalRecords {
     }
 
     private RangeState getRangeOfToken(long token) {
-        return tables.getOrCreateRange(tables.ranges.getRange(token));
+        return indexes.getOrCreateRange(indexes.ranges.getRange(token));
     }
 }

@@ -55,7 +55,7 @@ public final class RangeState {
     /** Created by this process, and not copied into since. */
     boolean isNew;
 
-    private @Nullable Entry lastEntry;
+    private @Nullable TokenEntry lastEntry;
     private int entryCount;
     private Bound complete = Bound.ZERO;
     private Bound watermark = Bound.ZERO;
@@ -75,9 +75,9 @@ public final class RangeState {
     }
 
     /** A copy of the entries, oldest first. */
-    public List<Entry> getEntries() {
-        List<Entry> entries = new ArrayList<>(entryCount);
-        for (Entry entry = lastEntry; entry != null; entry = entry.previousInRange) {
+    public List<TokenEntry> getEntries() {
+        List<TokenEntry> entries = new ArrayList<>(entryCount);
+        for (TokenEntry entry = lastEntry; entry != null; entry = entry.previousInRange) {
             entries.add(entry);
         }
         return entries.reversed();
@@ -116,7 +116,7 @@ public final class RangeState {
                         applied.stream().map(txn -> new TxnRef(txn.id(), txn.token())),
                         getEntries().stream()
                                 .filter(entry -> !entry.isApplied && !entry.txn.isInvalid())
-                                .map(Entry::toRef))
+                                .map(TokenEntry::toRef))
                 .filter(ref -> filter.test(ref.id()))
                 .toList();
     }
@@ -124,7 +124,7 @@ public final class RangeState {
     /** The transactions proposed below {@code micros} that are pending, or applied and not replicated. */
     public List<TxnRef> findUnfinished(long micros) {
         List<TxnRef> refs = new ArrayList<>(0);
-        for (Entry entry = lastEntry; entry != null; entry = entry.previousInRange) {
+        for (TokenEntry entry = lastEntry; entry != null; entry = entry.previousInRange) {
             if (entry.txn.id.micros() < micros && !entry.txn.isInvalid()) {
                 refs.add(entry.toRef());
             }
@@ -150,7 +150,7 @@ public final class RangeState {
         return fenceMicros + watermarkMicros + (lastEntry == null ? 0 : 1);
     }
 
-    void addEntry(Entry entry) {
+    void addEntry(TokenEntry entry) {
         entry.previousInRange = lastEntry;
         if (lastEntry != null) {
             lastEntry.nextInRange = entry;
@@ -159,7 +159,7 @@ public final class RangeState {
         entryCount++;
     }
 
-    void removeEntry(Entry entry) {
+    void removeEntry(TokenEntry entry) {
         if (entry.previousInRange != null) {
             entry.previousInRange.nextInRange = entry.nextInRange;
         }

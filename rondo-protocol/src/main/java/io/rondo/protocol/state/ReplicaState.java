@@ -57,7 +57,7 @@ public final class ReplicaState {
     private final Clock clock;
     private final Journal journal;
     private final RowStore rowStore;
-    private final Tables tables;
+    private final ReplicaIndexes indexes;
     private final JournalRecords records;
 
     public ReplicaState(
@@ -79,8 +79,8 @@ public final class ReplicaState {
         this.clock = clock;
         this.journal = journal;
         this.rowStore = rowStore;
-        this.tables = new Tables(ring.getRanges());
-        this.records = new JournalRecords(journal, rowStore, observer, tables);
+        this.indexes = new ReplicaIndexes(ring.getRanges());
+        this.records = new JournalRecords(journal, rowStore, observer, indexes);
     }
 
     public void replayJournal() {
@@ -88,64 +88,64 @@ public final class ReplicaState {
     }
 
     public CachePrefetcher createPrefetcher() {
-        return new CachePrefetcher(tables);
+        return new CachePrefetcher(indexes);
     }
 
     // Queries
 
     /** The ranges that this engine holds. The caller must not modify the list. */
     public List<RangeState> getRanges() {
-        return tables.heldRanges;
+        return indexes.heldRanges;
     }
 
     public @Nullable RangeState findRange(int range) {
-        return tables.rangesByIndex[range];
+        return indexes.rangesByIndex[range];
     }
 
     public @Nullable RangeState findRangeOfToken(long token) {
-        return tables.rangesByIndex[tables.ranges.getRange(token)];
+        return indexes.rangesByIndex[indexes.ranges.getRange(token)];
     }
 
     public @Nullable TokenState findToken(long token) {
-        return tables.tokens.get(token);
+        return indexes.tokens.get(token);
     }
 
     public @Nullable TxnState findTxn(TxnId id) {
-        return tables.txns.get(id);
+        return indexes.txns.get(id);
     }
 
-    public @Nullable Entry findEntry(TxnId id, long token) {
-        return tables.findEntry(id, token);
+    public @Nullable TokenEntry findEntry(TxnId id, long token) {
+        return indexes.findEntry(id, token);
     }
 
     public int getTxnCount() {
-        return tables.txns.size() + tables.appliedCount;
+        return indexes.txns.size() + indexes.appliedCount;
     }
 
     /** The estimated heap of the unevicted transactions, now or after a replay. */
     public long getStateBytes() {
-        return tables.getStateBytes();
+        return indexes.getStateBytes();
     }
 
     public Timestamp getFrontier(RangeState range, long token) {
-        return range.getFrontier(token, tables.frontiers.getLastApplied(token));
+        return range.getFrontier(token, indexes.frontiers.getLastApplied(token));
     }
 
     /** The highest timestamp on {@code token} of an unevicted transaction that is applied or has an entry, or 0. */
     public long getHighestMicros(long token) {
-        TokenState tokenState = tables.tokens.get(token);
+        TokenState tokenState = indexes.tokens.get(token);
         return tokenState != null
                 ? tokenState.highestMicros
-                : tables.frontiers.getLastApplied(token).micros();
+                : indexes.frontiers.getLastApplied(token).micros();
     }
 
     /** What a read of {@code token} must wait for, or null if that is only the watermark. */
     public @Nullable Dependencies findReadDependencies(long token) {
-        TokenState tokenState = tables.tokens.get(token);
+        TokenState tokenState = indexes.tokens.get(token);
         if (tokenState != null) {
             return tokenState.getDependencies(null, Long.MAX_VALUE);
         }
-        Timestamp lastApplied = tables.frontiers.getLastApplied(token);
+        Timestamp lastApplied = indexes.frontiers.getLastApplied(token);
         return lastApplied.isBound() ? null : new Dependencies(lastApplied, List.of());
     }
 
@@ -180,7 +180,7 @@ public final class ReplicaState {
             return false;
         }
         TxnState txn = findTxn(id);
-        Entry entry = txn == null ? null : txn.findEntry(token);
+        TokenEntry entry = txn == null ? null : txn.findEntry(token);
         if (entry != null ? entry.isApplied : range.hasApplied(id, token)) {
             return false;
         }
@@ -197,17 +197,17 @@ public final class ReplicaState {
 
     /** Whether {@code id} is in memory on {@code token}, applied or not. */
     public boolean hasWitnessed(RangeState range, TxnId id, long token) {
-        return tables.findEntry(id, token) != null || range.hasApplied(id, token);
+        return indexes.findEntry(id, token) != null || range.hasApplied(id, token);
     }
 
     /** Whether {@code range} holds a notice of a later incarnation of the coordinator of {@code id}. */
     public boolean isSuperseded(RangeState range, TxnId id) {
-        return tables.isSuperseded(range, id);
+        return indexes.isSuperseded(range, id);
     }
 
     /** False only if this engine has never promised or accepted a recovery ballot for {@code id}. */
     public boolean mayHavePromised(TxnId id) {
-        return tables.recoveryBounds.mayContain(id);
+        return indexes.recoveryBounds.mayContain(id);
     }
 
     public RangeStatus getStatus(RangeState range) {
@@ -252,7 +252,7 @@ public final class ReplicaState {
     public void readApplied(RangeState range, long[] positions, Consumer<AppliedOutcomes> callback) {
         checkState(!range.isDropped, "the outcomes of the dropped range %s are read", range.index);
         Map<TxnId, StoreOutcome> unreplicatedById = new HashMap<>();
-        for (Entry entry : range.getEntries()) {
+        for (TokenEntry entry : range.getEntries()) {
             StoreOutcome whole = entry.txn.getUnreplicatedOutcome();
             if (whole != null) {
                 unreplicatedById.put(whole.id(), whole);
@@ -285,12 +285,12 @@ public final class ReplicaState {
     // Transactions
 
     /** Registers {@code id} under {@code token}, in memory. The caller has checked {@link #hasNoRecord}. */
-    public Entry witness(RangeState range, TxnId id, long token) {
+    public TokenEntry witness(RangeState range, TxnId id, long token) {
         int pendingCount = range.pendingCount;
         if (range.getTxnCount() == 0) {
             range.lastEvictionMicros = scheduler.getNowMicros();
         }
-        Entry entry = tables.getOrCreateEntry(range, id, token);
+        TokenEntry entry = indexes.getOrCreateEntry(range, id, token);
         checkState(!entry.isApplied || entry.txn.hasOutcome(), "%s is witnessed again on token %s", id, token);
         if (range.pendingCount > pendingCount && entry.nextPending == null) {
             entry.token.lastAdvanceMicros = scheduler.getNowMicros();
@@ -330,10 +330,10 @@ public final class ReplicaState {
      * Votes yes if the proposed timestamp is above all others on the token, and otherwise no with a higher one. A timestamp far in the
      * past gets a no too: the clock of a suspended coordinator has stopped, and its cells would expire early.
      */
-    public Entry castVote(RangeState range, TxnId id, long token) {
+    public TokenEntry castVote(RangeState range, TxnId id, long token) {
         long voteMicros = Math.max(id.micros(), getHighestMicros(token) + 1);
         long currentMicros = getCurrentMicros(range);
-        Entry entry = witness(range, id, token);
+        TokenEntry entry = witness(range, id, token);
         entry.voteMicros = voteMicros < currentMicros - settings.requestTimeoutMicros() ? currentMicros : voteMicros;
         return entry;
     }
@@ -341,22 +341,22 @@ public final class ReplicaState {
     /** Journals the entries and votes of {@code txn}. */
     public void saveVotes(TxnState txn, @Nullable Definition definition) {
         if (definition != null) {
-            tables.setDefinition(txn, definition);
+            indexes.setDefinition(txn, definition);
         }
-        for (Entry entry : txn.entries) {
-            tables.witnessTimestamp(txn, entry.voteMicros);
+        for (TokenEntry entry : txn.entries) {
+            indexes.witnessTimestamp(txn, entry.voteMicros);
         }
         records.appendTransaction(txn);
     }
 
     public void savePromise(TxnState txn, Ballot ballot, @Nullable Definition definition) {
-        tables.promise(txn, ballot);
+        indexes.promise(txn, ballot);
         saveVotes(txn, definition);
     }
 
     public void saveAcceptance(TxnState txn, Acceptance value, @Nullable Definition definition) {
         txn.accepted = value;
-        tables.witnessTimestamp(txn, value.micros());
+        indexes.witnessTimestamp(txn, value.micros());
         savePromise(txn, value.ballot(), definition);
     }
 
@@ -367,30 +367,30 @@ public final class ReplicaState {
     }
 
     public void learnCommit(TxnState txn, Commit commit) {
-        tables.learnCommit(txn, commit);
+        indexes.learnCommit(txn, commit);
     }
 
     public void learnInvalidation(TxnState txn) {
-        tables.learnInvalidation(txn);
+        indexes.learnInvalidation(txn);
     }
 
     /** Journals an unreplicated outcome for each token that lacked it, so that it outlasts the drop of the other tokens' ranges. */
     public void learnOutcome(TxnState txn, Outcome outcome) {
-        if (tables.learnOutcome(txn, outcome) && txn.getStatus() == TxnStatus.EXECUTED) {
+        if (indexes.learnOutcome(txn, outcome) && txn.getStatus() == TxnStatus.EXECUTED) {
             records.appendTransaction(txn);
         }
         reportIfReplicationAssumed(txn.id, txn);
     }
 
     /** Applies the outcome of {@code entry}, whose predecessor is applied. */
-    public void applyOutcome(Entry entry, TokenOutcome part) {
+    public void applyOutcome(TokenEntry entry, TokenOutcome part) {
         checkState(
                 part.getTimestamp().isAfter(entry.token.getFrontier()),
                 "%s is applied out of order on token %s",
                 entry.txn,
                 part.token());
         long position = records.appendApplied(part);
-        tables.markApplied(entry, part, position);
+        indexes.markApplied(entry, part, position);
         if (entry.token.firstPending != null) {
             entry.token.lastAdvanceMicros = scheduler.getNowMicros();
         }
@@ -405,7 +405,7 @@ public final class ReplicaState {
 
     /** Starts to hold a range. The fence keeps it from answering for epochs in which it may have known more. */
     public void createRange(int index, Placement placement) {
-        RangeState range = tables.getOrCreateRange(index);
+        RangeState range = indexes.getOrCreateRange(index);
         range.fenceEpoch = placement.epoch();
         range.hasRows = placement.epoch() == 1 && placement.source().contains(self.getNodeId());
         range.drainedEpoch = range.hasRows ? 1 : 0;
@@ -431,12 +431,12 @@ public final class ReplicaState {
         range.drainedEpoch = lossEpoch;
         range.setComplete(Bound.of(micros));
         range.history.raiseFloor(micros);
-        tables.evictBelow(range, range.getComplete());
+        indexes.evictBelow(range, range.getComplete());
         range.statusPosition = records.appendRange(range);
     }
 
     public void saveNotice(RangeState range, Notice notice) {
-        tables.putNotice(range, notice);
+        indexes.putNotice(range, notice);
         records.appendRange(range);
     }
 
@@ -474,7 +474,7 @@ public final class ReplicaState {
             boolean isCurrent = range.hasRows && range.getComplete().covers(watermark);
             range.history.raiseFloor(
                     isCurrent ? Math.min(neededMicros, watermark.getLowestMicros()) : watermark.getHighestMicros());
-            tables.evictBelow(range, watermark);
+            indexes.evictBelow(range, watermark);
             range.lastEvictionMicros = scheduler.getNowMicros();
             records.appendRange(range);
         }
@@ -493,7 +493,7 @@ public final class ReplicaState {
         startCopy(range);
         if (!isEmpty) {
             range.hasRows = false;
-            tables.earlierWritePositions[range.index] = records.appendRange(range);
+            indexes.earlierWritePositions[range.index] = records.appendRange(range);
             if (!keepsRows) {
                 records.appendErasure(range);
             }
@@ -502,7 +502,7 @@ public final class ReplicaState {
 
     /** Waits until no replay can repeat a write to {@code range} from before its snapshot, which would change the rows of ingested files. */
     public void flushEarlierWrites(RangeState range, Runnable onFlushed) {
-        long position = tables.earlierWritePositions[range.index];
+        long position = indexes.earlierWritePositions[range.index];
         if (position == 0) {
             onFlushed.run();
         } else {
@@ -530,7 +530,7 @@ public final class ReplicaState {
             }
         }
         for (TokenOutcome part : applied.parts()) {
-            tables.markApplied(range, part, records.appendApplied(part));
+            indexes.markApplied(range, part, records.appendApplied(part));
             reportIfReplicationAssumed(part.id(), findTxn(part.id()));
         }
     }
@@ -544,14 +544,14 @@ public final class ReplicaState {
 
     /** Changes rows of a range outside any transaction. A later file must wait for their flush. */
     public void replaceRows(int rangeIndex, List<Write> writes) {
-        tables.earlierWritePositions[rangeIndex] = records.appendRows(writes);
+        indexes.earlierWritePositions[rangeIndex] = records.appendRows(writes);
     }
 
     /** Gives up the damaged rows in an interval of one range. */
     public void deleteDamagedRows(byte[] startKey, byte[] endKey) {
         KeyIntervals damage = getDamage().intersect(startKey, endKey);
         if (!damage.isEmpty()) {
-            replaceRows(tables.ranges.getRange(Keys.getToken(startKey)), List.copyOf(damage.toDeletions()));
+            replaceRows(indexes.ranges.getRange(Keys.getToken(startKey)), List.copyOf(damage.toDeletions()));
         }
     }
 
@@ -562,11 +562,11 @@ public final class ReplicaState {
     }
 
     public ScrubCursor getScrubCursor() {
-        return tables.scrubCursor;
+        return indexes.scrubCursor;
     }
 
     public void setScrubCursor(ScrubCursor cursor) {
-        tables.scrubCursor = cursor;
+        indexes.scrubCursor = cursor;
     }
 
     public void saveScrubCursor() {
@@ -579,7 +579,7 @@ public final class ReplicaState {
 
     /** Journals again all but the applied outcome of each entry that needs a record below {@code position}. */
     public void relocateTransactions(RangeState range, long position) {
-        for (Entry entry : range.getEntries()) {
+        for (TokenEntry entry : range.getEntries()) {
             if (entry.txn.firstPosition < position) {
                 entry.txn.firstPosition = NO_POSITION;
                 entry.txn.isDefinitionJournaled = false;
@@ -587,7 +587,7 @@ public final class ReplicaState {
                 observer.countEvent(Event.RECORD_RELOCATED);
             }
         }
-        tables.updateOldestPosition(range);
+        indexes.updateOldestPosition(range);
     }
 
     /** Journals again those of {@code outcomes}, read from this journal, that are still unevicted. */
@@ -600,7 +600,7 @@ public final class ReplicaState {
                         txn.id(), txn.token(), txn.micros(), position, txn.hasVote() ? position : NO_POSITION));
             }
         }
-        tables.updateOldestPosition(range);
+        indexes.updateOldestPosition(range);
     }
 
     private void reportIfReplicationAssumed(TxnId id, @Nullable TxnState txn) {

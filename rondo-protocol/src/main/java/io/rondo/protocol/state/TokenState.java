@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The order of the transactions on one token. It exists while the token has an {@link Entry}. */
+/** The order of the transactions on one token. It exists while the token has an {@link TokenEntry}. */
 public final class TokenState {
     private static final int MAX_ENTRIES_OF_EXCEPTION = 1 << 17;
 
@@ -18,7 +18,7 @@ public final class TokenState {
     long lastAdvanceMicros;
 
     @Nullable
-    Entry firstPending;
+    TokenEntry firstPending;
 
     int entryCount;
 
@@ -50,7 +50,7 @@ public final class TokenState {
     }
 
     /** The head of the list of entries that are neither applied nor invalid. */
-    public @Nullable Entry getFirstPending() {
+    public @Nullable TokenEntry getFirstPending() {
         return firstPending;
     }
 
@@ -66,7 +66,7 @@ public final class TokenState {
     public Dependencies getDependencies(@Nullable TxnId self, long micros) {
         List<TxnId> pending = List.of();
         TxnState highestCommitted = null;
-        for (Entry entry = firstPending; entry != null; entry = entry.nextPending) {
+        for (TokenEntry entry = firstPending; entry != null; entry = entry.nextPending) {
             TxnState txn = entry.txn;
             if (txn.id.micros() > micros || txn.id.equals(self)) {
                 continue;
@@ -85,9 +85,9 @@ public final class TokenState {
     }
 
     /** The pending entry with the lowest commit timestamp, before which no other committed one can be applied. */
-    public @Nullable Entry findLowestCommitted() {
-        Entry lowest = null;
-        for (Entry entry = firstPending; entry != null; entry = entry.nextPending) {
+    public @Nullable TokenEntry findLowestCommitted() {
+        TokenEntry lowest = null;
+        for (TokenEntry entry = firstPending; entry != null; entry = entry.nextPending) {
             if (entry.txn.isCommitted()
                     && (lowest == null || lowest.txn.getTimestamp().isAfter(entry.txn.getTimestamp()))) {
                 lowest = entry;
@@ -99,7 +99,7 @@ public final class TokenState {
     /** The number of pending transactions that a barrier has passed, and that are therefore long overdue. */
     public int countOverdue() {
         int count = 0;
-        for (Entry entry = firstPending; entry != null; entry = entry.nextPending) {
+        for (TokenEntry entry = firstPending; entry != null; entry = entry.nextPending) {
             count += entry.txn.id.micros() < range.fenceMicros ? 1 : 0;
         }
         return count;
@@ -114,7 +114,7 @@ public final class TokenState {
         if (!range.hasExceptions() || complete.getMicros(token) == complete.micros()) {
             return false;
         }
-        for (Entry entry = firstPending; entry != null; entry = entry.nextPending) {
+        for (TokenEntry entry = firstPending; entry != null; entry = entry.nextPending) {
             if (entry.txn.id.micros() < complete.micros()) {
                 return true;
             }
@@ -126,9 +126,9 @@ public final class TokenState {
         lastApplied = Timestamp.max(lastApplied, timestamp);
     }
 
-    void removePending(Entry entry) {
-        Entry previous = null;
-        for (Entry current = firstPending; current != null; previous = current, current = current.nextPending) {
+    void removePending(TokenEntry entry) {
+        TokenEntry previous = null;
+        for (TokenEntry current = firstPending; current != null; previous = current, current = current.nextPending) {
             if (current == entry) {
                 if (previous == null) {
                     firstPending = entry.nextPending;

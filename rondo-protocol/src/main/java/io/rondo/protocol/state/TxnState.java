@@ -18,16 +18,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one engine knows of a transaction. It exists while the transaction has an {@link Entry} here.
+ * What one engine knows of a transaction. It exists while the transaction has an {@link TokenEntry} here.
  *
  */
 public final class TxnState {
-    static final Entry[] NO_ENTRIES = {};
+    static final TokenEntry[] NO_ENTRIES = {};
     static final long UNDECIDED = Long.MAX_VALUE;
 
     final TxnId id;
     private TxnStatus status = TxnStatus.UNDECIDED;
-    Entry[] entries = NO_ENTRIES;
+    TokenEntry[] entries = NO_ENTRIES;
 
     @Nullable
     Definition definition;
@@ -47,7 +47,7 @@ public final class TxnState {
     /** Present in the status {@code EXECUTED}. */
     private @Nullable StoreOutcome outcome;
 
-    /** What {@link Tables} counts for the definition or the outcome. */
+    /** What {@link ReplicaIndexes} counts for the definition or the outcome. */
     long payloadBytes;
 
     boolean isDefinitionJournaled;
@@ -62,12 +62,12 @@ public final class TxnState {
     }
 
     /** The caller must not modify the array. Later changes replace it. */
-    public Entry[] getEntries() {
+    public TokenEntry[] getEntries() {
         return entries;
     }
 
-    public @Nullable Entry findEntry(long token) {
-        for (Entry entry : entries) {
+    public @Nullable TokenEntry findEntry(long token) {
+        for (TokenEntry entry : entries) {
             if (entry.token.token == token) {
                 return entry;
             }
@@ -139,7 +139,7 @@ public final class TxnState {
             return outcome == null ? List.of() : List.of(outcome);
         }
         return Stream.of(entries)
-                .map(Entry::getOutcome)
+                .map(TokenEntry::getOutcome)
                 .filter(Objects::nonNull)
                 .<Outcome>map(Apply::new)
                 .toList();

@@ -87,12 +87,16 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     }
 
     /** Makes the messages in flight arrive. */
-void swapInbox() { ByteWriter handled = arrived; arrived = inbox; inbox = handled.clear(); }
+    void swapInbox() {
+        ByteWriter handled = arrived;
+        arrived = inbox;
+        inbox = handled.clear();
+    }
 
-/** Completes the last sync, delivers the messages that have arrived, and polls the engine. */
+    /** Completes the last sync, delivers the messages that have arrived, and polls the engine. */
     void runIteration() {
         syncedPosition = requestedPosition;
-        
+
         for (ByteReader input = arrived.toReader(); input.isReadable(); ) {
             senderNodeIds.add(input.readByte());
             messages.add(MessageCodec.decode(input));

@@ -119,7 +119,8 @@ public final class EngineBenchmark implements Clock, IntFunction<double[]> {
     }
 
     /** Each message takes one iteration, so the proposals of different engines conflict on the hot tokens. */
-private void runIteration() { nodes.forEach(BenchmarkNode::swapInbox);
+    private void runIteration() {
+        nodes.forEach(BenchmarkNode::swapInbox);
         for (BenchmarkNode node : nodes) {
             nowMicros += ITERATION_MICROS / nodes.size();
             node.runIteration();

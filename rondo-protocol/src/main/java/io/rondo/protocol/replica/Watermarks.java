@@ -1,4 +1,4 @@
-package io.rondo.protocol.barrier;
+package io.rondo.protocol.replica;
 
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;

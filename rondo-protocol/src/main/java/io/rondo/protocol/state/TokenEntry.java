@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A transaction as witnessed on one token. It is pending until it is applied or invalid. Once it is applied and replicated, only
  * the range's {@link AppliedLog} has it. An invalid one awaits eviction.
  */
-public final class Entry {
+public final class TokenEntry {
     public static final long NO_VOTE = Long.MIN_VALUE;
 
     final TxnState txn;
@@ -21,15 +21,15 @@ public final class Entry {
     boolean isApplied;
 
     @Nullable
-    Entry nextPending;
+    TokenEntry nextPending;
 
     @Nullable
-    Entry previousInRange;
+    TokenEntry previousInRange;
 
     @Nullable
-    Entry nextInRange;
+    TokenEntry nextInRange;
 
-    Entry(TxnState txn, TokenState token) {
+    TokenEntry(TxnState txn, TokenState token) {
         this.txn = txn;
         this.token = token;
     }
@@ -59,7 +59,7 @@ public final class Entry {
         return isApplied;
     }
 
-    public @Nullable Entry getNextPending() {
+    public @Nullable TokenEntry getNextPending() {
         return nextPending;
     }
 }

@@ -17,7 +17,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Suspends work until the rows of a token include its dependencies, and has blockers resolved when that takes long. */
-public final class Waits {
+public final class DependencyWaits {
     /** Makes a blocked token advance. Calls repeat while it stays blocked. */
     public interface Unblocker {
         void resolveTransaction(TxnId id, long token);
@@ -44,7 +44,7 @@ public final class Waits {
     private final Unblocker unblocker;
     private final Long2ObjectMap<TokenWaits> waitsByToken = new Long2ObjectOpenHashMap<>();
 
-    public Waits(
+    public DependencyWaits(
             Settings settings, Ring ring, Scheduler scheduler, Peers peers, ReplicaState state, Unblocker unblocker) {
         this.settings = settings;
         this.ring = ring;

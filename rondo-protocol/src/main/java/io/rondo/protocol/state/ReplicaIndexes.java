@@ -30,7 +30,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The indexes of an engine's ranges, tokens and transactions, and the changes to them that replay also makes. */
-final class Tables {
+final class ReplicaIndexes {
     /** An entry with its transaction, its token and its references in a barrier. */
     private static final int ENTRY_BYTES = 512;
     /** The same for an {@link AppliedTxn}. */
@@ -59,7 +59,7 @@ final class Tables {
      */
     private long entryBytes;
 
-    Tables(Ranges ranges) {
+    ReplicaIndexes(Ranges ranges) {
         this.ranges = ranges;
         this.rangesByIndex = new RangeState[ranges.getCount()];
         this.earlierWritePositions = new long[ranges.getCount()];
@@ -80,18 +80,18 @@ final class Tables {
     }
 
     @Nullable
-    Entry findEntry(TxnId id, long token) {
+    TokenEntry findEntry(TxnId id, long token) {
         TxnState txn = txns.get(id);
         return txn == null ? null : txn.findEntry(token);
     }
 
-    Entry getOrCreateEntry(RangeState range, TxnId id, long token) {
+    TokenEntry getOrCreateEntry(RangeState range, TxnId id, long token) {
         TxnState txn = txns.get(id);
         if (txn == null) {
             txn = new TxnState(id);
             txns.put(id, txn);
         }
-        Entry entry = txn.findEntry(token);
+        TokenEntry entry = txn.findEntry(token);
         if (entry != null) {
             return entry;
         }
@@ -100,9 +100,9 @@ final class Tables {
             tokenState = new TokenState(token, range, frontiers.getLastApplied(token));
             tokens.put(token, tokenState);
         }
-        entry = new Entry(txn, tokenState);
+        entry = new TokenEntry(txn, tokenState);
         entry.isApplied = range.hasApplied(id, token);
-        txn.entries = txn.entries.length == 0 ? new Entry[1] : Arrays.copyOf(txn.entries, txn.entries.length + 1);
+        txn.entries = txn.entries.length == 0 ? new TokenEntry[1] : Arrays.copyOf(txn.entries, txn.entries.length + 1);
         txn.entries[txn.entries.length - 1] = entry;
         range.addEntry(entry);
         range.oldestPosition = Math.min(range.oldestPosition, txn.firstPosition);
@@ -135,7 +135,7 @@ final class Tables {
     void witnessTimestamp(TxnState txn, long micros) {
         if (micros > txn.witnessedMicros) {
             txn.witnessedMicros = micros;
-            for (Entry entry : txn.entries) {
+            for (TokenEntry entry : txn.entries) {
                 raiseHighest(entry.token, micros);
             }
         }
@@ -155,7 +155,7 @@ final class Tables {
 
     void learnInvalidation(TxnState txn) {
         txn.markInvalid();
-        for (Entry entry : txn.entries) {
+        for (TokenEntry entry : txn.entries) {
             entry.token.removePending(entry);
         }
     }
@@ -177,7 +177,7 @@ final class Tables {
         }
         witnessTimestamp(txn, outcome.micros());
         boolean hasNewPart = false;
-        for (Entry entry : txn.entries) {
+        for (TokenEntry entry : txn.entries) {
             if (!entry.isApplied() && entry.outcome == null) {
                 entry.outcome = outcome.findPart(entry.token.token);
                 if (entry.outcome != null) {
@@ -200,7 +200,7 @@ final class Tables {
         if (part.micros() < range.getWatermarkMicros(part.token())) {
             return;
         }
-        Entry entry = getOrCreateEntry(range, part.id(), part.token());
+        TokenEntry entry = getOrCreateEntry(range, part.id(), part.token());
         if (!entry.txn.hasOutcome()) {
             entry.txn.markReplicated(part.micros());
             witnessTimestamp(entry.txn, part.micros());
@@ -208,7 +208,7 @@ final class Tables {
         markApplied(entry, part, position);
     }
 
-    void markApplied(Entry entry, TokenOutcome part, long position) {
+    void markApplied(TokenEntry entry, TokenOutcome part, long position) {
         TxnState txn = entry.txn;
         TokenState token = entry.token;
         RangeState range = token.range;
@@ -218,7 +218,7 @@ final class Tables {
             checkState(earlier.micros() == part.micros(), "%s is applied again at %s", earlier, part.micros());
             range.applied.put(new AppliedTxn(txn.id, token.token, part.micros(), position, earlier.votePosition()));
         } else {
-            long votePosition = entry.voteMicros == Entry.NO_VOTE ? ReplicaState.NO_POSITION : txn.firstPosition;
+            long votePosition = entry.voteMicros == TokenEntry.NO_VOTE ? ReplicaState.NO_POSITION : txn.firstPosition;
             range.applied.append(new AppliedTxn(txn.id, token.token, part.micros(), position, votePosition));
             appliedCount++;
         }
@@ -245,7 +245,7 @@ final class Tables {
 
     /** Leaves the applied entries of a replicated transaction to the {@link AppliedLog}. */
     void removeFinishedEntries(TxnState txn) {
-        for (Entry entry : txn.entries) {
+        for (TokenEntry entry : txn.entries) {
             if (entry.isApplied && txn.getStatus() == TxnStatus.REPLICATED) {
                 removeEntry(entry);
             }
@@ -254,7 +254,7 @@ final class Tables {
 
     void setFirstPosition(TxnState txn, long position) {
         txn.firstPosition = position;
-        for (Entry entry : txn.entries) {
+        for (TokenEntry entry : txn.entries) {
             entry.token.range.oldestPosition = Math.min(entry.token.range.oldestPosition, position);
         }
     }
@@ -284,7 +284,7 @@ final class Tables {
 
     void updateOldestPosition(RangeState range) {
         range.oldestPosition = range.applied.findFirstPosition();
-        for (Entry entry : range.getEntries()) {
+        for (TokenEntry entry : range.getEntries()) {
             range.oldestPosition = Math.min(range.oldestPosition, entry.txn.firstPosition);
         }
     }
@@ -304,7 +304,7 @@ final class Tables {
     }
 
     private void removeBelow(RangeState range, Bound bound) {
-        for (Entry entry : range.getEntries()) {
+        for (TokenEntry entry : range.getEntries()) {
             long micros = entry.isApplied ? entry.txn.decidedMicros : entry.txn.id.micros();
             if (micros < bound.getMicros(entry.token.token)) {
                 entry.token.removePending(entry);
@@ -318,7 +318,7 @@ final class Tables {
     }
 
     /** {@code entry} is not pending. */
-    private void removeEntry(Entry entry) {
+    private void removeEntry(TokenEntry entry) {
         entry.token.range.removeEntry(entry);
         if (--entry.token.entryCount == 0) {
             tokens.remove(entry.token.token);
@@ -331,7 +331,7 @@ final class Tables {
             txn.entries = TxnState.NO_ENTRIES;
             return;
         }
-        Entry[] remaining = Arrays.copyOf(txn.entries, txn.entries.length - 1);
+        TokenEntry[] remaining = Arrays.copyOf(txn.entries, txn.entries.length - 1);
         int index = Arrays.asList(remaining).indexOf(entry);
         if (index >= 0) {
             remaining[index] = txn.entries[remaining.length];
