@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.CqlSession;
-import io.rondo.cli.admin.AdminClient;
+import io.rondo.cli.api.AdminClient;
 import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.metrics.NodeStatus;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
-import io.rondo.cli.admin.AdminClient;
+import io.rondo.cli.api.AdminClient;
 import io.rondo.membership.state.Address;
 import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.config.Addresses;

@@ -1,8 +1,8 @@
 package io.rondo.membership;
 
-import io.rondo.membership.clock.ClusterClock;
 import io.rondo.membership.clock.TimeFormat;
 import io.rondo.membership.gossip.StatusTable;
+import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.Move;

@@ -3,6 +3,7 @@ package io.rondo.cli.admin;
 import io.rondo.cli.CommandException;
 import io.rondo.cli.Poller;
 import io.rondo.cli.Table;
+import io.rondo.cli.api.AdminClient;
 import io.rondo.cli.backup.Manifest;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;

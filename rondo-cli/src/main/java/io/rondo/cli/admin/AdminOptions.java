@@ -1,6 +1,7 @@
 package io.rondo.cli.admin;
 
 import io.rondo.cli.CommandException;
+import io.rondo.cli.api.AdminClient;
 import io.rondo.membership.state.Address;
 import io.rondo.server.config.Addresses;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package io.rondo.cli.admin;
 
 import io.rondo.cli.Table;
+import io.rondo.cli.api.AdminClient;
 import io.rondo.membership.clock.TimeFormat;
 import io.rondo.membership.state.Address;
 import io.rondo.server.admin.ClusterStatus;

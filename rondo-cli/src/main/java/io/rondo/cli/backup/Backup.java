@@ -2,7 +2,7 @@ package io.rondo.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.cli.admin.AdminClient;
+import io.rondo.cli.api.AdminClient;
 import io.rondo.membership.state.Address;
 import io.rondo.protocol.backup.BackupRequest;
 import io.rondo.protocol.backup.BackupSource;

@@ -1,6 +1,6 @@
 package io.rondo.cli.backup;
 
-import io.rondo.cli.admin.AdminClient;
+import io.rondo.cli.api.AdminClient;
 import io.rondo.membership.state.Address;
 import io.rondo.protocol.backup.BackupChunk;
 import io.rondo.protocol.backup.BackupRequest;

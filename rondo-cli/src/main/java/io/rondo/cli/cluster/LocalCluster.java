@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rondo.cli.CommandException;
 import io.rondo.cli.Poller;
-import io.rondo.cli.admin.AdminClient;
 import io.rondo.cli.admin.CertificatesCommand;
 import io.rondo.cli.admin.RingWatcher;
+import io.rondo.cli.api.AdminClient;
 import io.rondo.membership.state.Address;
 import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.admin.NodeRequest;

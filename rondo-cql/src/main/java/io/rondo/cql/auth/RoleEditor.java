@@ -1,7 +1,6 @@
 package io.rondo.cql.auth;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.schema.Table;
@@ -9,6 +8,7 @@ import io.rondo.cql.syntax.QualifiedName;
 import io.rondo.cql.syntax.RoleStatement;
 import io.rondo.cql.syntax.RoleStatement.Permission;
 import io.rondo.cql.syntax.RoleStatement.Resource;
+import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;

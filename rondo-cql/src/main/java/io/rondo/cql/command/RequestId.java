@@ -3,8 +3,8 @@ package io.rondo.cql.command;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.bytes.KeySpace;
 import io.rondo.cql.bytes.Writers;
-import io.rondo.cql.row.KeySpace;
 import io.rondo.cql.type.Uuids;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.bytes.ByteWriter;

@@ -2,8 +2,8 @@ package io.rondo.cql.horizon;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.bytes.KeySpace;
 import io.rondo.cql.bytes.Writers;
-import io.rondo.cql.row.KeySpace;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;

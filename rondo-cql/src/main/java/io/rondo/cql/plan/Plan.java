@@ -1,5 +1,7 @@
 package io.rondo.cql.plan;
 
+import io.rondo.cql.CqlException;
+import io.rondo.cql.type.ColumnSpec;
 import java.util.List;
 
 /** A statement that has been checked against one version of the schema. Immutable and thread-safe. */

@@ -1,5 +1,6 @@
 package io.rondo.cql.plan;
 
+import io.rondo.cql.type.ColumnSpec;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

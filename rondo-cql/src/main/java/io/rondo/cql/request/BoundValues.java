@@ -1,7 +1,7 @@
 package io.rondo.cql.request;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.plan.ColumnSpec;
+import io.rondo.cql.type.ColumnSpec;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

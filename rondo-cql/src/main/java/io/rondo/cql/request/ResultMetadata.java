@@ -4,7 +4,7 @@ import com.datastax.oss.protocol.internal.ProtocolConstants;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.rondo.cql.plan.ColumnSpec;
+import io.rondo.cql.type.ColumnSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

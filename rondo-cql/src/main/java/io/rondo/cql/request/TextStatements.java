@@ -4,10 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
-import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.syntax.StatementParser;
 import io.rondo.cql.syntax.StatementTemplate;
+import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.Literals;
 import org.jspecify.annotations.Nullable;
 

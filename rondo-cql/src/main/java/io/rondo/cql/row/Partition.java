@@ -3,6 +3,7 @@ package io.rondo.cql.row;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.Murmur3Partitioner;
+import io.rondo.cql.bytes.KeySpace;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;

@@ -2,9 +2,9 @@ package io.rondo.cql.row;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Table;
+import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.NativeType;
 import java.util.List;

@@ -2,13 +2,13 @@ package io.rondo.cql.select;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.TermCompiler;
+import io.rondo.cql.type.ColumnSpec;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Span;
 import java.util.List;

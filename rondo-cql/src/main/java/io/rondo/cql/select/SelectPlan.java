@@ -1,9 +1,9 @@
 package io.rondo.cql.select;
 
-import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.term.Bindings;
+import io.rondo.cql.type.ColumnSpec;
 import java.util.List;
 
 /** A planned SELECT. */

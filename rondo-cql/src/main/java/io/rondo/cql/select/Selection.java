@@ -1,6 +1,5 @@
 package io.rondo.cql.select;
 
-import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.ResultRows;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.TableLayout;
@@ -12,6 +11,7 @@ import io.rondo.cql.term.Aggregate;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
+import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Json;
 import io.rondo.cql.type.NativeType;

@@ -5,7 +5,6 @@ import static io.rondo.cql.syntax.Identifiers.quoteString;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Keyspace;
@@ -14,6 +13,7 @@ import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.QualifiedName;
 import io.rondo.cql.syntax.Statement.Describe;
+import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.UserType;

@@ -2,10 +2,10 @@ package io.rondo.cql.term;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.syntax.QualifiedName;
+import io.rondo.cql.type.ColumnSpec;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,6 @@ package io.rondo.cql.write;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.command.WriteProgram;
-import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
@@ -11,6 +10,7 @@ import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.StatementScope;
 import io.rondo.cql.term.TermCompiler;
+import io.rondo.cql.type.ColumnSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

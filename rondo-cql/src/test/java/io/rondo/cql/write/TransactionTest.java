@@ -2,9 +2,9 @@ package io.rondo.cql.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rondo.cql.plan.ColumnSpec;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.testing.TestSession;
+import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.Values;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,5 +1,6 @@
 package io.rondo.membership.clock;
 
+import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
 import java.util.List;
 

@@ -2,6 +2,7 @@ package io.rondo.membership.clock;
 
 import io.rondo.membership.message.ControlMessage.Ping;
 import io.rondo.membership.message.ControlMessage.Pong;
+import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;

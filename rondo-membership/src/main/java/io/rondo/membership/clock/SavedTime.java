@@ -1,6 +1,7 @@
 package io.rondo.membership.clock;
 
 import io.rondo.membership.host.SystemClock;
+import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Files;
 import io.rondo.membership.state.Encoding;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,6 @@ package io.rondo.membership.runtime;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.membership.clock.ClusterClock;
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.message.ControlCodec;
 import io.rondo.membership.message.ControlMessage;

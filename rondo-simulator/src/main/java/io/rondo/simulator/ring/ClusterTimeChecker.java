@@ -1,6 +1,6 @@
 package io.rondo.simulator.ring;
 
-import io.rondo.membership.clock.ClusterClock;
+import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.simulator.cluster.Machine;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Trace;

@@ -1,6 +1,4 @@
-package io.rondo.cql.plan;
-
-import io.rondo.cql.type.DataType;
+package io.rondo.cql.type;
 
 /** Describes a bind marker or a column of a result. */
 public record ColumnSpec(String keyspace, String table, String name, DataType type) {}

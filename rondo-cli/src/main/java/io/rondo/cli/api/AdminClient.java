@@ -1,4 +1,4 @@
-package io.rondo.cli.admin;
+package io.rondo.cli.api;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.rondo.membership.state.Address;

@@ -1,4 +1,4 @@
-package io.rondo.cql.row;
+package io.rondo.cql.bytes;
 
 import io.rondo.protocol.row.Keys;
 

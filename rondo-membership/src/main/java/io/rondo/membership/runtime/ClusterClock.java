@@ -1,4 +1,4 @@
-package io.rondo.membership.clock;
+package io.rondo.membership.runtime;
 
 import io.rondo.membership.host.SystemClock;
 import io.rondo.protocol.host.Clock;
@@ -49,24 +49,24 @@ public final class ClusterClock implements Clock {
         return isTrusted;
     }
 
-    long getOriginMicros() {
+    public long getOriginMicros() {
         return originMicros;
     }
 
-    long getCalendarOriginMicros() {
+    public long getCalendarOriginMicros() {
         return calendarOriginMicros;
     }
 
-    long getWallOriginMicros() {
+    public long getWallOriginMicros() {
         return system.getWallMicros() - system.getMonotonicMicros();
     }
 
-    void setTrustedOrigin(long micros) {
+    public void setTrustedOrigin(long micros) {
         originMicros = micros;
         isTrusted = true;
     }
 
-    void setCalendarOrigin(long micros) {
+    public void setCalendarOrigin(long micros) {
         calendarOriginMicros = micros;
     }
 }

@@ -1,0 +1,1 @@
+package io.rondo.cli.api;
