@@ -1,5 +1,6 @@
 package io.rondo.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,16 +9,20 @@ import static org.awaitility.Awaitility.await;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Request IDs, expiry and backups of a cluster that was founded with wrong clocks, and has kept that cluster time. */
+/** Request IDs, expiry and backups of clusters whose timestamps differ from the date. */
 class RequestRetentionIT {
     private static final int PLAYER_COUNT = 50;
     private static final int TTL_SECONDS = 3600;
@@ -70,6 +75,70 @@ class RequestRetentionIT {
                 assertThat(wallet.getInt(1)).isBetween(TTL_SECONDS - 600, TTL_SECONDS);
             }
         }
+    }
+
+    @Test
+    void rangesThatThePreviousReleaseLeftAYearAheadServeAndAreBackedUp() throws Exception {
+        String launcher = RollingUpgradeIT.buildPreviousRelease();
+        Path backup = directory.resolve("backup");
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            runLauncher(launcher, cluster, "start --profile small --ranges 64 --base-address " + cluster.getHost(1));
+            try (CqlSession session = cluster.connect(1)) {
+                createWallets(session);
+                cluster.run("skew --all --ms " + Duration.ofDays(365).toMillis());
+                await().atMost(TestCluster.TIMEOUT)
+                        .pollInterval(Duration.ofSeconds(1))
+                        .until(() -> {
+                            session.execute("UPDATE game.wallets SET coins = 0 WHERE player = 0");
+                            return session.execute("SELECT writetime(coins) FROM game.wallets WHERE player = 0")
+                                                    .one()
+                                                    .getLong(0)
+                                            / 1000
+                                    > System.currentTimeMillis()
+                                            + Duration.ofDays(364).toMillis();
+                        });
+                cluster.run("heal");
+                awaitCorrectDate(session);
+            }
+            cluster.run("kill --all");
+            // Only at its start does that release save the corrected time at once.
+            runLauncher(launcher, cluster, "start");
+            cluster.run("kill --all");
+            cluster.run("start");
+            try (CqlSession session = cluster.connect(1)) {
+                await().atMost(TestCluster.TIMEOUT)
+                        .ignoreException(InvalidQueryException.class)
+                        .untilAsserted(() -> deposit(session, createId(0), 0));
+                session.execute("UPDATE game.wallets USING TTL ? SET bonus = 1 WHERE player = 0", TTL_SECONDS);
+                session.execute("UPDATE game.wallets USING TTL ? SET bonus = 1 WHERE player = 1", TTL_SECONDS);
+            }
+            assertThat(TestCluster.runSuccessfully(
+                            "admin", "backup", "--host", cluster.getHost(1), "--directory", backup.toString()))
+                    .contains("Reading timestamps");
+
+            cluster.run("wipe --all");
+            cluster.run("start");
+            TestCluster.runSuccessfully(
+                    "admin", "restore", "--host", cluster.getHost(1), "--directory", backup.toString());
+            try (CqlSession session = cluster.connect(1)) {
+                List<Row> wallets = session.execute("SELECT coins, ttl(bonus) FROM game.wallets WHERE player IN (0, 1)")
+                        .all();
+                assertThat(wallets).extracting(wallet -> wallet.getInt(0)).containsExactly(100, 0);
+                assertThat(wallets)
+                        .allSatisfy(wallet -> assertThat(wallet.getInt(1)).isBetween(TTL_SECONDS - 600, TTL_SECONDS));
+            }
+        }
+    }
+
+    private static void runLauncher(String launcher, TestCluster cluster, String arguments)
+            throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(
+                        Stream.concat(Stream.of(launcher), Stream.of(cluster.toArguments(arguments)))
+                                .toList())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
     }
 
     private static void awaitCorrectDate(CqlSession session) {

@@ -56,7 +56,7 @@ class RollingUpgradeIT {
         }
     }
 
-    private static String buildPreviousRelease() throws IOException, InterruptedException {
+    static String buildPreviousRelease() throws IOException, InterruptedException {
         Process process = new ProcessBuilder(System.getProperty("rondo.home") + "/bin/build-previous-release")
                 .redirectErrorStream(true)
                 .start();

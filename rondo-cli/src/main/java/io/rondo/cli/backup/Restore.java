@@ -77,6 +77,7 @@ public final class Restore {
                             TimeShift.create(
                                     clusterMicros - manifest.ranges().get(range).pointMicros(),
                                     wallClockMicros - manifest.wallClockMicros())));
+            Retries.runWithRetries(_ -> client.runOperation(contact, "restore/finish", Map.of()));
         } catch (IOException e) {
             throw new IOException(
                     "the restore is incomplete; erase the cluster and restore again: " + e.getMessage(), e);
@@ -115,7 +116,7 @@ public final class Restore {
         return new BackupMetadata(
                 metadata.dataRangeCount(),
                 metadata.clusterMicros(),
-                codec.encode(schema.toRestored(inherited)),
+                codec.encode(schema.toRestored(inherited, true)),
                 metadata.roles());
     }
 

@@ -52,6 +52,9 @@ final class PlannedStatement {
         if (isWrite() && tables.stream().anyMatch(table -> SystemSchema.isSystemKeyspace(table.keyspace()))) {
             throw CqlException.unauthorized("System tables can only be read, with a plain SELECT");
         }
+        if (schema.value().isRestoring() && tables.stream().anyMatch(schema.value()::hasTable)) {
+            throw CqlException.invalid("The tables are incomplete, because a restore is running or was interrupted");
+        }
         generatedTable =
                 tables.stream().filter(SystemSchema::isGenerated).findAny().orElse(null);
         mayBeRedefined = tables.stream().anyMatch(schema.value().history()::mayBeRedefined);

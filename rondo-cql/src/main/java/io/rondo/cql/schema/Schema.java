@@ -18,14 +18,17 @@ import org.jspecify.annotations.Nullable;
  * @param nextTableId above the ID of every table that has ever existed
  * @param fenceVersion the register version of the last change that altered, truncated or dropped a table. A plan from
  *     an earlier version may name retired IDs, and must not run.
+ * @param isRestoring whether a restore has yet to write some of the rows
  */
 public record Schema(
         Map<String, Keyspace> keyspaces,
         int nextTableId,
         SchemaHistory history,
         long fenceVersion,
-        InheritedHorizon inheritedHorizon) {
-    public static final Schema EMPTY = new Schema(Map.of(), 1, SchemaHistory.EMPTY, 0, InheritedHorizon.UNBOUNDED);
+        InheritedHorizon inheritedHorizon,
+        boolean isRestoring) {
+    public static final Schema EMPTY =
+            new Schema(Map.of(), 1, SchemaHistory.EMPTY, 0, InheritedHorizon.UNBOUNDED, false);
 
     public Schema {
         keyspaces = Collections.unmodifiableMap(new TreeMap<>(keyspaces));
@@ -52,7 +55,7 @@ public record Schema(
         Set<Table> tables = getTables().collect(Collectors.toSet());
         return previous.getTables().allMatch(tables::contains)
                 ? this
-                : new Schema(keyspaces, nextTableId, history, version, inheritedHorizon);
+                : new Schema(keyspaces, nextTableId, history, version, inheritedHorizon, isRestoring);
     }
 
     /** Records that no node deletes outcomes without a horizon after {@code nowMicros}, unless that is recorded already. */
@@ -62,12 +65,16 @@ public record Schema(
         }
         InheritedHorizon bounded =
                 equals(EMPTY) ? InheritedHorizon.NONE : new InheritedHorizon(Horizon.EMPTY, nowMicros / 1000);
-        return new Schema(keyspaces, nextTableId, history, fenceVersion, bounded);
+        return new Schema(keyspaces, nextTableId, history, fenceVersion, bounded, isRestoring);
     }
 
     /** This schema for a new cluster, whose register versions start again, so it has no fence. */
-    public Schema toRestored(InheritedHorizon restoredHorizon) {
-        return new Schema(keyspaces, nextTableId, history, EMPTY.fenceVersion, restoredHorizon);
+    public Schema toRestored(InheritedHorizon restoredHorizon, boolean lacksRows) {
+        return new Schema(keyspaces, nextTableId, history, EMPTY.fenceVersion, restoredHorizon, lacksRows);
+    }
+
+    public Schema withRestoreFinished() {
+        return new Schema(keyspaces, nextTableId, history, fenceVersion, inheritedHorizon, false);
     }
 
     public Schema withKeyspace(Keyspace keyspace) {
@@ -85,6 +92,11 @@ public record Schema(
         SchemaHistory newHistory = previous == null ? history : history.withChange(previous.tables(), newTables);
         int highestId = newTables.values().stream().mapToInt(Table::id).max().orElse(0);
         return new Schema(
-                newKeyspaces, Math.max(nextTableId, highestId + 1), newHistory, fenceVersion, inheritedHorizon);
+                newKeyspaces,
+                Math.max(nextTableId, highestId + 1),
+                newHistory,
+                fenceVersion,
+                inheritedHorizon,
+                isRestoring);
     }
 }

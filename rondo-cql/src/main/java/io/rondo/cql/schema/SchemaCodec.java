@@ -59,7 +59,9 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 .writeList(schema.history().formerColumns(), (target, each) -> writeFormerColumn(each, target));
         InheritedHorizon horizon = schema.inheritedHorizon();
         if (!horizon.equals(InheritedHorizon.UNBOUNDED)) {
-            writer.writeBytes(horizon.restored().encode()).writeLong(horizon.unrecordedMillis());
+            writer.writeBytes(horizon.restored().encode())
+                    .writeLong(horizon.unrecordedMillis())
+                    .writeBoolean(schema.isRestoring());
         }
     }
 
@@ -73,7 +75,8 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
                 fenceVersion,
                 reader.getRemaining() == 0
                         ? InheritedHorizon.UNBOUNDED
-                        : new InheritedHorizon(Horizon.decode(reader.readBytes()), reader.readLong()));
+                        : new InheritedHorizon(Horizon.decode(reader.readBytes()), reader.readLong()),
+                reader.getRemaining() > 0 && reader.readBoolean());
     }
 
     static int countBytes(FormerColumn former) {

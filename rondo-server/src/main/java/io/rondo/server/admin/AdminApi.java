@@ -109,6 +109,7 @@ public final class AdminApi {
                 runBackupOperation(service -> service.releaseLease(parseBody(body, LeaseRequest.class)));
             case "POST /admin/restore/metadata" ->
                 runBackupOperation(service -> service.restoreMetadata(parseBody(body, BackupMetadata.class)));
+            case "POST /admin/restore/finish" -> runBackupOperation(BackupService::finishRestore);
             case "POST /admin/restore/rows" ->
                 runBackupOperation(service -> service.restoreRows(parseBody(body, RestoreRequest.class)));
             default -> HttpAnswer.ofRefusal(HttpResponseStatus.NOT_FOUND, "no such operation: " + method + " " + path);

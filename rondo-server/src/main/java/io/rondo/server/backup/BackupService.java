@@ -102,6 +102,19 @@ public final class BackupService {
         return AdminResult.accept("restored the schema and the roles");
     }
 
+    /** Lets clients use the tables. Idempotent. */
+    public AdminResult finishRestore() throws IOException {
+        Register.Value current = readRegister(schema);
+        SchemaCodec codec = new SchemaCodec();
+        return current.version() == 0
+                        || writeRegister(
+                                schema,
+                                current.version(),
+                                codec.encode(codec.decode(current.bytes()).withRestoreFinished()))
+                ? AdminResult.accept("finished the restore")
+                : AdminResult.refuse("the schema changed meanwhile");
+    }
+
     /** A failure is a refusal, since overload is expected. Some of the rows may have been written. */
     public AdminResult restoreRows(RestoreRequest request) {
         List<Write> rows = WriteBlocks.decode(request.rows());
@@ -131,7 +144,7 @@ public final class BackupService {
     private static byte[] resetFence(byte[] schemaBytes) {
         SchemaCodec codec = new SchemaCodec();
         Schema decoded = codec.decode(schemaBytes);
-        return codec.encode(decoded.toRestored(decoded.inheritedHorizon()));
+        return codec.encode(decoded.toRestored(decoded.inheritedHorizon(), decoded.isRestoring()));
     }
 
     private static boolean isDataRow(Write write) {

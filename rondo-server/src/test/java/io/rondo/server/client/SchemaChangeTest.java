@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
+import com.datastax.oss.protocol.internal.request.Batch;
 import com.datastax.oss.protocol.internal.request.Options;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.Supported;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
+import io.rondo.cql.StoredValue;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -105,6 +109,30 @@ class SchemaChangeTest {
 
         assertThat(((Rows) client.receive().message).getData()).hasSize(1);
         assertThat(readCount).hasValue(expectedReadCount);
+    }
+
+    @Test
+    void tablesAreRefusedUntilTheirRestoreHasFinished() throws Exception {
+        StoredValue<Schema> schema = new StoredValue<>(node.schemaRegister, new SchemaCodec(), Runnable::run);
+        schema.update(current -> current.toRestored(current.inheritedHorizon(), true))
+                .get();
+        assertError(client.query(SELECT), ErrorCode.INVALID, "restore");
+        assertError(
+                client.call(new Batch(
+                        (byte) 0,
+                        List.of("INSERT INTO ks.t (k) VALUES (1)"),
+                        List.of(List.of()),
+                        1,
+                        8,
+                        1,
+                        null,
+                        Integer.MIN_VALUE)),
+                ErrorCode.INVALID,
+                "restore");
+        assertThat(client.query("SELECT * FROM system.local")).isInstanceOf(Rows.class);
+
+        schema.update(Schema::withRestoreFinished).get();
+        assertThat(client.query(SELECT)).isInstanceOf(Rows.class);
     }
 
     @Test
