@@ -37,10 +37,31 @@ Three consequences were not obvious at first:
 - **Wall clocks had also kept the nodes together.** With a lag they no longer do, so nodes follow the median of their peers' cluster times. A sample is an interval, and a node moves only if it is
   outside; taking midpoints would turn measurement noise into drift. A node may slew 2 ms from its peers, or samples that are a second old would undo all slewing.
 - **A suspended machine wakes with both clocks in the past.** On an idle range it could commit a cell that had already expired. Replicas now vote no on a timestamp that is a request timeout old.
-- **A range with timestamps in the future stood still**, advancing by a microsecond for each write. It now counts on from them. A lead below 15 minutes is left to cluster time, which passes it, whereas
-  a range that counts on keeps its lead for good.
+- **A range with timestamps in the future stood still**, advancing by a microsecond for each write. At first it counted on from them; it is now [rebased](#two-later-causes-of-early-expiry).
 
 `rondo-client` takes the time of its IDs from `now()`, and would have kept a wrong date until its next query. After a jump it now uses whichever of the two times is nearer to its own wall clock.
+
+## Two later causes of early expiry
+
+**A zone that kept running.** Two zones rebooted while the third was cut off, resumed from their saved time, and then stepped to the third's, over the cells written meanwhile.
+All five variants of `zoneThatRanAloneDoesNotAdvanceTimeOfResumedZones` showed a jump of the whole outage.
+
+| Option | Verdict |
+|---|---|
+| The third zone just steps back | Its own votes and fences would still carry its time to the ranges. |
+| Its clock stands still while it is cut off | When a partition of all three zones ends, a write can commit at the stale time before the first ping. |
+| It uses no time that another zone has not confirmed within 5 s, and then steps back (chosen) | It can commit nothing alone, so that costs one ping, at most 200 ms, when it returns. |
+
+**A range in the future.** A range that counted on from the timestamps of release 0.4.0 gave its lead to every range that shared a transaction with it.
+
+| Option | Verdict |
+|---|---|
+| Refuse such transactions | Trades would fail for good. |
+| A time for each token of a transaction | Every command, read and backup would need each range's lead, agreed through the topology. |
+| An offset on the timestamps of all ranges, from the upgrade on | A range could no longer tell that its time had gone back, and a request whose outcome 0.4.0 had deleted early would apply twice. |
+| An offset only on ranges with a lead, and on those that they join (chosen) | Healthy clusters never have it. On rebased ranges, an ID from before the upgrade that has no outcome is unknown. |
+
+A suspended machine also sees every range in its future, so a node rebases only in the 10 s after its start or the upgrade.
 
 ## Cost
 

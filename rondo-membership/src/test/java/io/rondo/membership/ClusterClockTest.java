@@ -183,16 +183,50 @@ class ClusterClockTest {
     @Test
     void nodesThatStoppedEarlierAndStartFirstDoNotSetTimeBack() {
         startNineNodes();
-        List<FakeNode> earlyNodes = getZones("z1", "z2");
-        earlyNodes.forEach(FakeNode::losePower);
+        getZone("z1").forEach(FakeNode::losePower);
         cluster.events.runFor(HOUR);
-        getZone("z3").forEach(FakeNode::losePower);
-        earlyNodes.forEach(FakeNode::start);
-        cluster.events.runFor(10 * SECOND);
-        getZone("z3").forEach(FakeNode::start);
+        getZones("z2", "z3").forEach(FakeNode::losePower);
+        getZone("z1").forEach(FakeNode::start);
+        cluster.events.runFor(11 * SECOND);
+        assertThat(getZone("z1")).allMatch(FakeNode::isReady);
+        getZones("z2", "z3").forEach(FakeNode::start);
         cluster.events.runFor(10 * SECOND);
 
-        assertErrorIsBetween(-16 * SECOND, 0);
+        assertErrorIsBetween(-17 * SECOND, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "restart", "reboot", "second zone stops", "suspension"})
+    void zoneThatRanAloneDoesNotAdvanceTimeOfResumedZones(String variant) {
+        startNineNodes();
+        cluster.isolatedNodes.addAll(getZone("z3"));
+        List<FakeNode> resumedNodes = getZones("z1", "z2");
+        if (variant.equals("suspension")) {
+            resumedNodes.forEach(node -> node.suspend(600 * SECOND));
+            cluster.events.runFor(600 * SECOND);
+        } else {
+            resumedNodes.forEach(FakeNode::losePower);
+            cluster.events.runFor(600 * SECOND);
+            resumedNodes.forEach(FakeNode::start);
+        }
+        if (variant.equals("restart") || variant.equals("reboot")) {
+            getZone("z3").forEach(variant.equals("restart") ? FakeNode::kill : FakeNode::losePower);
+            getZone("z3").forEach(FakeNode::start);
+        }
+        cluster.events.runFor(30 * SECOND);
+        long errorMicros = cluster.getNode(1).membership.getClock().getClusterMicros() - cluster.getTrueMicros();
+        if (variant.equals("second zone stops")) {
+            getZone("z2").forEach(FakeNode::kill);
+            cluster.events.runFor(30 * SECOND);
+        }
+
+        cluster.isolatedNodes.clear();
+        cluster.events.runFor(20 * SECOND);
+
+        for (FakeNode node : cluster.getRunningNodes()) {
+            assertThat(node.membership.getClock().getClusterMicros() - cluster.getTrueMicros())
+                    .isCloseTo(errorMicros, within(55_000L));
+        }
     }
 
     @ParameterizedTest
@@ -208,14 +242,23 @@ class ClusterClockTest {
         assertCalendarIsTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"z1", "z1,z2"})
-    void suspendedZonesCatchUpWithRunningOnes(String zones) {
+    @Test
+    void suspendedZoneCatchesUpWithRunningOnes() {
         startNineNodes();
-        getZones(zones.split(",", -1)).forEach(node -> node.suspend(HOUR));
+        getZone("z1").forEach(node -> node.suspend(HOUR));
         cluster.events.runFor(HOUR + 10 * SECOND);
 
         assertTimeStaysTrue(10 * SECOND);
+    }
+
+    /** Two zones can commit as soon as they wake, before they have reached the third. */
+    @Test
+    void suspensionOfTwoZonesDoesNotCount() {
+        startNineNodes();
+        getZones("z1", "z2").forEach(node -> node.suspend(600 * SECOND));
+        cluster.events.runFor(610 * SECOND);
+
+        assertErrorIsBetween(-601 * SECOND, -594 * SECOND);
     }
 
     @Test

@@ -77,8 +77,7 @@ final class Maintenance {
         tickIndex = (tickIndex + 1) % stride;
         for (int index = tickIndex; index < ranges.size(); index += stride) {
             RangeState range = ranges.get(index);
-            // A range with a lead counts time only from its first reading.
-            state.getCurrentMicros(range);
+            state.rebaseIfAhead(range, nowMicros);
             hasWork |= barriers.startIfDue(range, nowMicros);
             watermarks.resendProgressIfDue(range, nowMicros);
             needsCatchUp |= !range.isCurrent();

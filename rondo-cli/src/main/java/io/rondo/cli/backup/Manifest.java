@@ -2,6 +2,7 @@ package io.rondo.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.rondo.protocol.txn.Timestamp;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.disk.RecordFile;
 import io.rondo.server.format.Json;
@@ -40,7 +41,10 @@ public record Manifest(
                 .mapToLong(files -> files.rows().byteCount() + files.outcomes().byteCount())
                 .sum();
         return "%d bytes of cluster %s as of %s"
-                .formatted(byteCount, clusterId, Instant.EPOCH.plus(pointMicros, ChronoUnit.MICROS));
+                .formatted(
+                        byteCount,
+                        clusterId,
+                        Instant.EPOCH.plus(Timestamp.toClusterMicros(pointMicros), ChronoUnit.MICROS));
     }
 
     static Manifest read(Path directory) throws IOException {

@@ -11,6 +11,7 @@ import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.membership.state.Address;
 import io.rondo.protocol.backup.WriteBlocks;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Timestamp;
 import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.RestoreRequest;
@@ -75,7 +76,9 @@ public final class Restore {
                             range,
                             nodes,
                             TimeShift.create(
-                                    clusterMicros - manifest.ranges().get(range).pointMicros(),
+                                    clusterMicros
+                                            - Timestamp.toClusterMicros(
+                                                    manifest.ranges().get(range).pointMicros()),
                                     wallClockMicros - manifest.wallClockMicros())));
             Retries.runWithRetries(_ -> client.runOperation(contact, "restore/finish", Map.of()));
         } catch (IOException e) {

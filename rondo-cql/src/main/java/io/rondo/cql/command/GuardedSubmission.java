@@ -78,7 +78,10 @@ public final class GuardedSubmission implements Callback<byte[]> {
                 || execution.getInheritedHorizon().restored().contains(id.getMillis())) {
             return Proof.NONE;
         }
-        return id.isPastRetention(clusterMicros) && isDeletionRecorded(execution, id) ? Proof.HORIZON : Proof.AGE;
+        if (!isDeletionRecorded(execution, id)) {
+            return Proof.AGE_WITHOUT_REBASE;
+        }
+        return id.isPastRetention(clusterMicros) ? Proof.HORIZON : Proof.AGE;
     }
 
     /** An ID that has just been created runs even if a fast clock has dated the recovery in the future. */

@@ -16,6 +16,7 @@ import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Timestamp;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -57,7 +58,7 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
         expiredRows.forEach(span -> deleteExpiredRows(workspace, span, timestampMicros));
-        deleteOutcomes(workspace, timestampMicros);
+        deleteOutcomes(workspace, Timestamp.toClusterMicros(timestampMicros));
         retiredRows.forEach(span -> deleteSpan(workspace, span));
         return CommandResult.encodeStatus(Status.APPLIED);
     }
@@ -148,6 +149,12 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
             if (index == rows.size() || !isExpiredTableRow(rows.get(index), timestampMicros)) {
                 coverExpiredRun(span, rows, startIndex, index).forEach(part -> deleteSpan(workspace, part));
                 startIndex = index + 1;
+            }
+        }
+        for (Row row : rows) {
+            if (Partition.getTableId(row.key()) != Partition.NO_TABLE
+                    && StoredRow.isPostdated(row.value(), timestampMicros)) {
+                workspace.write(new Write.Put(row.key(), StoredRow.clampWriteTimes(row.value(), timestampMicros)));
             }
         }
     }

@@ -10,6 +10,7 @@ import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Timestamp;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +37,9 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
         /** The horizon of the range, whose token joins the transaction, does not contain the ID. */
         HORIZON,
         /** Nothing: the command can only repeat a stored outcome. */
-        NONE
+        NONE,
+        /** As {@link #AGE}, and the timestamp is not rebased: release 0.4.0 may have deleted the outcome at a time in the future. */
+        AGE_WITHOUT_REBASE
     }
 
     /** Which IDs may have been sent before a recovery with data loss. The ordinal is encoded. */
@@ -184,7 +187,8 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
 
     private boolean mayBeDeleted(Workspace workspace, long timestampMicros, long... tokens) {
         return switch (proof) {
-            case AGE_BEFORE_UPGRADE, AGE -> id.isPastRetention(timestampMicros);
+            case AGE_BEFORE_UPGRADE, AGE_WITHOUT_REBASE -> id.isPastRetention(timestampMicros);
+            case AGE -> id.isPastRetention(Timestamp.toClusterMicros(timestampMicros));
             case HORIZON ->
                 streamHorizonTokens(tokens)
                         .anyMatch(token -> Horizon.decode(workspace.get(Horizon.getKey(token)))

@@ -8,6 +8,7 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
+import io.rondo.protocol.txn.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -70,14 +71,17 @@ record Garbage(long nowMicros, long calendarMicros, IntPredicate isRetiredTable)
         int tableId = Partition.getTableId(row.key());
         if (tableId == Partition.NO_TABLE) {
             return RequestId.isOutcomeKey(row.key())
-                            && RequestId.ofOutcomeKey(row.key()).isPastRetention(Math.min(nowMicros, calendarMicros))
+                            && RequestId.ofOutcomeKey(row.key())
+                                    .isPastRetention(Math.min(Timestamp.toClusterMicros(nowMicros), calendarMicros))
                     ? Kind.OUTCOME
                     : Kind.LIVE;
         }
         if (isRetiredTable.test(tableId)) {
             return Kind.RETIRED_ROW;
         }
-        return StoredRow.isEmpty(row.value()) || ReclaimCommand.isExpiredRow(row.value(), nowMicros)
+        return StoredRow.isEmpty(row.value())
+                        || StoredRow.isPostdated(row.value(), nowMicros)
+                        || ReclaimCommand.isExpiredRow(row.value(), nowMicros)
                 ? Kind.EXPIRED_ROW
                 : Kind.LIVE;
     }

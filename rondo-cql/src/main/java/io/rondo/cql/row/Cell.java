@@ -1,6 +1,7 @@
 package io.rondo.cql.row;
 
 import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.txn.Timestamp;
 import org.jspecify.annotations.Nullable;
 
 /** The value of a column, or one part of a multi-cell column. It is constant until its {@link StoredRow} is cleared. */
@@ -42,8 +43,11 @@ public final class Cell {
         return ttlSeconds;
     }
 
-    public long getExpiryMicros() {
-        return ttlSeconds == 0 ? Long.MAX_VALUE : writeMicros + ttlSeconds * 1_000_000L;
+    /** The rest of the lifetime at {@code timestampMicros}, which is not positive once the cell has expired. */
+    public long getRemainingMicros(long timestampMicros) {
+        return ttlSeconds == 0 || timestampMicros == Long.MIN_VALUE
+                ? Long.MAX_VALUE
+                : writeMicros + ttlSeconds * 1_000_000L - Timestamp.toClusterMicros(timestampMicros);
     }
 
     void setHeader(int newColumnId, byte @Nullable [] newKey, long newWriteMicros, int newTtlSeconds) {

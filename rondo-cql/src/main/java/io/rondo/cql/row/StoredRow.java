@@ -13,6 +13,8 @@ import io.rondo.cql.type.Values;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.state.RangeClock;
+import io.rondo.protocol.txn.Timestamp;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -73,7 +75,7 @@ public final class StoredRow {
             Cell cell = allocateCell();
             cell.setHeader((header >>> FLAG_BITS) + LOWEST_COLUMN_ID, key, writeMicros, ttlSeconds);
             reader.readBytesInto(cell.getValue());
-            if (cell.getExpiryMicros() > nowMicros) {
+            if (cell.getRemainingMicros(nowMicros) > 0) {
                 cells.add(cell);
             }
         }
@@ -103,7 +105,7 @@ public final class StoredRow {
     /** A cell that the caller can add to this row. */
     public Cell createCell(int columnId, byte @Nullable [] key, ByteView value, long writeMicros, int ttlSeconds) {
         Cell cell = allocateCell();
-        cell.setHeader(columnId, key, writeMicros, ttlSeconds);
+        cell.setHeader(columnId, key, Timestamp.toClusterMicros(writeMicros), ttlSeconds);
         cell.getValue().set(value);
         return cell;
     }
@@ -117,7 +119,7 @@ public final class StoredRow {
     public static boolean expiresBetween(byte[] encoded, long afterMicros, long byMicros) {
         return encoded[0] == FORMAT_VERSION
                 && (encoded[ROW_FLAGS_OFFSET] & HAS_TTL) != 0
-                && decode(encoded, afterMicros).cells.stream().anyMatch(cell -> cell.getExpiryMicros() <= byMicros);
+                && decode(encoded, afterMicros).cells.stream().anyMatch(cell -> cell.getRemainingMicros(byMicros) <= 0);
     }
 
     /** The table row {@code encoded} with its write and expiry times moved by {@code micros}, if a cell has a TTL. */
@@ -128,6 +130,24 @@ public final class StoredRow {
         ByteBuffer shifted = ByteBuffer.wrap(encoded.clone());
         int offset = HEADER_LENGTH - Long.BYTES;
         return shifted.putLong(offset, shifted.getLong(offset) + micros).array();
+    }
+
+    /** Whether the table row {@code encoded} has a TTL, and a wrong clock of release 0.4.0 has dated it long after {@code nowMicros}. */
+    public static boolean isPostdated(byte[] encoded, long nowMicros) {
+        return encoded[0] == FORMAT_VERSION
+                && (encoded[ROW_FLAGS_OFFSET] & HAS_TTL) != 0
+                && ByteBuffer.wrap(encoded).getLong(HEADER_LENGTH - Long.BYTES)
+                        > Timestamp.toClusterMicros(nowMicros) + RangeClock.MIN_LEAD_MICROS;
+    }
+
+    /** The table row {@code encoded} with no write time after {@code nowMicros}, so that each TTL runs. */
+    public static byte[] clampWriteTimes(byte[] encoded, long nowMicros) {
+        StoredRow row = decode(encoded, nowMicros);
+        for (Cell cell : row.cells) {
+            long writeMicros = Math.min(cell.getWriteMicros(), Timestamp.toClusterMicros(nowMicros));
+            cell.setHeader(cell.getColumnId(), cell.getKey(), writeMicros, cell.getTtlSeconds());
+        }
+        return row.encode();
     }
 
     public byte[] encode() {

@@ -151,7 +151,7 @@ final class FunctionCalls {
             if (cell == null || (isTtl && cell.getTtlSeconds() == 0)) {
                 return null;
             }
-            long remainingSeconds = Math.ceilDiv(cell.getExpiryMicros() - bindings.getRowTimeMicros(), 1_000_000);
+            long remainingSeconds = Math.ceilDiv(cell.getRemainingMicros(bindings.getRowTimeMicros()), 1_000_000);
             return isTtl
                     ? Values.ofInt(Math.clamp(remainingSeconds, 1, cell.getTtlSeconds()))
                     : Values.ofLong(cell.getWriteMicros());

@@ -99,8 +99,9 @@ final class RequestRetentionTest {
         assertThat(getCoins()).isEqualTo("200");
     }
 
-    @Test
-    void idFromBeforeTheUpgradeIsRefusedByItsAge() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idFromBeforeTheUpgradeIsRefusedByItsAge(boolean isRebased) {
         UUID id = session.createRequestId();
         session.runWithPayload(DEPOSIT, id);
         database.setTimestampLeadSeconds(YEAR_SECONDS);
@@ -110,6 +111,9 @@ final class RequestRetentionTest {
         session.setInheritedHorizon(session.getSchema()
                 .withUpgradeCompleted(database.getLatestMicros())
                 .inheritedHorizon());
+        if (isRebased) {
+            database.rebaseTimestamps();
+        }
         database.advanceSeconds(1);
 
         assertIsUnknown(id);

@@ -95,6 +95,21 @@ final class SweeperTest {
         assertThat(database.getRowCount()).isLessThan(5);
     }
 
+    @Test
+    void startsTtlOfCellsFromTheFutureAfterRebase() {
+        insertItem(0, 1, "TTL 86400");
+        database.setTimestampLeadSeconds(365 * 86_400);
+        insertItem(0, 2, "TTL 60");
+        database.rebaseTimestamps();
+        insertItem(0, 3, "TTL 60");
+        assertThat(session.run("SELECT item FROM items")).containsExactly("1", "2", "3");
+        database.advanceSeconds(3600);
+        sweep();
+        database.advanceSeconds(61);
+
+        assertThat(session.run("SELECT item FROM items")).containsExactly("1");
+    }
+
     private void insertItem(int player, int item, String using) {
         session.run("INSERT INTO items (player, item) VALUES (%d, %d) USING %s".formatted(player, item, using));
     }

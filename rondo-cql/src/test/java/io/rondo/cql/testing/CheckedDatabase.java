@@ -16,6 +16,7 @@ import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Timestamp;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,6 +57,11 @@ public final class CheckedDatabase implements Database, Clock {
     /** Puts commit timestamps ahead of cluster time. */
     public void setTimestampLeadSeconds(long seconds) {
         timestampLeadMicros = seconds * 1_000_000;
+    }
+
+    public void rebaseTimestamps() {
+        timestampLeadMicros = Timestamp.REBASE_OFFSET_MICROS;
+        committedMicrosByToken.replaceAll((_, _) -> nowMicros + timestampLeadMicros);
     }
 
     /** Dates a recovery with data loss of every range. */

@@ -29,6 +29,7 @@ public final class ClockEstimator {
     private final Samples samples;
     private final FirstEstimate firstEstimate;
     private final CalendarEstimator calendar;
+    private final Confirmation confirmation;
 
     /** Identifies the newest step that this node has followed, by the cluster time just after it. A full stop ends with one. */
     private long stepMicros;
@@ -41,11 +42,14 @@ public final class ClockEstimator {
         this.onTrusted = onTrusted;
         this.samples = new Samples(context);
         this.firstEstimate = new FirstEstimate(context, samples);
+        this.confirmation = new Confirmation(context, samples);
         this.calendar = new CalendarEstimator(context, samples);
     }
 
     public void onStateChange(ClusterState state) {
         samples.onStateChange(state);
+        confirmation.onStateChange(state);
+        clock.setUpgradeComplete(state.isUpgradeComplete());
     }
 
     public Pong createPong(Ping ping, List<Long> versions) {
@@ -55,11 +59,15 @@ public final class ClockEstimator {
                 clock.isTrusted() ? clock.getClusterMicros() : 0,
                 versions,
                 stepMicros,
-                clock.isTrusted() ? 0 : firstEstimate.getResumedMicros());
+                clock.isTrusted() ? 0 : firstEstimate.getResumedMicros(),
+                clock.isTrusted() ? clock.getUnconfirmedMicros() : 0);
     }
 
     public void addSample(Node peer, Pong pong) {
-        samples.add(peer, pong);
+        Sample sample = samples.add(peer, pong);
+        if (sample != null && clock.isTrusted()) {
+            confirmation.onSample(sample);
+        }
         update();
     }
 
@@ -103,6 +111,7 @@ public final class ClockEstimator {
                     + " Nothing was changed; --accept-expiry takes the step, which cannot be undone");
         }
         clock.setTrustedOrigin(toMicros - nowMicros);
+        confirmation.renewDeadline();
         announceStep();
         saveTime();
         context.host.listener().onWarning("an operator has advanced cluster time" + description);
@@ -116,6 +125,7 @@ public final class ClockEstimator {
         }
         clock.setTrustedOrigin(choice.originMicros());
         clock.setCalendarOrigin(choice.originMicros());
+        confirmation.onClockStart(clock.getClusterMicros() - firstEstimate.getLastConfirmedMicros());
         stepMicros =
                 samples.stream().mapToLong(sample -> sample.pong().stepMicros()).reduce(0, Math::max);
         if (choice.isStep()) {
@@ -132,7 +142,7 @@ public final class ClockEstimator {
 
     /** A step moves no node back: one that is ahead of it answers with a step of its own. */
     private void followStep(Sample sample) {
-        if (sample.pong().stepMicros() > stepMicros) {
+        if (sample.isConfirmed() && sample.pong().stepMicros() > stepMicros) {
             stepMicros = sample.pong().stepMicros();
             clock.setTrustedOrigin(Math.max(clock.getOriginMicros(), sample.getLowestOriginMicros()));
             if (clock.getOriginMicros() > sample.getHighestOriginMicros() + Samples.AGREEMENT_MICROS) {
@@ -167,10 +177,10 @@ public final class ClockEstimator {
         long ownMicros = clock.getOriginMicros();
         return samples
                 .groupByZone(ownMicros, filter.and(Sample::hasClusterTime), sample -> {
-                    // A peer that has missed a step will follow it.
+                    // A peer that has missed a step, or is unconfirmed, will follow this node.
                     boolean hasMissedStep = !sample.isLegacy() && sample.pong().stepMicros() < stepMicros;
-                    return hasMissedStep
-                            ? Math.max(ownMicros, sample.getLowestOriginMicros())
+                    return hasMissedStep || !sample.isConfirmed()
+                            ? Math.max(ownMicros, sample.getConfirmedOriginMicros())
                             : sample.clampOrigin(ownMicros);
                 })
                 .stream()
@@ -179,7 +189,9 @@ public final class ClockEstimator {
     }
 
     private void saveTimePeriodically() {
-        saveTime();
+        if (clock.getUnconfirmedMicros() < SavedTime.SAVE_INTERVAL_MICROS) {
+            saveTime();
+        }
         context.scheduler.schedule(SavedTime.SAVE_INTERVAL_MICROS, this::saveTimePeriodically);
     }
 

@@ -14,6 +14,9 @@ final class FirstEstimate {
     /** How long the node waits for zones that do not answer. */
     private static final long TIMEOUT_MICROS = 3_000_000;
 
+    /** The same after a reboot. A zone that has kept running has used no time further ahead of the saved one. */
+    private static final long REBOOT_TIMEOUT_MICROS = SavedTime.SAVE_INTERVAL_MICROS + Confirmation.LIFETIME_MICROS;
+
     private static final int AWAITED_ZONE_COUNT = 3;
 
     /** Release 0.4.0 saved its time every 10 minutes. The rest allows for the stop during which the nodes are upgraded. */
@@ -26,6 +29,7 @@ final class FirstEstimate {
     private final Samples samples;
     private final @Nullable SavedTime saved;
     private final @Nullable Long resumedOriginMicros;
+    private final long timeoutMicros;
     private long deadlineMicros = Long.MAX_VALUE;
 
     FirstEstimate(Context context, Samples samples) {
@@ -37,6 +41,19 @@ final class FirstEstimate {
                 : saved.clusterMicros()
                         + saved.reading().getProvenElapsedMicros(context.host.clock())
                         - context.getNowMicros();
+        this.timeoutMicros = saved != null
+                        && saved.reading() != null
+                        && saved.reading().getProvenElapsedMicros(context.host.clock()) == 0
+                ? REBOOT_TIMEOUT_MICROS
+                : TIMEOUT_MICROS;
+    }
+
+    /** The latest confirmed cluster time on this node's disk and at its peers, or 0. */
+    long getLastConfirmedMicros() {
+        return samples.stream()
+                .mapToLong(
+                        sample -> sample.pong().clusterMicros() - sample.pong().unconfirmedMicros())
+                .reduce(saved == null ? 0 : saved.clusterMicros(), Math::max);
     }
 
     /** The cluster time by this node's own evidence, or 0 if it has none. */
@@ -49,12 +66,13 @@ final class FirstEstimate {
     Choice chooseOrigin() {
         Sample runningPeer = samples.stream()
                 .filter(Sample::hasClusterTime)
-                .max(Comparator.comparingLong(sample -> sample.pong().stepMicros()))
+                .max(Comparator.comparing(Sample::isConfirmed)
+                        .thenComparingLong(sample -> sample.pong().stepMicros()))
                 .orElse(null);
         if (runningPeer != null) {
             return continueFrom(runningPeer);
         }
-        deadlineMicros = Math.min(deadlineMicros, context.getNowMicros() + TIMEOUT_MICROS);
+        deadlineMicros = Math.min(deadlineMicros, context.getNowMicros() + timeoutMicros);
         boolean isTimedOut = context.getNowMicros() >= deadlineMicros;
         Long resumed = findResumedOrigin();
         if (resumed != null) {

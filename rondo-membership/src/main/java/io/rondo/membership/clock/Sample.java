@@ -22,6 +22,15 @@ record Sample(String zone, long wallOriginMicros, long wallErrorMicros, Pong pon
         return pong.clusterMicros() - receivedMicros;
     }
 
+    /** The same, without the time during which the peer was cut off and used none. */
+    long getConfirmedOriginMicros() {
+        return getLowestOriginMicros() - pong.unconfirmedMicros();
+    }
+
+    boolean isConfirmed() {
+        return hasClusterTime() && pong.unconfirmedMicros() == 0;
+    }
+
     long getHighestOriginMicros() {
         return pong.clusterMicros() - pong.pingSentMicros();
     }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The recent {@link Sample} of each neighbor. In a cluster with one zone, each node counts as a zone. */
 final class Samples {
@@ -48,11 +49,13 @@ final class Samples {
         zoneCount = hasOneZone ? state.nodes().size() : count;
     }
 
-    void add(Node peer, Pong pong) {
+    /** Returns the new sample, or null if the exchange was too slow. */
+    @Nullable
+    Sample add(Node peer, Pong pong) {
         long nowMicros = context.getNowMicros();
         long roundTripMicros = nowMicros - pong.pingSentMicros();
         if (roundTripMicros < 0 || roundTripMicros > MAX_ROUND_TRIP_MICROS) {
-            return;
+            return null;
         }
         long errorMicros = roundTripMicros / 2;
         long originMicros = pong.wallMicros() + errorMicros - nowMicros;
@@ -68,7 +71,9 @@ final class Samples {
             // The exchange cannot tell the two wall clocks apart. A starting node's are slow, and far from symmetric.
             originMicros = ownOriginMicros;
         }
-        samples.put(peer.id(), new Sample(peer.getZone(), originMicros, errorMicros, pong, nowMicros));
+        Sample sample = new Sample(peer.getZone(), originMicros, errorMicros, pong, nowMicros);
+        samples.put(peer.id(), sample);
+        return sample;
     }
 
     void removeExpired() {
@@ -83,6 +88,14 @@ final class Samples {
     /** Whether {@code count} zones answer, including this node's, or all zones if there are fewer. */
     boolean coversZones(int count) {
         return groupWallOrigins().size() >= Math.min(count, zoneCount);
+    }
+
+    boolean isFromOtherZone(Sample sample) {
+        return hasOneZone || !sample.zone().equals(context.descriptor.zone());
+    }
+
+    boolean isInOtherZone(Node node) {
+        return hasOneZone ? node.id() != context.getNodeId() : !node.getZone().equals(context.descriptor.zone());
     }
 
     /** The wall clocks of each zone that answers, including this node's. */

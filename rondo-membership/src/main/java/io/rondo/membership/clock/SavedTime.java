@@ -40,10 +40,12 @@ record SavedTime(long clusterMicros, @Nullable Reading reading) {
                                 : null));
     }
 
+    /** Writes the clocks as of the last moment at which cluster time was confirmed. */
     static void writeTo(Files files, ClusterClock clock, SystemClock system) {
+        long ageMicros = clock.getUnconfirmedMicros();
         files.write(FILE_NAME, buffer -> {
-            Encoding.writeString(buffer.writeLong(clock.getClusterMicros()), system.getBootId());
-            buffer.writeLong(system.getUptimeMicros()).writeLong(system.getWallMicros());
+            Encoding.writeString(buffer.writeLong(clock.getClusterMicros() - ageMicros), system.getBootId());
+            buffer.writeLong(system.getUptimeMicros() - ageMicros).writeLong(system.getWallMicros() - ageMicros);
         });
     }
 }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gossiper {
     private static final long PING_INTERVAL_MICROS = 1_000_000;
-    private static final long STARTUP_PING_INTERVAL_MICROS = 200_000;
+    private static final long UNCONFIRMED_PING_INTERVAL_MICROS = 200_000;
     private static final long PING_TIMEOUT_MICROS = 2_500_000;
     private static final long HINTED_PING_TIMEOUT_MICROS = 500_000;
     private static final long ANNOUNCEMENT_DELAY_MICROS = 20_000;
@@ -149,7 +149,8 @@ public final class Gossiper {
         }
         estimator.update();
         context.scheduler.schedule(
-                context.clock.isTrusted() ? PING_INTERVAL_MICROS : STARTUP_PING_INTERVAL_MICROS, this::pingNeighbors);
+                context.clock.isConfirmed() ? PING_INTERVAL_MICROS : UNCONFIRMED_PING_INTERVAL_MICROS,
+                this::pingNeighbors);
     }
 
     /** Every node that the cached state lists may have left or moved while this node was down, and a seed then knows more. */

@@ -56,6 +56,7 @@ public final class ControlCodec {
                         writeVersions(buffer, pong.versions());
                         Wire.writeVarint(buffer, pong.stepMicros());
                         Wire.writeVarint(buffer, pong.resumedMicros());
+                        Wire.writeVarint(buffer, pong.unconfirmedMicros());
                     },
                     buffer -> new Pong(
                             buffer.readLong(),
@@ -63,6 +64,7 @@ public final class ControlCodec {
                             buffer.readLong(),
                             readVersions(buffer),
                             buffer.isReadable() ? Wire.readVarint(buffer) : Pong.LEGACY_STEP,
+                            buffer.isReadable() ? Wire.readVarint(buffer) : 0,
                             buffer.isReadable() ? Wire.readVarint(buffer) : 0)),
             new Format<>(
                     Announcement.class,

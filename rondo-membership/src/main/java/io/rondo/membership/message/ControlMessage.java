@@ -19,6 +19,7 @@ public sealed interface ControlMessage {
      * @param clusterMicros 0 while the sender has not chosen its cluster time
      * @param stepMicros identifies the newest step of cluster time that the sender has followed
      * @param resumedMicros the cluster time that a starting sender derives from its disk, and otherwise 0
+     * @param unconfirmedMicros how far {@code clusterMicros} is ahead of the last time that the sender could have used
      */
     record Pong(
             long pingSentMicros,
@@ -26,7 +27,8 @@ public sealed interface ControlMessage {
             long clusterMicros,
             List<Long> versions,
             long stepMicros,
-            long resumedMicros)
+            long resumedMicros,
+            long unconfirmedMicros)
             implements ControlMessage {
         /** The {@code stepMicros} of release 0.4.0, whose message ends before that field. */
         public static final long LEGACY_STEP = -1;

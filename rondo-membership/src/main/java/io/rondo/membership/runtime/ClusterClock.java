@@ -11,7 +11,9 @@ public final class ClusterClock implements Clock {
     private final SystemClock system;
     private volatile long originMicros;
     private volatile long calendarOriginMicros;
+    private volatile long confirmationDeadlineMicros;
     private volatile boolean isTrusted;
+    private volatile boolean isUpgradeComplete;
 
     public ClusterClock(SystemClock system) {
         this.system = system;
@@ -32,6 +34,20 @@ public final class ClusterClock implements Clock {
     @Override
     public long getMonotonicMicros() {
         return system.getMonotonicMicros();
+    }
+
+    @Override
+    public long getConfirmationDeadlineMicros() {
+        return confirmationDeadlineMicros;
+    }
+
+    @Override
+    public boolean isUpgradeComplete() {
+        return isUpgradeComplete;
+    }
+
+    public boolean isConfirmed() {
+        return system.getMonotonicMicros() < confirmationDeadlineMicros;
     }
 
     /** How far this node's wall clock is ahead of calendar time. */
@@ -64,6 +80,19 @@ public final class ClusterClock implements Clock {
     public void setTrustedOrigin(long micros) {
         originMicros = micros;
         isTrusted = true;
+    }
+
+    /** The time since the confirmation deadline, or 0 before it. */
+    public long getUnconfirmedMicros() {
+        return Math.max(0, system.getMonotonicMicros() - confirmationDeadlineMicros);
+    }
+
+    public void setConfirmationDeadline(long monotonicMicros) {
+        confirmationDeadlineMicros = monotonicMicros;
+    }
+
+    public void setUpgradeComplete(boolean isComplete) {
+        isUpgradeComplete = isComplete;
     }
 
     public void setCalendarOrigin(long micros) {

@@ -21,7 +21,7 @@ public interface Command {
      * Reads and writes {@code workspace}, and returns the result for the submitter. Reports errors in the result and
      * never throws.
      *
-     * @param timestampMicros the commit timestamp, which never decreases on a token
+     * @param timestampMicros the commit timestamp, which never decreases on a token. {@code Timestamp.toClusterMicros} gives its time.
      */
     byte[] execute(Workspace workspace, long timestampMicros);
 

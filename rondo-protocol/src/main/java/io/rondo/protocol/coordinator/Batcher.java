@@ -127,7 +127,7 @@ public final class Batcher {
 
     boolean hasStalledToken(Command command) {
         // A burst of large writes outruns the row store for a moment. Only a long stall fails the writers.
-        if (rowStore.isBacklogged()) {
+        if (rowStore.isBacklogged() || !scheduler.isClusterTimeConfirmed()) {
             return true;
         }
         for (long token : command.getTokens()) {

@@ -171,7 +171,13 @@ public final class Coordinator {
             case Refusal.NoRecord reason -> reason.fenceMicros();
             default -> 0;
         };
-        knownFencesMicros.mergeLong(ring.getRange(refusal.token()), fenceMicros, Math::max);
+        int range = ring.getRange(refusal.token());
+        if (fenceMicros > knownFencesMicros.get(range)) {
+            knownFencesMicros.put(range, fenceMicros);
+            // Once its range is rebased, a fence in the future must not reach other ranges.
+            scheduler.schedule(
+                    settings.getProposalLifetimeMicros(), () -> knownFencesMicros.remove(range, fenceMicros));
+        }
         Proposal proposal = proposals.get(refusal.id());
         if (proposal != null) {
             proposal.onRefusal(sender.nodeId(), refusal);

@@ -18,6 +18,19 @@ public interface Clock {
         return Math.max(getClusterMicros(), getCalendarMicros());
     }
 
+    /**
+     * The monotonic time until which peers have confirmed {@link #getClusterMicros}. After it, they may have resumed from an earlier
+     * cluster time, so this node's must not enter a timestamp.
+     */
+    default long getConfirmationDeadlineMicros() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Whether no node runs release 0.4.0, whose cluster time follows the wall clocks. */
+    default boolean isUpgradeComplete() {
+        return false;
+    }
+
     /** Non-negative, non-decreasing time for timeouts. */
     long getMonotonicMicros();
 }

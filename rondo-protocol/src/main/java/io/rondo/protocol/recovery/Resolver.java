@@ -269,7 +269,8 @@ public final class Resolver {
         Shards shards = ring.getShards(ring.getRange(token));
         return !peers.isCoordinatorUnreachable(id)
                 && !peers.isLagging(id.getNodeId(), shards)
-                && scheduler.getClusterMicros() - id.micros() < settings.getProposalLifetimeMicros();
+                && scheduler.getClusterMicros() - Timestamp.toClusterMicros(id.micros())
+                        < settings.getProposalLifetimeMicros();
     }
 
     private boolean isAwaited(TokenState token) {
@@ -388,7 +389,7 @@ public final class Resolver {
     private long getRecoveryDelayMicros(TxnId id, Shards shards) {
         long timeoutMicros = peers.getTimeoutMicros(shards);
         // A lagging coordinator's transaction is often old before anything waits for it, so its age counts.
-        long ageMicros = scheduler.getClusterMicros() - id.micros();
+        long ageMicros = scheduler.getClusterMicros() - Timestamp.toClusterMicros(id.micros());
         boolean isOverdue = peers.isCoordinatorUnreachable(id)
                 || ageMicros >= settings.requestTimeoutMicros()
                 || (peers.isLagging(id.getNodeId(), shards)

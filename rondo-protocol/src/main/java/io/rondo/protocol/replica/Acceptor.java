@@ -220,6 +220,10 @@ public final class Acceptor {
             sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.StaleSchema());
             return null;
         }
+        if (state.needsConfirmedTime(range, id)) {
+            sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.NotReady());
+            return null;
+        }
         if (memoryGuard.isFull(token)) {
             observer.countEvent(Event.VOTE_MEMORY_FULL);
             sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.Full(settings.barrierIntervalMicros()));

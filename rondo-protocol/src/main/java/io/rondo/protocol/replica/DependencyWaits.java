@@ -89,7 +89,7 @@ public final class DependencyWaits {
         // What has been missing for several timeouts is not on its way. A busy token's blockers are often older than
         // one.
         long timeoutMicros = wait.getTimeoutMicros();
-        long ageMicros = scheduler.getClusterMicros() - wait.getOldestBlockerMicros();
+        long ageMicros = scheduler.getClusterMicros() - Timestamp.toClusterMicros(wait.getOldestBlockerMicros());
         wait.timer = scheduler.schedule(
                 Math.clamp(MAX_AGE_IN_TIMEOUTS * timeoutMicros - ageMicros, 0, timeoutMicros), wait::onTimeout);
     }

@@ -114,10 +114,12 @@ public final class RestartHandshake {
         return state.getRanges().stream().allMatch(range -> isReady(range, ring.getBarrierShards(range.getIndex())));
     }
 
-    /** Whether this engine votes on new transactions and reads of {@code range}. */
+    /** Whether this engine may start transactions, reads and barriers as a replica of {@code range}. */
     public boolean isVoter(RangeState range) {
         Shards shards = ring.getShards(range.getIndex());
-        return shards.voters().contains(self.getNodeId()) && isReady(range, shards);
+        return shards.voters().contains(self.getNodeId())
+                && isReady(range, shards)
+                && scheduler.isClusterTimeConfirmed();
     }
 
     public void onNotice(Address sender, RangeState range, Notice notice) {

@@ -32,4 +32,14 @@ public final class CachedClock implements Clock {
     public long getClusterMicros() {
         return source.getClusterMicros();
     }
+
+    @Override
+    public long getConfirmationDeadlineMicros() {
+        return source.getConfirmationDeadlineMicros();
+    }
+
+    @Override
+    public boolean isUpgradeComplete() {
+        return source.isUpgradeComplete();
+    }
 }

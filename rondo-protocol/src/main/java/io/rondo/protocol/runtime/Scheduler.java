@@ -80,6 +80,11 @@ public final class Scheduler {
         return clock.getClusterMicros();
     }
 
+    /** See {@link Clock#getConfirmationDeadlineMicros}. */
+    public boolean isClusterTimeConfirmed() {
+        return clock.getMonotonicMicros() < clock.getConfirmationDeadlineMicros();
+    }
+
     public Timer schedule(long delayMicros, Runnable task) {
         Timer timer = new Timer(clock.getMonotonicMicros() + Math.max(1, delayMicros), task);
         long key = timer.deadlineMicros >> BUCKET_SHIFT;

@@ -35,10 +35,6 @@ public final class RangeState {
     /** Immutable, so that nearly all ranges share the empty list. */
     List<LongConsumer> applyListeners = List.of();
 
-    /** Null until the range has had a lead. */
-    @Nullable
-    RangeClock clock;
-
     long fenceMicros;
     int fenceEpoch;
     long exceptedMicros;

@@ -54,7 +54,7 @@ public final class ReplicaState {
     private final Scheduler scheduler;
     private final Outbox outbox;
     private final Observer observer;
-    private final Clock clock;
+    private final RangeClock rangeClock;
     private final Journal journal;
     private final RowStore rowStore;
     private final ReplicaIndexes indexes;
@@ -76,7 +76,7 @@ public final class ReplicaState {
         this.scheduler = scheduler;
         this.outbox = outbox;
         this.observer = observer;
-        this.clock = clock;
+        this.rangeClock = new RangeClock(clock);
         this.journal = journal;
         this.rowStore = rowStore;
         this.indexes = new ReplicaIndexes(ring.getRanges());
@@ -313,17 +313,19 @@ public final class ReplicaState {
         return txn != null ? txn : findTxn(id);
     }
 
-    /** The time of {@code range}: see {@link RangeClock}. */
+    /** The current timestamp of {@code range}: see {@link RangeClock}. */
     public long getCurrentMicros(RangeState range) {
-        long latestMicros = Math.max(range.fenceMicros, range.highestMicros);
-        if (range.clock == null) {
-            long clusterMicros = scheduler.getClusterMicros();
-            if (latestMicros <= clusterMicros + RangeClock.MIN_LEAD_MICROS) {
-                return clusterMicros;
-            }
-            range.clock = new RangeClock();
-        }
-        return range.clock.computeCurrentMicros(clock, latestMicros);
+        return rangeClock.getCurrentMicros(range);
+    }
+
+    public void rebaseIfAhead(RangeState range, long nowMicros) {
+        rangeClock.rebaseIfAhead(range, nowMicros);
+    }
+
+    /** Whether {@link #castVote} could vote for this node's cluster time, although that is unconfirmed. */
+    public boolean needsConfirmedTime(RangeState range, TxnId id) {
+        return !scheduler.isClusterTimeConfirmed()
+                && id.micros() < getCurrentMicros(range) - settings.requestTimeoutMicros();
     }
 
     /**

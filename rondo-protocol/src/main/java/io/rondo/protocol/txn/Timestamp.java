@@ -4,6 +4,14 @@ package io.rondo.protocol.txn;
 public record Timestamp(long micros, long origin, long sequence) implements Comparable<Timestamp> {
     public static final Timestamp ZERO = createBound(0);
 
+    /** A rebased timestamp is cluster time plus this, about 2,300 years. That orders it after those of any wrong clock. */
+    public static final long REBASE_OFFSET_MICROS = 1L << 56;
+
+    /** The cluster time of {@code timestampMicros}, which may be rebased. */
+    public static long toClusterMicros(long timestampMicros) {
+        return timestampMicros >= REBASE_OFFSET_MICROS ? timestampMicros - REBASE_OFFSET_MICROS : timestampMicros;
+    }
+
     /** The point just below every transaction at {@code micros}. */
     public static Timestamp createBound(long micros) {
         return new Timestamp(micros, 0, 0);

@@ -65,6 +65,10 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
         thread.execute(() -> {});
     }
 
+    boolean isClockConfirmed() {
+        return membership.getClock().isConfirmed();
+    }
+
     NodeProcess getProcess() {
         return process;
     }

@@ -107,6 +107,7 @@ public final class MembershipRing implements ControlPlane {
         return running.size() == newest.nodes().size()
                 && running.stream()
                         .allMatch(node -> newest.findNode(node.getProcess().getNodeId()) != null
+                                && node.isClockConfirmed()
                                 && requireNonNull(node.getState()).getEpoch() == newest.getEpoch());
     }
 

@@ -32,6 +32,7 @@ public final class StaticRing implements ControlPlane {
     private final Map<Integer, Integer> incarnationsByNodeId = new HashMap<>();
     private final Topology initialTopology;
     private Topology topology;
+    private boolean isUpgradeComplete;
 
     public StaticRing(Topology initialTopology) {
         this.initialTopology = initialTopology;
@@ -57,7 +58,7 @@ public final class StaticRing implements ControlPlane {
         NodeContext context = new NodeContext(
                 nodeId,
                 incarnationsByNodeId.merge(nodeId, 1, Integer::sum),
-                new MachineClock(process),
+                new MachineClock(process, isUpgradeComplete),
                 CqlWorkload::decodeCommand,
                 (peerNodeId, _) -> fetchTopology(process, peerNodeId),
                 _ -> {});
@@ -77,6 +78,11 @@ public final class StaticRing implements ControlPlane {
     @Override
     public boolean isPeriodic(Message message) {
         return false;
+    }
+
+    /** Lets the engines that start from now on rebase their ranges, which needs right clocks. */
+    public void completeUpgrade() {
+        isUpgradeComplete = true;
     }
 
     /** Creates the next epoch, in which {@code range} has {@code placement}. No node knows it yet. */
@@ -118,7 +124,7 @@ public final class StaticRing implements ControlPlane {
         return topologiesByNodeId.getOrDefault(nodeId, initialTopology);
     }
 
-    private record MachineClock(NodeProcess process) implements Clock {
+    private record MachineClock(NodeProcess process, boolean isUpgradeComplete) implements Clock {
         @Override
         public long getClusterMicros() {
             return process.getMachine().getWallMicros();

@@ -13,6 +13,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.txn.Timestamp;
 import io.rondo.simulator.workload.Operation;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,18 +41,21 @@ class ClockScenarioTest {
         scenario.finish();
     }
 
-    @Test
-    void rangeWithTimestampsInTheFutureAdvancesWithTheMonotonicClock() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void transactionWithARangeInTheFutureCommitsAtClusterTime(int nodeId) {
         scenario.getMachine(3).setClockOffsetMicros(365 * 86_400 * SECOND);
-        scenario.awaitSuccess(scenario.append(3, TOKEN_A));
+        scenario.awaitSuccess(scenario.append(3, TOKEN_B));
         scenario.getMachine(3).setClockOffsetMicros(0);
-        IntStream.of(1, 2, 3).forEach(scenario::restart);
-        for (int nodeId = 1; nodeId <= 4; nodeId++) {
-            long startMicros = readTimes(nodeId).observedMicros();
+        scenario.completeUpgrade();
+        for (int round = 0; round < 3; round++) {
             scenario.runFor(10 * SECOND);
-            assertThat(readTimes(nodeId).observedMicros() - startMicros).isBetween(9 * SECOND, 11 * SECOND);
-            scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A));
-            assertThat(readTimes(nodeId).committedMicros() - startMicros).isBetween(9 * SECOND, 11 * SECOND);
+            long startMicros = scenario.getMachine(1).getWallMicros();
+
+            scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A, TOKEN_B));
+
+            assertThat(Timestamp.toClusterMicros(readTimes(nodeId).committedMicros()))
+                    .isBetween(startMicros, scenario.getMachine(1).getWallMicros());
         }
         scenario.finish();
     }

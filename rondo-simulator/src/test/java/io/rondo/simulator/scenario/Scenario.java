@@ -191,6 +191,11 @@ final class Scenario {
         runFor(MILLISECOND);
     }
 
+    void completeUpgrade() {
+        ring.completeUpgrade();
+        IntStream.rangeClosed(1, cluster.getMachines().size()).forEach(this::restart);
+    }
+
     /** Crashes node 1 before it has synced its vote on a write of token A, for which only node 2 has voted. */
     Operation loseCoordinatorVote() {
         Interception preAccepts = block(ofType(PreAccept.class).and(sentTo(3, 4)));
