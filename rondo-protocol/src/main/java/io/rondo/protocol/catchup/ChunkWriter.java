@@ -44,6 +44,8 @@ final class ChunkWriter {
 
     private @Nullable RowFile file;
     private long fileBytes;
+    /** Null unless an append to {@code file} is in progress. */
+    private @Nullable Runnable afterAppend;
 
     /** @param continuationCheck asked after every wait; if it returns false, the copy has ended */
     ChunkWriter(
@@ -83,6 +85,7 @@ final class ChunkWriter {
     void discardUnwritten() {
         if (file != null) {
             file.discard();
+            afterAppend = null;
             file = null;
         }
         deferredOutcomes.clear();
@@ -127,11 +130,35 @@ final class ChunkWriter {
         long chunkBytes = settings.chunkBytes();
         boolean isFull =
                 fileBytes >= MAX_CHUNKS_PER_FILE * chunkBytes || deferredBytes >= MAX_DEFERRED_CHUNKS * chunkBytes;
-        Runnable nextStep = isFull || isLast ? () -> ingestFile(openFile, onStored) : onStored;
-        if (rows.isEmpty()) {
-            nextStep.run();
+        runAfterAppend(() -> {
+            if (!rows.isEmpty()) {
+                startAppend(openFile, rows);
+            }
+            if (isFull || isLast) {
+                runAfterAppend(() -> ingestFile(openFile, onStored));
+            } else {
+                onStored.run();
+            }
+        });
+    }
+
+    /** The append overlaps the request for the next chunk. */
+    private void startAppend(RowFile openFile, List<Write.Put> rows) {
+        afterAppend = () -> {};
+        openFile.append(rows, guard(() -> {
+            Runnable nextStep = afterAppend;
+            if (openFile.equals(file) && nextStep != null) {
+                afterAppend = null;
+                nextStep.run();
+            }
+        }));
+    }
+
+    private void runAfterAppend(Runnable step) {
+        if (afterAppend == null) {
+            step.run();
         } else {
-            openFile.append(rows, guard(nextStep));
+            afterAppend = step;
         }
     }
 
