@@ -75,12 +75,12 @@ Larger levels were expected to help, and did not. The first shape stays, with a 
 A flush cannot grow to half of the memory, as a model had suggested, because a restart replays its journal. With 512 MiB of unflushed journal, a node of two cores under load needed
 5.3 s from listening to serving, and with 128 MiB 4.5 s. The bound is now 64 MiB for each loop.
 
-## Bugs
+## Bugs and wrong guesses
 
 - Each read copies a buffered row out of native memory, where the overlay had shared one array. 300 reads of a row of 3 MB filled the heap within one iteration of the loop. Such
   copies are now limited to 8 MiB between two tasks.
-- A read-only load never flushed its preloaded rows, and `bench --workload paged` fell from 2,700 to 2,000 pages a second: a row of a long slice costs 250 ns in a tree.
-  A buffer is now flushed once writes stop.
+- `bench --workload paged` cost 1.5 times the CPU of 0.4.0, and a third of its profile was in the buffer's trees. Flushing a buffer once writes stop made that 2.1 times,
+  and was reverted. The row store received over twice as many reads, because a page above 64 KiB was by then fetched twice.
 
 ## Not tried
 

@@ -233,7 +233,7 @@ public final class Storage implements Closeable {
     private void writeRows(Worker worker) {
         if (System.nanoTime() - rowMaintenanceNanos >= ROW_MAINTENANCE_INTERVAL.toNanos()) {
             rowMaintenanceNanos = System.nanoTime();
-            rows.requestEarlyFlush();
+            rows.reclaimSpace();
             rows.balanceMemory();
         }
         RowWriter.Progress progress = rows.getWriter().runStep();

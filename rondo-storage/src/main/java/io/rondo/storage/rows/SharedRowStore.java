@@ -7,9 +7,6 @@ import java.util.List;
 
 /** The rows of a node. It has no threads of its own. */
 public final class SharedRowStore implements FlushTracker, AutoCloseable {
-    private static final int MAX_IDLE_CHANGES = 100;
-    private static final double MIN_IDLE_FILL_RATIO = 0.2;
-
     private final RowDatabase database;
     private final List<LoopRowStore> loops = new ArrayList<>();
     private final RowWriter writer;
@@ -17,8 +14,6 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
 
     /** The caches change in steps of this size, so that their ends are not cut off again and again. */
     private final long cacheStepBytes;
-
-    private long lastChangeCount;
 
     /** Opens the store. Unless {@code isNew} is set, a missing database means that all rows are lost. */
     public SharedRowStore(RowStoreOptions options, RowStoreHost host, boolean isNew) throws IOException {
@@ -39,19 +34,9 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
         return writer;
     }
 
-    /**
-     * Call every few seconds. Starts a flush if a write buffer deletes a range of tokens, whose space only a compaction frees, or if
-     * it holds much and writes have stopped, because long slices are slower to read from it than from a file.
-     */
-    public void requestEarlyFlush() {
-        List<WriteBuffers> buffers =
-                loops.stream().map(LoopRowStore::getBuffers).toList();
-        long changeCount =
-                buffers.stream().mapToLong(WriteBuffers::getLastSequence).sum();
-        boolean isIdle = changeCount - lastChangeCount < MAX_IDLE_CHANGES;
-        lastChangeCount = changeCount;
-        if (buffers.stream()
-                .anyMatch(loop -> loop.hasDroppedTokens() || (isIdle && loop.getFillRatio() > MIN_IDLE_FILL_RATIO))) {
+    /** Starts a flush if a write buffer deletes a range of tokens, because only then can compaction free its space. */
+    public void reclaimSpace() {
+        if (loops.stream().anyMatch(loop -> loop.getBuffers().hasDroppedTokens())) {
             requestFlush();
         }
     }

@@ -93,17 +93,6 @@ class RowStoreTest {
     }
 
     @Test
-    void largeBufferIsFlushedOnceWritesHaveStopped() {
-        insertRows(7, 20_000);
-        fixture.syncedPosition = Long.MAX_VALUE;
-        for (boolean isFlushExpected : List.of(false, true)) {
-            fixture.store.requestEarlyFlush();
-            fixture.runWriterUntilIdle();
-            assertThat(fixture.getLoop().getBufferedBytes() == 0).isEqualTo(isFlushExpected);
-        }
-    }
-
-    @Test
     void replaySkipsFlushedWrites() throws IOException {
         insertRows(7, 100);
         fixture.flushWrites();
