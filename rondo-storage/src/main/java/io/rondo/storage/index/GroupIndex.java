@@ -15,8 +15,8 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop's index from each {@linkplain Keys#getGroup group} to the tokens that have its rows. Every write passes
- * through it, and each flush stores its changes atomically with the rows. A token leaves it only when a read has just
+ * One event loop's index from each {@linkplain Keys#getGroup group} to the tokens that have its rows. Every write that may add
+ * or remove a row passes through it, and each flush stores its changes atomically with the rows. A token leaves it only when a read has just
  * found no row there, and a read's instant is that of its callback, so the index never lacks a token.
  */
 public final class GroupIndex {

@@ -32,7 +32,7 @@ final class IndexSegment {
     /** The lists are sorted, and never modified. */
     private final Int2ObjectMap<long[]> tokensByGroup = new Int2ObjectOpenHashMap<>(2);
 
-    /** The size of the rows when the segment was built, plus all writes since. */
+    /** The size of the rows when the segment was built, plus the writes that it has seen since. */
     private long writtenBytes;
 
     private long builtBytes;

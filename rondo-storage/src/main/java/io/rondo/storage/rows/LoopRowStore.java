@@ -72,8 +72,9 @@ public final class LoopRowStore implements RowStore {
             return;
         }
         buffers.addChange(journalPosition, writes);
-        cache.apply(writes);
-        groupIndex.apply(writes);
+        if (cache.apply(writes)) {
+            groupIndex.apply(writes);
+        }
         if (!getDamage().isEmpty()) {
             markRepaired(writes);
         }

@@ -20,6 +20,9 @@ final class RowCache implements AutoCloseable {
     private final CacheArena arena;
     private final CachedToken cached;
 
+    /** The writes of the current {@link #apply} that replace a cached row, or are write-once. */
+    private int replacedCount;
+
     RowCache(long maxBytes, Executor backgroundExecutor) {
         arena = new CacheArena(maxBytes, backgroundExecutor);
         cached = new CachedToken(arena);
@@ -164,8 +167,12 @@ final class RowCache implements AutoCloseable {
         arena.removeBlocks(firstToken, lastToken);
     }
 
-    /** Loads a token once for consecutive writes that leave its block's layout unchanged. */
-    void apply(List<Write> writes) {
+    /**
+     * Loads a token once for consecutive writes that leave its block's layout unchanged. Returns false if, apart from write-once
+     * rows, the writes only replace rows that exist.
+     */
+    boolean apply(List<Write> writes) {
+        replacedCount = 0;
         boolean isLoaded = false;
         long loadedToken = 0;
         for (int index = 0; index < writes.size(); index++) {
@@ -179,6 +186,7 @@ final class RowCache implements AutoCloseable {
                 loadedToken = token;
             }
         }
+        return replacedCount < writes.size();
     }
 
     /** Returns whether the view of the token is still valid. */
@@ -189,11 +197,15 @@ final class RowCache implements AutoCloseable {
             return false;
         }
         if (Keys.isWriteOnce(key)) {
+            replacedCount++;
             return cached.forgetThrough(key);
         }
         byte[] value = write instanceof Write.Put put ? put.value() : null;
         int item = cached.findItem(key);
         boolean hasItem = cached.isItemAt(item, key);
+        if (value != null && hasItem && cached.isKeyKnown(item) && cached.hasRow(item)) {
+            replacedCount++;
+        }
         if (!isKeyKnown(item, hasItem) || (hasItem && value != null && cached.tryOverwriteValue(item, value))) {
             return true;
         }
