@@ -36,6 +36,8 @@ versions are measured against it.
 - [Schema changes, DROP and TRUNCATE](schema-changes.md)
 - [Runs on separate machines](separate-machines.md)
 - [Bounding the memory of reads](read-memory.md)
+- [Scans that cost their own table](table-scans.md)
+- [Reclaiming expired rows](reclamation.md)
 - [The simulator](simulator.md)
 - [A joiner's load](slow-start.md)
 - [Prepared statements that outlive their table definition](stale-prepared-statements.md)

@@ -42,9 +42,9 @@ wrong: it differs between retries after `now()` or a schema change. The statemen
 its syntax tree, so a release that changes those records turns a retry across the upgrade into a "different statement"
 error. It is still not applied twice, and the status query still answers.
 
-**A sweep, not a compaction filter.** A filter would delete at different times on different replicas, by the local
+**A sweep, not a compaction filter** ([reclamation](reclamation.md)). A filter would delete at different times on different replicas, by the local
 clock, and the scrub would report the difference. The sweep submits commands, which judge expiry by the commit
-timestamp. It uses point deletions, and an interval deletion only when one token fills a whole page with garbage, on the
+timestamp. It uses point deletions, and an interval deletion only for 64 adjacent rows or more, on the
 expectation (not measured) that millions of small range tombstones would slow reads.
 
 **The scope of a UUID is a token, not the cluster.** The first interface said that the same UUID with a different statement is an
@@ -62,3 +62,10 @@ replica, six nodes, and 0.3 ms for a round trip with its sync:
 A request would also fail when either of two ranges has no majority, and a batch on a hot row would carry a token per request. Reuse on
 disjoint tokens cannot apply one request twice or give a status two answers, because a transaction ID names its token and a retry has
 the same tokens. The check would only report a bug in a client's ID generator, so it was not built, and the docs state the scope.
+
+## The cost of an ID on every write
+
+The row cache keeps only the highest outcome key of a token, so a newer ID is known to be absent without a read. `bin/benchmark --cores 2 --players 100000 --rtt-ms 1 load request-ids`,
+one run of 10 s each under a profiler: 171,000 ops/s at 32.5 µs without IDs, and 135,000 at 41 µs with them. Of the 8.5 µs, the write buffer takes 1.5, flushes 1.0, and the read
+of the outcome 1.6. That includes 0.9 for Bloom filters, which answer when the cache cannot, as for an ID that arrives after a newer one. The rest is spread out. Each outcome is a new row that no later write replaces, so a further
+gain needs several outcomes in one row, which was not tried.

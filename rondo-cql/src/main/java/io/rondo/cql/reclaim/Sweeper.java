@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * durable state, and two sweepers on one range only waste reads.
  *
  * <p>Its timer reads slowly. Each byte of garbage earns credit for further reads, which follow without a pause, so the
- * sweep speeds up to whatever rate garbage is produced at.
+ * sweep speeds up to whatever rate garbage is produced at. See journal/reclamation.md.
  */
 public final class Sweeper {
     /** The intended time between calls of {@link #runStep}. Without credit, those read at most about 2.5 MiB a second. */
