@@ -30,6 +30,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -227,13 +228,15 @@ final class LocalCluster {
 
     void reloadFaults(List<LocalNode> nodes) throws IOException {
         for (LocalNode node : nodes) {
+            OptionalLong pid = node.getProcess().findPid();
             try {
-                if (node.getProcess().isAlive() && !node.getProcess().isPaused()) {
+                if (pid.isPresent() && !node.getProcess().isPaused()) {
                     client.runOperation(node.getAdminAddress(), "reload-faults", Map.of());
                 }
             } catch (IOException e) {
-                // A node that is starting reads the file again once it listens.
-                if (!(e.getCause() instanceof SocketException)) {
+                // A node that is starting, or was killed during the request, reads the file again once it listens.
+                if (!(e.getCause() instanceof SocketException)
+                        && node.getProcess().staysAlive(pid)) {
                     throw e;
                 }
             }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * The process recorded in a node's directory. Its start time is recorded beside its PID, so that no signal reaches
@@ -58,6 +59,15 @@ final class NodeProcess {
 
     boolean isAlive() throws IOException {
         return findPid().isPresent();
+    }
+
+    /** Whether the process {@code pid} still runs after 2 s. A killed process closes its sockets before it has exited. */
+    boolean staysAlive(OptionalLong pid) throws IOException {
+        Instant deadline = Instant.now().plusSeconds(2);
+        while (findPid().equals(pid) && Instant.now().isBefore(deadline)) {
+            LockSupport.parkNanos(EXIT_POLL_INTERVAL.toNanos());
+        }
+        return findPid().equals(pid);
     }
 
     boolean isPaused() throws IOException {
