@@ -33,6 +33,9 @@ public final class BarrierRounds {
     private static final long NOT_DUE = Long.MAX_VALUE;
     private static final int BUSY_TXN_COUNT = 64;
 
+    /** Every range counts as busy from {@code maxStateBytes} divided by this. */
+    private static final int BUSY_MEMORY_DIVISOR = 16;
+
     private static final class Schedule {
         long dueMicros = NOT_DUE;
         long previousHighestMicros;
@@ -119,7 +122,7 @@ public final class BarrierRounds {
                 range.getHighestMicros() >= Math.max(1, range.getWatermark().micros())
                         || range.getWatermark().hasExceptions()
                         || range.getComplete().hasExceptions();
-        if (!range.isCurrent() || !(isUndrained || hasTransactions)) {
+        if (!range.isCurrent() || !(isUndrained || hasTransactions || schedule.needsList)) {
             schedule.dueMicros = NOT_DUE;
             return false;
         }
@@ -224,6 +227,7 @@ public final class BarrierRounds {
                 shards.voters().indexOf(self.getNodeId()) + range.getIndex(),
                 shards.voters().size());
         boolean isBusy = range.getTxnCount() >= BUSY_TXN_COUNT
+                || state.getStateBytes() >= settings.maxStateBytes() / BUSY_MEMORY_DIVISOR
                 || !range.findUnfinished(range.getFenceMicros()).isEmpty();
         double intervals = isUndrained ? 0.1 : isBusy ? 1 : 3;
         double jitter = random.nextDouble(0.5);

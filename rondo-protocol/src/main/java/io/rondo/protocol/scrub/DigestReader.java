@@ -57,6 +57,11 @@ final class DigestReader {
         Long2ObjectMap<CRC32C> checksums = new Long2ObjectLinkedOpenHashMap<>();
         range.findActiveTokens(span.getFirstToken(), Keys.getToken(endKey))
                 .forEach(token -> checksums.put(token, new CRC32C()));
+        // A token that was written during the read may be absent from the page, and already evicted.
+        writtenTokens
+                .longStream()
+                .filter(token -> span.getFirstToken() <= token && token <= Keys.getToken(endKey))
+                .forEach(token -> checksums.put(token, new CRC32C()));
         for (Row row : page.rows()) {
             CRC32C checksum = checksums.computeIfAbsent(Keys.getToken(row.key()), _ -> new CRC32C());
             checksum.update(row.key());

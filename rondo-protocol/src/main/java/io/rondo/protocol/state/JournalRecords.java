@@ -13,6 +13,7 @@ import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.OutcomeCodec;
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Bound;
@@ -136,7 +137,6 @@ final class JournalRecords {
         return position;
     }
 
-    /** Its replay need not set the position: the start of a snapshot sets it again. */
     void appendErasure(RangeState range) {
         indexes.earlierWritePositions[range.index] = appendRows(indexes.createErasure(range));
     }
@@ -170,7 +170,7 @@ final class JournalRecords {
                 case TRANSACTION -> replayTransaction(position, buffer);
                 case APPLIED, RELOCATED -> replayApplied(position, buffer, type == APPLIED);
                 case RANGE -> replayRange(buffer);
-                case ROWS -> writeRows(position, buffer.readList(RowCodec::readWrite));
+                case ROWS -> replayRows(position, buffer.readList(RowCodec::readWrite));
                 case INGESTION -> rowStore.requireVersion(buffer.readLong());
                 case DROP -> dropRange(position, indexes.getOrCreateRange(buffer.readInt()));
                 case SCRUB_CURSOR -> indexes.scrubCursor = new ScrubCursor(buffer.readBytes(), buffer.readLong());
@@ -275,6 +275,15 @@ final class JournalRecords {
             watermark = TxnCodec.readExceptions(buffer, watermark.micros());
         }
         indexes.evictBelow(range, watermark);
+    }
+
+    /** The next replay may repeat these writes too. They can precede the range, whose first file must then wait for their flush. */
+    private void replayRows(long position, List<Write> writes) {
+        if (!writes.isEmpty()) {
+            indexes.earlierWritePositions[
+                    indexes.ranges.getRange(Keys.getToken(writes.getFirst().key()))] = position;
+        }
+        writeRows(position, writes);
     }
 
     private void dropRange(long position, RangeState range) {
