@@ -3,6 +3,7 @@ package io.rondo.storage.journal;
 import io.rondo.storage.CorruptStorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 
 /**
@@ -49,10 +50,16 @@ final class Frames {
                 ^ frame.getInt(0);
     }
 
-    /** Also accepts the checksum without the salt, which release 0.1.0 wrote. */
+    /** A salt differs from the zeros of a new file. It is even, while those of releases up to 0.4.0 are odd. */
+    static long createSalt(RandomGenerator random) {
+        return (random.nextLong() | 1) << 1;
+    }
+
+    /** With a salt of an earlier release, also accepts the checksum without the salt, which release 0.1.0 wrote. */
     static boolean hasValidChecksum(ByteBuffer frame, int frameLength) {
         int difference = frame.getInt(CHECKSUM_OFFSET) ^ computeFrameChecksum(frame, frameLength);
-        return difference == 0 || difference == frame.getInt(0);
+        boolean isOldSalt = frame.getLong(0) % 2 != 0;
+        return difference == 0 || (isOldSalt && difference == frame.getInt(0));
     }
 
     /** The number of record bytes that all loops have ever appended below {@code endPositions}. */

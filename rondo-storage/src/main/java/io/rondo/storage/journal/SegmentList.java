@@ -132,9 +132,8 @@ final class SegmentList implements Closeable {
         }
     }
 
-    /** The salt is odd, and so differs from the zeros of a new file. */
     private Manifest.Entry createEntry(long fileNumber) {
-        return new Manifest.Entry(fileNumber, random.nextLong() | 1);
+        return new Manifest.Entry(fileNumber, Frames.createSalt(random));
     }
 
     private synchronized List<Segment> getAllSegments() {

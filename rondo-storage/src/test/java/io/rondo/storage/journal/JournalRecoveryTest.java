@@ -49,6 +49,20 @@ class JournalRecoveryTest {
         assertThat(fixture.replay(0).values()).containsOnly("o".repeat(100), "next");
     }
 
+    @Test
+    void newSaltBeforeAFrameOfFormat1IsATornWrite() throws IOException {
+        JournalFixture fixture = new JournalFixture();
+        fixture.append(0, "old");
+        assertThat(fixture.journal.writeFrame()).isTrue();
+        // What a torn write leaves in a reused file: the new salt, and then a frame with an unsalted checksum.
+        ByteBuffer frame = ByteBuffer.wrap(fixture.directory.files.get(Segment.FILE_PREFIX + 0).cachedBytes);
+        frame.putInt(Frames.CHECKSUM_OFFSET, frame.getInt(Frames.CHECKSUM_OFFSET) ^ frame.getInt(0));
+        fixture.directory.crash(_ -> true);
+        fixture.reopen();
+
+        assertThat(fixture.replay(0)).isEmpty();
+    }
+
     /** Tears a frame in a recycled segment, restarts, appends, and replays after a second crash. */
     private static List<String> replayAfterTornAppend(IntPredicate isPersisted) throws IOException {
         JournalFixture fixture = new JournalFixture();
