@@ -48,6 +48,7 @@ versions are measured against it.
 - [Watermark exceptions](watermark-exceptions.md)
 - [The journal's layout and its way to the disk](write-ahead-log.md)
 - [Write buffers in place of the overlay and the memtable](write-buffer.md)
+- [The loops write the journal](direct-journal.md)
 - [The choice of the protocol and its fast quorums](protocol-choice.md)
 - [The roofline of the main job](roofline.md)
 - [The flat engine](flat-engine.md)

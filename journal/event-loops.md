@@ -46,3 +46,45 @@ An idle node of a 12-node cluster used 1.15% of a core in its first minute and 0
 now sweeps every 3 s. After that change, a node of a 66-node cluster that had served load measured 0.77%, with 17
 wake-ups a second on the control loop, 143 MB resident and 5 MB of disk. The build unpacks RocksDB's native library
 once, since otherwise each node writes and maps its own copy.
+
+## Second pass
+
+The machine and the method are those of [the direct journal](direct-journal.md). With the loops writing the journal, all system calls are 10% of a node's profile
+at the peak, 2.9 of 28.9 µs an operation. At 75,000 ops/s they are 33%: sends 16, sleeping 6, the journal's submissions 5 and receives 5. Netty's own code
+around a send is about 4% of the send. So a transport of our own would gain little, and the cost below the peak is the number of iterations.
+
+| Change | Its own gain | Kept |
+|---|---|---|
+| The receiver holds a frame for the injected delay | CAS p50 at 60,000 ops/s: 6.6; 19; 9.5; 5.3 ms before, 6.7; 8.0; 12; 4.1 after. No CPU time. | yes |
+| A timer slack of 1 µs instead of 50 | Not measured alone. It shortens each injected delay and each pause of the pacer by up to 50 µs. | yes |
+| Messages are encoded into their link's buffer | Not measured alone | yes |
+
+**The first two make the injected round trip closer to its nominal value. That part of a comparison with 0.4.0 is no gain on a real network.**
+
+Medians of five or six alternating seconds, as CAS p50 / p99 in ms. The busy process stands in for a compaction.
+
+| Setting | 75,000 ops/s | 50,000 ops/s on uniform keys, beside a busy process |
+|---|---|---|
+| Unchanged | 3.7 / 12 | 4.3 / 11 |
+| Loops pinned | 3.9 / 11 | |
+| Pinned, and iterations 150 µs apart instead of 300 | 3.7 / 32, with 19% more CPU time | |
+| A 500 µs slice for the loops | | 4.2 / 11 |
+| Background threads at nice 7 | | 3.9 / 10 |
+| Both | 3.9 / 12 | 4.1 / 8.8 |
+| Both, and pinned | 4.4 / 14 | 3.3 / 8.4 |
+
+At 60,000 ops/s, an operation took 85 µs without pacing, 77 with the pacer, and 68 with pacing always on. The latencies of that run were noise.
+
+Pinning with both settings wins beside a busy thread, where the loops otherwise seem to share one core, and loses a little without one. It was not kept:
+nice 7 leaves a compaction a sixth of a saturated core, and that was not measured with more data than memory. It is the next thing to try if compactions set the p99.
+
+**The tail below the peak is the hottest keys.** At 75,000 ops/s the p99 was three times the median in nearly every second, so stalls are not its cause.
+
+| Rank of the player | Share of CAS | CAS p50 / p99 (ms) | Read p50 / p99 (ms) |
+|---|---|---|---|
+| 1 | 9% | 8.1 / 25 | 5.6 / 17 |
+| 2 | 4% | 6.7 / 21 | 5.3 / 16 |
+| 3 to 5 | 7% | 5.2 / 17 | 4.4 / 14 |
+| Above 1,000 | 32% | 4.1 / 10 | 2.6 / 8.8 |
+
+The table is from `bench --request-log` and [`scripts/latency-by-rank.py`](scripts/latency-by-rank.py).

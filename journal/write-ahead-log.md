@@ -6,6 +6,8 @@ Every vote waits for a sync, so the sync is in the latency of each CAS. It also 
 machine, several times the budget of a whole operation. And recovery must tell a torn write, which is normal, from damage,
 after which the node must not vote.
 
+[A later entry](direct-journal.md) revisits the next two sections.
+
 ## One log for all loops
 
 A log for each loop would need a sync for each loop. At 60 µs a sync and 5,000 syncs a second, one busy log already takes 30%
