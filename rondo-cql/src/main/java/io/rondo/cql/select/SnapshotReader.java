@@ -135,11 +135,16 @@ final class SnapshotReader implements Callback<ReadResult> {
         if (isSmallFetch()) {
             return SMALL_FETCH_BYTES;
         }
-        return fetchCount == 2 && spans.size() <= MAX_SMALL_FETCH_SPANS ? MEDIUM_FETCH_BYTES : LARGE_FETCH_BYTES;
+        return getSizeStep() == 2 && spans.size() <= MAX_SMALL_FETCH_SPANS ? MEDIUM_FETCH_BYTES : LARGE_FETCH_BYTES;
+    }
+
+    /** Counts from 1. A page after the first skips the small fetch, because the previous page was full. */
+    private int getSizeStep() {
+        return fetchCount + (query.state() == null ? 0 : 1);
     }
 
     private boolean isSmallFetch() {
-        return fetchCount == 1 && spans.size() <= MAX_SMALL_FETCH_SPANS;
+        return getSizeStep() == 1 && spans.size() <= MAX_SMALL_FETCH_SPANS;
     }
 
     private void checkSizeAndRead() {

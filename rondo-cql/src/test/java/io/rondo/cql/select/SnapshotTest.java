@@ -54,6 +54,16 @@ class SnapshotTest {
         assertThat(second.pagingState()).isNull();
     }
 
+    @Test
+    void largePagesAfterTheFirstTakeOneReadEach() {
+        for (int index = 0; index < 95; index++) {
+            session.run("INSERT INTO t (k, c, v) VALUES (1, %d, ?)".formatted(index), new byte[10_000]);
+        }
+
+        assertThat(session.runPaged("SELECT c FROM t WHERE k = 1", 10)).hasSize(95);
+        assertThat(session.getDatabase().getReadCount()).isEqualTo(11);
+    }
+
     private void insertRows(int key, int rowCount) {
         for (int index = 0; index < rowCount; index++) {
             session.run("INSERT INTO t (k, c, n, v) VALUES (%d, %d, %d, ?)".formatted(key, index, index), MEGABYTE);
