@@ -10,6 +10,8 @@ versions are measured against it.
 - [Comparing with Cassandra](cassandra-comparison.md)
 - [Hedging in the client](client-hedging.md)
 - [The client pipeline](client-pipeline.md)
+- [Statements on bytes](statements-on-bytes.md)
+- [Snapshots of named partitions, and arithmetic in batches](snapshots-and-debits.md)
 - [The garbage collector](collector.md)
 - [Admission of conflicting transactions](contention.md)
 - [Removing a damaged block from RocksDB](damaged-table-files.md)
