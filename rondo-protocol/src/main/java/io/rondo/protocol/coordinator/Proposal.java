@@ -116,7 +116,7 @@ final class Proposal {
         for (int index = 0; index < shards.length; index++) {
             if (definition.isMember()[index]) {
                 long token = definition.tokens()[index];
-                TokenEntry entry = coordinator.state.castVote(
+                TokenEntry entry = coordinator.state.castMemberVote(
                         requireNonNull(coordinator.state.findRangeOfToken(token)), id, token);
                 votes.setMemberDependencies(index, entry.getTokenState().getDependencies(id, id.micros()));
                 txn = entry.getTxn();

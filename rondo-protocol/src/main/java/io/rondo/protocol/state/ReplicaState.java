@@ -340,6 +340,17 @@ public final class ReplicaState {
         return entry;
     }
 
+    /**
+     * The coordinator's own vote, which every quorum counts as a yes. It reads no clock, because that can have advanced by any amount
+     * since the coordinator chose the timestamp.
+     */
+    public TokenEntry castMemberVote(RangeState range, TxnId id, long token) {
+        checkState(id.micros() > getHighestMicros(token), "%s is proposed below a witnessed timestamp", id);
+        TokenEntry entry = witness(range, id, token);
+        entry.voteMicros = id.micros();
+        return entry;
+    }
+
     /** Journals the entries and votes of {@code txn}. */
     public void saveVotes(TxnState txn, @Nullable Definition definition) {
         if (definition != null) {

@@ -122,7 +122,10 @@ public final class FaultInjector {
     private void onStep(Machine machine, Object step) {
         seenSteps.add(step);
         Fault fault = faultsByTrigger.remove(step);
-        if (fault != null) {
+        if (fault == Fault.CLOCK_SKEW || fault == Fault.CLOCK_JUMP) {
+            // A pause or another thread can change a clock between two readings of one step.
+            inject(fault, machine);
+        } else if (fault != null) {
             environment.queue().schedule(random.nextBoolean() ? 0 : random.nextLong(roundMicros), () -> {
                 if (isRunning) {
                     inject(fault, machine);

@@ -1,6 +1,8 @@
 package io.rondo.simulator.scenario;
 
+import static io.rondo.simulator.scenario.Packets.decisions;
 import static io.rondo.simulator.scenario.Packets.involving;
+import static io.rondo.simulator.scenario.Packets.sentBy;
 import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.SECOND;
@@ -38,6 +40,20 @@ class ClockScenarioTest {
             assertThat(scenario.getNowMicros() - startMicros).isLessThan(2 * MILLISECOND);
         }
         assertThat(scenario.getEventCount(Event.ACCEPTED_BELOW_WATERMARK)).isPositive();
+        scenario.finish();
+    }
+
+    @Test
+    void recoveryAgreesWithUnanimousCommitAfterClockStepDuringProposal() {
+        scenario.setClockOffsetDuringProposal(1, 10 * SECOND);
+        scenario.getMachine(1).setExtraSyncMicros(MILLISECOND);
+        scenario.block(decisions().and(sentBy(1)));
+        Operation write = scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+
+        scenario.crash(3);
+        scenario.restart(1);
+
+        assertThat(scenario.readVersion(2, TOKEN_A)).isEqualTo(write.getId());
         scenario.finish();
     }
 

@@ -20,6 +20,7 @@ import io.rondo.simulator.cluster.EngineLoop;
 import io.rondo.simulator.cluster.Machine;
 import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.cluster.SimulatedNetwork;
+import io.rondo.simulator.cluster.Step;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Parameters;
 import io.rondo.simulator.core.SeededRandom;
@@ -173,6 +174,15 @@ final class Scenario {
     void alterRow(int nodeId, byte[] key) {
         cluster.markRowsAltered();
         getMachine(nodeId).getDataDirectory().rowTables().getFirst().getRows().put(key, new byte[4]);
+    }
+
+    /** Sets the clock of {@code nodeId} within the step that proposes a transaction, as another thread can. */
+    void setClockOffsetDuringProposal(int nodeId, long offsetMicros) {
+        cluster.setStepListener((machine, step) -> {
+            if (machine.getNumber() == nodeId && step == Step.PROPOSAL) {
+                machine.setClockOffsetMicros(offsetMicros);
+            }
+        });
     }
 
     void healNetwork() {
