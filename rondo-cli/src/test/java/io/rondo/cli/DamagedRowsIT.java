@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
+import io.rondo.cli.TestCluster.CommandResult;
 import io.rondo.cli.admin.StatusReport;
 import io.rondo.cli.api.AdminClient;
 import io.rondo.server.admin.ClusterStatus;
@@ -17,6 +18,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,6 +81,26 @@ class DamagedRowsIT {
             try (CqlSession session = cluster.connect(1)) {
                 assertAllRows(session, cluster.getHost(1));
             }
+        }
+    }
+
+    @Test
+    void damagedSurvivorNeedsConsentToPartialCopies() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            createDamagedCluster(cluster);
+            cluster.run("wipe --node 2,3");
+            Files.delete(cluster.getNodeDirectory(1).resolve("data/rows/CURRENT"));
+            cluster.run("restart --node 1");
+            Function<String, CommandResult> recover = options -> TestCluster.runRondo(
+                    ("admin recover-range --lost-nodes 2,3 --host " + cluster.getHost(1) + options).split(" ", -1));
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> recover.apply("").output().contains("MAY_BE_LOST"));
+
+            assertThat(recover.apply(" --accept-data-loss").output()).contains("add --accept-partial-copies");
+            assertThat(recover.apply("").output()).contains("partial copy").doesNotContain("writes after");
+            assertThat(recover.apply(" --accept-data-loss --accept-partial-copies")
+                            .exitCode())
+                    .isZero();
         }
     }
 

@@ -161,9 +161,9 @@ public final class RangeRecovery {
             }
             long partialCount = losses.stream().filter(RangeLoss::isPartial).count();
             if (partialCount > 0 && finished.acceptedLoss != AcceptedLoss.ANY_ROWS) {
-                return AdminResult.refuse(
-                        "the survivors of " + partialCount + " ranges were copying them, and lack rows of any age."
-                                + " Nothing was changed; restore a backup, or add --accept-partial-copies");
+                return AdminResult.refuse("the survivors of " + partialCount
+                        + " ranges were copying or repairing them, and lack rows of any age."
+                        + " Nothing was changed; restore a backup, or add --accept-partial-copies");
             }
             rules.forceRanges(editor, losses, context.clock.getLatestMicros());
         }

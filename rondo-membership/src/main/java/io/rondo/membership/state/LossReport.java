@@ -1,5 +1,6 @@
 package io.rondo.membership.state;
 
+import io.rondo.protocol.ring.RangeStatus;
 import java.util.List;
 
 /**
@@ -19,7 +20,7 @@ public record LossReport(AdminResult result, List<RangeLoss> ranges) {
      */
     public record RangeLoss(
             int range, long firstToken, long lastToken, int survivorId, long completeMicros, int droppedCount) {
-        public static final long PARTIAL = -1;
+        public static final long PARTIAL = RangeStatus.PARTIAL;
 
         public boolean isPartial() {
             return completeMicros == PARTIAL;

@@ -217,9 +217,20 @@ public final class ReplicaState {
                         range.hasRows,
                         range.isCurrent(),
                         range.drainedEpoch,
-                        range.hasRows ? range.getComplete().getLowestMicros() : 0,
+                        getRowCompletenessMicros(range),
                         range.pendingCount)
                 : new RangeStatus(range.index, false, false, 0, 0, range.pendingCount);
+    }
+
+    private long getRowCompletenessMicros(RangeState range) {
+        KeyIntervals damage = getDamage();
+        if (!damage.isEmpty()
+                && damage.intersects(
+                        ring.getRanges().getStartKey(range.index),
+                        ring.getRanges().getEndKey(range.index))) {
+            return RangeStatus.PARTIAL;
+        }
+        return range.hasRows ? range.getComplete().getLowestMicros() : 0;
     }
 
     /** The keys whose rows this node has lost. */
