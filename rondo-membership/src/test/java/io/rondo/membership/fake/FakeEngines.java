@@ -29,7 +29,10 @@ final class FakeEngines {
     }
 
     void setTopology(Topology newTopology) {
-        assertThat(newTopology.epoch()).isGreaterThanOrEqualTo(topology.epoch());
+        // A gossiped address changes the state but not its topology.
+        if (!newTopology.equals(topology)) {
+            assertThat(newTopology.epoch()).isGreaterThan(topology.epoch());
+        }
         topology = newTopology;
     }
 
