@@ -8,6 +8,7 @@ import io.rondo.cql.reclaim.ExpiredRows;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.row.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,6 +18,9 @@ final class ScanReader implements Callback<List<ReadResult>> {
     /** Stops an aggregate or filter whose client has long given up. */
     private static final long TIMEOUT_MICROS = 60_000_000;
 
+    /** A page needs no reservation while it has fetched less. Small scans would otherwise queue behind those that wait for a range. */
+    private static final int SMALL_SCAN_BYTES = 64 << 10;
+
     private final Execution execution;
     private final ScanSource source;
     private final ResultBuilder builder;
@@ -25,6 +29,8 @@ final class ScanReader implements Callback<List<ReadResult>> {
     private final AtomicInteger pendingFetchCount = new AtomicInteger();
 
     private volatile boolean isReclaiming;
+    private boolean hasReservation;
+    private long unreservedBytes;
 
     /** Set by the second fetch; most pages need only one. */
     private long deadlineMicros = Long.MAX_VALUE;
@@ -35,18 +41,27 @@ final class ScanReader implements Callback<List<ReadResult>> {
         this.builder = builder;
     }
 
-    void start() {
+    void start(boolean isFirstPage) {
         if (source.isExhausted()) {
             execution.complete(builder.build(true));
+        } else if (isFirstPage) {
+            fetch();
         } else {
-            execution.reserveReadBytes(
-                    (long) ScanSource.FETCH_BYTES + builder.getMaxResultBytes(),
-                    () -> source.fetch(execution.getDatabase(), builder.getRowDemand(), this));
+            reserveAndFetch();
         }
     }
 
     @Override
     public void onSuccess(List<ReadResult> results) {
+        if (!hasReservation) {
+            for (ReadResult result : results) {
+                unreservedBytes += Row.countBytes(result.pages().getFirst().rows());
+            }
+            if (unreservedBytes >= SMALL_SCAN_BYTES) {
+                reserveAndFetch();
+                return;
+            }
+        }
         reclaimExpiredRows(results);
         Result page;
         try {
@@ -85,6 +100,19 @@ final class ScanReader implements Callback<List<ReadResult>> {
         }
     }
 
+    private void reserveAndFetch() {
+        hasReservation = true;
+        execution.reserveReadBytes((long) ScanSource.FETCH_BYTES + builder.getMaxResultBytes(), this::fetch);
+    }
+
+    private void fetch() {
+        source.fetch(
+                execution.getDatabase(),
+                builder.getRowDemand(),
+                hasReservation ? ScanSource.MAX_SPAN_BYTES : SMALL_SCAN_BYTES,
+                this);
+    }
+
     private void fetchMore() {
         long nowMicros = execution.getClock().getMonotonicMicros();
         deadlineMicros = Math.min(deadlineMicros, nowMicros + TIMEOUT_MICROS);
@@ -92,7 +120,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
             onFailure(Failure.TIMEOUT);
         } else if (pendingFetchCount.getAndIncrement() == 0) {
             do {
-                source.fetch(execution.getDatabase(), builder.getRowDemand(), this);
+                fetch();
             } while (pendingFetchCount.decrementAndGet() > 0);
         }
     }

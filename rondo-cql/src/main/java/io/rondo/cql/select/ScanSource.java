@@ -25,7 +25,7 @@ final class ScanSource {
     private static final int MAX_PARALLEL_READS = 512;
     private static final int SPARSE_GROWTH_FACTOR = 8;
     static final int FETCH_BYTES = 4 << 20;
-    private static final int MAX_SPAN_BYTES = 1 << 20;
+    static final int MAX_SPAN_BYTES = 1 << 20;
     private static final int MIN_SPAN_ROWS = 64;
 
     /** Bounds the tokens of the command that settles the expiry of a page. */
@@ -66,13 +66,13 @@ final class ScanSource {
     }
 
     /** Reads the next rows, and passes them on as results to consume in order. */
-    void fetch(Database database, int rowDemand, Callback<List<ReadResult>> callback) {
+    void fetch(Database database, int rowDemand, int maxSpanBytes, Callback<List<ReadResult>> callback) {
         fetched.clear();
         if (staticRow != null) {
             fetched.add(staticRow);
         }
         int rowLimit = Math.clamp(rowDemand, minRowLimit, MAX_SPAN_ROWS);
-        int byteLimit = Math.min(MAX_SPAN_BYTES, FETCH_BYTES / readCount);
+        int byteLimit = Math.min(maxSpanBytes, FETCH_BYTES / readCount);
         byte[] start = position;
         for (int index = 0; index < readCount && Keys.ORDER.compare(start, end) < 0; index++) {
             long spanLastToken = Math.min(lastToken, ranges.getLastToken(ranges.getRange(Keys.getToken(start))));

@@ -43,7 +43,7 @@ public final class SelectPlan implements Plan {
             new SnapshotReader(execution, bound, PartitionSpans.bindSpans(query, bindings, state)).start();
         } else {
             ScanSource source = new ScanSource(query, query.where().bindTokenRange(bindings), execution, state);
-            new ScanReader(execution, source, ResultBuilder.take(bound)).start();
+            new ScanReader(execution, source, ResultBuilder.take(bound)).start(state == null);
         }
     }
 }
