@@ -8,6 +8,7 @@ versions are measured against it.
 - [The audit](audit.md)
 - [Backup and restore](backup.md)
 - [Comparing with Cassandra](cassandra-comparison.md)
+- [Catch-up, repair and the scrub with large ranges](catch-up.md)
 - [Hedging in the client](client-hedging.md)
 - [The client pipeline](client-pipeline.md)
 - [Statements on bytes](statements-on-bytes.md)

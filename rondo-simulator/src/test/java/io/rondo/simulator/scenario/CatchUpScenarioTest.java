@@ -81,6 +81,7 @@ class CatchUpScenarioTest {
     void snapshotSurvivesRestartOfItsReceiver(int messageVersion) {
         scenario.getMachine(3).setMessageVersion(messageVersion);
         writeLargeRows();
+        scenario.awaitSuccess(scenario.submit(2, new Statement(Statement.Kind.DELETE, TOKEN_A2, 5, 0)));
         exceedHistory();
         restartUntilThirdRow().remove();
         scenario.restart(3);
