@@ -321,7 +321,9 @@ final class Proposal {
             coordinator.resolver.resolveAbandoned(definition);
             return;
         }
-        if (hasLiveMajority && !votes.holdsOnEveryToken(index -> !coordinator.peers.isCongested(shards[index]))) {
+        if (hasLiveMajority
+                && !votes.holdsOnEveryToken(index ->
+                        !coordinator.peers.isCongested(shards[index], definition.tokens()[index]))) {
             choosePath();
             return;
         }

@@ -260,7 +260,7 @@ public final class Reader {
         }
 
         void onRefusal() {
-            if (!peers.isCongested(shards)) {
+            if (!peers.isCongested(shards, probe.firstToken())) {
                 askAnotherReplica();
             }
         }
@@ -320,7 +320,7 @@ public final class Reader {
                 return;
             }
             scheduleTimeout();
-            if (!hasQuorum() && !peers.isCongested(shards)) {
+            if (!hasQuorum() && !peers.isCongested(shards, probe.firstToken())) {
                 repeatRequests();
             }
         }

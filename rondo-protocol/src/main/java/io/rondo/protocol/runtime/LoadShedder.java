@@ -45,7 +45,7 @@ public final class LoadShedder {
 
     /** Whether a request must wait for room at the {@code shards} of {@code token}. */
     public boolean shouldHold(long token, Shards shards) {
-        boolean isCongested = token != Ranges.METADATA_TOKEN && peers.isCongested(shards);
+        boolean isCongested = peers.isCongested(shards, token);
         if (isCongested && queuedSinceMicros != NEVER) {
             lastCongestedMicros.put(shards, scheduler.getNowMicros());
             if (isReplica(shards)) {

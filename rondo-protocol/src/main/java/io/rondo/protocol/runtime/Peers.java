@@ -6,6 +6,7 @@ import io.rondo.protocol.host.Network;
 import io.rondo.protocol.message.Backoff;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
+import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.TxnId;
@@ -169,6 +170,11 @@ public final class Peers {
             }
         }
         return !shards.hasMajority(mask);
+    }
+
+    /** The same for a request on {@code token}. The metadata partition is exempt, because adding nodes needs it. */
+    public boolean isCongested(Shards shards, long token) {
+        return token != Ranges.METADATA_TOKEN && isCongested(shards);
     }
 
     public void onRestart(Notice notice) {

@@ -201,6 +201,26 @@ class OverloadScenarioTest {
         scenario.awaitSuccess(write);
     }
 
+    @Test
+    void lostMetadataRequestIsRepeatedWhileTheReplicasRefuse() {
+        scenario.crash(3);
+        IntStream.of(1, 2).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(200 * MILLISECOND));
+        scenario.awaitSuccess(scenario.append(4, TOKEN_A));
+        offerExcessWrites(0, 1_400);
+        scenario.append(4, TOKEN_A + 1);
+        offerExcessWrites(1_400, 1_900);
+
+        Interception loss =
+                scenario.block(ofType(PreAccept.class, ForwardedRead.class).and(sentBy(4)));
+        Operation read = scenario.read(4, Ranges.METADATA_TOKEN);
+        Operation write = scenario.append(4, Ranges.METADATA_TOKEN);
+        offerExcessWrites(1_900, 1_901);
+        loss.remove();
+        offerExcessWrites(1_901, 4_000);
+
+        assertThat(List.of(read, write)).allMatch(Operation::isSuccessful);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void burstWaitsAtItsCoordinatorUntilThePeersHaveRoom(boolean isRead) {
@@ -210,7 +230,7 @@ class OverloadScenarioTest {
                 .map(index -> TOKEN_A - 2 * index)
                 .mapToObj(token -> isRead ? scenario.read(1, token) : scenario.append(1, token))
                 .toList();
-        scenario.runFor(10);
+        scenario.runFor(20); // The longest wake-up of an event loop.
         // A window of 1,024 requests, and its pings, for each of two peers.
         assertThat(scenario.getMessageCount() - messageCount).isBetween(1_024L, 2_100L);
         burst.forEach(scenario::awaitSuccess);
