@@ -22,6 +22,7 @@ import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class Batcher {
     final Coordinator coordinator;
     final TokenClaims claims = new TokenClaims();
     final ByteWindow byteWindow;
+    final ConflictWindow conflictWindow = new ConflictWindow(this);
     private final ReplicaState state;
     private final LoadShedder shedder;
     private final MemoryGuard memoryGuard;
@@ -89,26 +91,59 @@ public final class Batcher {
         boolean isMultiToken = command.getTokens().length > 1;
         CommandQueue queue = getQueues(isMultiToken).get(token);
         // A hot token may fill only part of the capacity, which leaves room for the others.
-        int usedCount = requestCount + (queue == null ? 0 : queue.getWaitingCount() / 3);
+        int usedCount = requestCount
+                + ((queue == null ? 0 : queue.getWaitingCount())
+                                + (isMultiToken ? conflictWindow.getWaitingCount() : 0))
+                        / 3;
         if (usedCount >= settings.maxRequests()
-                || (queue == null && shedder.shouldRefuse(token, singleTokenQueues.size() + multiTokenQueues.size()))
+                || (queue == null
+                        && shedder.shouldRefuse(
+                                token,
+                                singleTokenQueues.size() + multiTokenQueues.size() + conflictWindow.getWaitingCount()))
                 || coordinator.isFull(token)
                 || memoryGuard.isStalledAndFull(token)
                 || StorageGuard.isBacklogged(journal)) {
             observer.failRequest(callback, Failure.OVERLOADED);
             return;
         }
-        if (queue == null) {
-            queue = new CommandQueue(this, token, isMultiToken, ++createdQueueCount);
-            getQueues(isMultiToken).put(token, queue);
-        }
         requestCount++;
-        queue.add(new Request(command, callback, scheduler.getNowMicros()));
+        Request request = new Request(command, callback, scheduler.getNowMicros());
+        if (isMultiToken) {
+            conflictWindow.submit(request);
+        } else {
+            (queue != null ? queue : createQueue(token, false)).add(request);
+        }
     }
 
     public boolean isContended(long[] tokens) {
         CommandQueue claimant = claims.findOldestQueue(tokens);
         return claimant != null && claimant.isContended();
+    }
+
+    /** Adds a multi-token request to the oldest queue with which it conflicts, or else to a new one. */
+    void enqueue(Request request) {
+        long[] tokens = request.command.getTokens();
+        CommandQueue claimant = claims.findOldestQueue(tokens);
+        CommandQueue queue = claimant != null ? claimant : multiTokenQueues.get(tokens[0]);
+        if (queue != null) {
+            queue.addConflicting(request);
+        } else {
+            createQueue(tokens[0], true).add(request);
+        }
+    }
+
+    /** A request that starts late would end in an indefinite timeout, so it gets a definite error instead. */
+    void refuseExpiredRequests(Queue<Request> oldestFirst) {
+        long oldestArrivalMicros = scheduler.getNowMicros() - settings.requestTimeoutMicros() * 2 / 3;
+        while (!oldestFirst.isEmpty() && oldestFirst.element().arrivalMicros < oldestArrivalMicros) {
+            Request request = oldestFirst.remove();
+            fail(request, findSuspectedShards(request.command) != null ? Failure.UNAVAILABLE : Failure.OVERLOADED);
+        }
+    }
+
+    /** Whether work that began at {@code startMicros} may be stuck, and must not hold up commands on other tokens any longer. */
+    boolean isOverdue(long startMicros) {
+        return scheduler.getNowMicros() - startMicros >= settings.requestTimeoutMicros() / 3;
     }
 
     void removeQueue(CommandQueue queue) {
@@ -160,6 +195,12 @@ public final class Batcher {
 
     Shards getShards(long token) {
         return ring.getShards(ring.getRange(token));
+    }
+
+    private CommandQueue createQueue(long token, boolean isMultiToken) {
+        CommandQueue queue = new CommandQueue(this, token, isMultiToken, ++createdQueueCount);
+        getQueues(isMultiToken).put(token, queue);
+        return queue;
     }
 
     private Long2ObjectMap<CommandQueue> getQueues(boolean isMultiToken) {

@@ -17,9 +17,9 @@ import java.util.stream.LongStream;
  * Keeps one or two transactions in flight. Commands that arrive meanwhile form the next batch, so more clients mean larger
  * batches, not more dependencies.
  *
- * <p>Transactions that share a token execute one after another, a round trip or more each. So a multi-token command waits while
- * another queue has one of its tokens in flight. If that takes long it moves there, and an engine's contended commands
- * converge in the oldest queue. See journal/contention.md.
+ * <p>Transactions that share a token execute one after another, a round trip or more each. So a multi-token command joins
+ * the oldest queue that has one of its tokens in flight, and an engine's contended commands converge there.
+ * See journal/contention.md.
  */
 final class CommandQueue implements Proposal.Listener {
     /** A batch occupies an event loop without interruption, so it gets one round trip of processor time, or this. */
@@ -30,9 +30,6 @@ final class CommandQueue implements Proposal.Listener {
 
     /** A wait for dependencies is long from the request timeout divided by this. */
     private static final int LONG_WAIT_DIVISOR = 30;
-
-    /** A transaction may be stuck after this many long waits. */
-    private static final int LONG_WAITS_UNTIL_OVERDUE = 10;
 
     private record Proposed(List<Request> batch, long startMicros) {}
 
@@ -45,6 +42,7 @@ final class CommandQueue implements Proposal.Listener {
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
     private int extendedClaimCount;
     private long lastWaitMicros;
+    private boolean hasConflict;
     private boolean isFlushScheduled;
 
     CommandQueue(Batcher batcher, long token, boolean isMultiToken, long sequence) {
@@ -77,6 +75,9 @@ final class CommandQueue implements Proposal.Listener {
         List<byte[]> results = outcome.results();
         batcher.byteWindow.recordOutcome(batch, outcome);
         lastWaitMicros = waitMicros;
+        if (hasConflict) {
+            batcher.conflictWindow.addQueue(this);
+        }
         finishTransaction(batch);
         requeue(batch.subList(results.size(), batch.size()));
         for (int index = 0; index < results.size(); index++) {
@@ -114,9 +115,12 @@ final class CommandQueue implements Proposal.Listener {
         finishTransaction(batch);
     }
 
-    /** Keeps the arrival order, on which {@link #refuseExpiredRequests} depends. */
-    private void addMoved(Request request) {
-        request.hasMoved = true;
+    /** Keeps the arrival order, on which {@link Batcher#refuseExpiredRequests} depends. */
+    void addConflicting(Request request) {
+        if (!hasConflict) {
+            hasConflict = true;
+            batcher.conflictWindow.addQueue(this);
+        }
         List<Request> younger = new ArrayList<>(0);
         while (!waiting.isEmpty() && waiting.getLast().arrivalMicros > request.arrivalMicros) {
             younger.add(waiting.removeLast());
@@ -157,8 +161,10 @@ final class CommandQueue implements Proposal.Listener {
 
     private void flush() {
         // Callbacks may submit to this queue. They must not schedule a flush for a queue that this one removes.
-        refuseExpiredRequests();
-        while (!waiting.isEmpty() && (hasRoom() || isOverdue())) {
+        batcher.refuseExpiredRequests(waiting);
+        while (!waiting.isEmpty()
+                && (hasRoom()
+                        || (isMultiToken && batcher.isOverdue(inFlight.getLast().startMicros())))) {
             List<Request> batch = takeBatch(hasRoom() ? LongSets.emptySet() : collectTokensInFlight());
             if (batch.isEmpty()) {
                 break;
@@ -174,6 +180,10 @@ final class CommandQueue implements Proposal.Listener {
             timer.cancel();
             if (inFlight.isEmpty()) {
                 batcher.removeQueue(this);
+                if (hasConflict) {
+                    hasConflict = false;
+                    batcher.conflictWindow.removeQueue(this);
+                }
             }
         } else if (!timer.isScheduled()) {
             timer = batcher.congestionQueues.scheduleRetry(
@@ -184,13 +194,6 @@ final class CommandQueue implements Proposal.Listener {
     /** A second transaction overlaps its commit with the first. Behind a long chain it would only lengthen that. */
     private boolean hasRoom() {
         return inFlight.size() < (isWaitLong() ? 1 : 2);
-    }
-
-    /** Whether the transactions in flight may be stuck, and must not hold up commands on other tokens any longer. */
-    private boolean isOverdue() {
-        return isMultiToken
-                && batcher.scheduler.getNowMicros() - inFlight.getLast().startMicros()
-                        >= LONG_WAITS_UNTIL_OVERDUE * getLongWaitMicros();
     }
 
     private LongSet collectTokensInFlight() {
@@ -205,16 +208,6 @@ final class CommandQueue implements Proposal.Listener {
 
     private long getLongWaitMicros() {
         return batcher.settings.requestTimeoutMicros() / LONG_WAIT_DIVISOR;
-    }
-
-    /** A request that starts late would end in an indefinite timeout, so it gets a definite error instead. */
-    private void refuseExpiredRequests() {
-        long oldestArrivalMicros = batcher.scheduler.getNowMicros() - batcher.settings.requestTimeoutMicros() * 2 / 3;
-        while (!waiting.isEmpty() && waiting.element().arrivalMicros < oldestArrivalMicros) {
-            Request request = waiting.remove();
-            boolean isSuspected = batcher.findSuspectedShards(request.command) != null;
-            batcher.fail(request, isSuspected ? Failure.UNAVAILABLE : Failure.OVERLOADED);
-        }
     }
 
     private long getBatchBudgetMicros() {
@@ -235,16 +228,8 @@ final class CommandQueue implements Proposal.Listener {
             CommandQueue claimant = isMultiToken ? batcher.claims.findOldestQueue(request.command.getTokens()) : null;
             if (request.command.getSchemaVersion() < batcher.schemaFence.getAsLong()) {
                 batcher.fail(request, Failure.STALE_SCHEMA);
-            } else if (claimant != null
-                    && !claimant.equals(this)
-                    && (!request.hasMoved || claimant.isOlderThan(this))) {
-                // After its first move a request only yields to older queues, so it cannot starve between two.
-                if (claimant.isContended()
-                        || batcher.scheduler.getNowMicros() - request.arrivalMicros >= getLongWaitMicros()) {
-                    claimant.addMoved(request);
-                } else {
-                    held.add(request);
-                }
+            } else if (claimant != null && claimant.isOlderThan(this)) {
+                claimant.addConflicting(request);
             } else if (!excludedTokens.isEmpty()
                     && LongStream.of(request.command.getTokens()).anyMatch(excludedTokens::contains)
                     && batcher.findSuspectedShards(request.command) == null) {

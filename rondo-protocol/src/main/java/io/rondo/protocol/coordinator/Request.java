@@ -11,7 +11,6 @@ final class Request {
     final Callback<byte[]> callback;
     final long arrivalMicros;
     boolean isRetry;
-    boolean hasMoved;
     boolean isAnswered;
 
     Request(Command command, Callback<byte[]> callback, long arrivalMicros) {

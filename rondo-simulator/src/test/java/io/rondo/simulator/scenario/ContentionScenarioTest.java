@@ -63,6 +63,22 @@ class ContentionScenarioTest {
         assertThat(runContendedWrites(8, 2, 4, fault)).allMatch(Operation::isSuccessful);
     }
 
+    /** Too many tokens for one batch, and too few for the burst to be free of conflicts. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 1000})
+    void allWritesSucceedAfterALargeBurst(int tokenCount) {
+        Scenario scenario = new Scenario(6, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+        IntStream.rangeClosed(1, 6)
+                .forEach(nodeId -> scenario.getMachine(nodeId).setTaskMicros(100));
+        SeededRandom random = new SeededRandom(1);
+        List<Operation> writes = new ArrayList<>();
+        for (int index = 0; index < 6_000; index++) {
+            writes.add(scenario.append(1 + index % 6, chooseTokens(random, 2, tokenCount)));
+            scenario.runFor(index < 3_000 ? 0 : MILLISECOND);
+        }
+        writes.forEach(scenario::awaitSuccess);
+    }
+
     /** Each write has less simulated time than the minimum timeout. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
@@ -180,6 +196,12 @@ class ContentionScenarioTest {
         }
     }
 
+    private static long[] chooseTokens(SeededRandom random, int chosenCount, int tokenCount) {
+        return random.longs(chosenCount, 0, tokenCount)
+                .map(offset -> offset + (offset % 2 == 0 ? TOKEN_A : TOKEN_B))
+                .toArray();
+    }
+
     /** Starts with a burst, and returns the last third of the writes with their answers. */
     private static List<Operation> runContendedWrites(
             int nodeCount, int tokensPerWrite, int tokenCount, Consumer<Machine> slowdown) {
@@ -188,10 +210,7 @@ class ContentionScenarioTest {
         SeededRandom random = new SeededRandom(1);
         List<Operation> writes = new ArrayList<>();
         for (int index = 0; index < 6_000; index++) {
-            long[] tokens = random.longs(tokensPerWrite, 0, tokenCount)
-                    .map(offset -> offset + (offset % 2 == 0 ? TOKEN_A : TOKEN_B))
-                    .toArray();
-            writes.add(scenario.append(1 + index % nodeCount, tokens));
+            writes.add(scenario.append(1 + index % nodeCount, chooseTokens(random, tokensPerWrite, tokenCount)));
             scenario.runFor(index < 400 ? 0 : 3 * MILLISECOND);
         }
         List<Operation> lastWrites = writes.subList(4_000, 6_000);
