@@ -158,8 +158,11 @@ final class SnapshotReader implements Callback<ReadResult> {
     private void readSpans() {
         if (ConsistentReads.isSingleToken(fetchedSpans)) {
             execution.getDatabase().read(fetchedSpans, this);
-        } else {
+        } else if (isSmallFetch() || !execution.isUpgradeComplete()) {
+            // That takes one round trip, and a small result delays no other transaction.
             ConsistentReads.readByCommand(execution.getDatabase(), fetchedSpans, this);
+        } else {
+            OptimisticSnapshot.read(execution.getDatabase(), fetchedSpans, this);
         }
     }
 

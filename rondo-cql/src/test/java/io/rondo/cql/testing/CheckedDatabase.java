@@ -27,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 
 /**
  * An in-memory database that holds commands to their contract: it executes only what it has decoded from their
@@ -43,6 +44,7 @@ public final class CheckedDatabase implements Database, Clock {
     private long timestampLeadMicros;
     private long lossMicros;
     private int readCount;
+    private IntConsumer readListener = _ -> {};
     private Failure failure;
     private boolean isNextCommandDropped;
 
@@ -110,6 +112,11 @@ public final class CheckedDatabase implements Database, Clock {
         return rows.values().stream().mapToLong(value -> value.length).sum();
     }
 
+    /** Passes {@link #getReadCount} to {@code listener} at the start of each read. */
+    public void setReadListener(IntConsumer listener) {
+        readListener = listener;
+    }
+
     public int getReadCount() {
         return readCount;
     }
@@ -163,7 +170,7 @@ public final class CheckedDatabase implements Database, Clock {
             callback.onFailure(failure);
             return;
         }
-        readCount++;
+        readListener.accept(++readCount);
         long firstToken = spans.getFirst().getFirstToken();
         boolean isOneToken = spans.stream()
                 .allMatch(span -> span.getFirstToken() == firstToken && span.getLastToken() == firstToken);
@@ -175,7 +182,8 @@ public final class CheckedDatabase implements Database, Clock {
         callback.onSuccess(new ReadResult(
                 spans.stream().map(span -> span.readFrom(rows)).toList(),
                 committedMicros,
-                nowMicros + timestampLeadMicros));
+                nowMicros + timestampLeadMicros,
+                isOneToken ? Timestamp.createBound(committedMicros) : null));
     }
 
     private final class CheckedWorkspace implements Workspace {

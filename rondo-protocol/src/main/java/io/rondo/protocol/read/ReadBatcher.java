@@ -115,7 +115,8 @@ public final class ReadBatcher {
                         .onSuccess(new ReadResult(
                                 List.of(result.pages().get(spanIndexes[index])),
                                 result.committedMicros(),
-                                result.observedMicros()));
+                                result.observedMicros(),
+                                result.frontier()));
             }
         }
 

@@ -32,6 +32,7 @@ import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Dependencies;
+import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenDependencies;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -106,7 +107,10 @@ public final class Reader {
                                         request.readId(),
                                         result.pages(),
                                         result.committedMicros(),
-                                        result.observedMicros()));
+                                        result.observedMicros(),
+                                        outbox.getMessageVersion(sender.nodeId()) >= ForwardedResult.FRONTIER_VERSION
+                                                ? result.frontier()
+                                                : null));
                     }
 
                     @Override
@@ -137,7 +141,8 @@ public final class Reader {
         Read read = reads.get(result.readId());
         if (read != null) {
             read.succeed(
-                    new ReadResult(result.pages(), result.committedMicros(), result.observedMicros()),
+                    new ReadResult(
+                            result.pages(), result.committedMicros(), result.observedMicros(), result.frontier()),
                     Event.READ_FORWARDED);
         }
     }
@@ -428,9 +433,8 @@ public final class Reader {
                 }
             }
             boolean isScan = probe.firstToken() != probe.lastToken();
-            long committedMicros = isScan
-                    ? replica.getWatermark().getLowestMicros()
-                    : state.getFrontier(replica, probe.firstToken()).micros();
+            Timestamp frontier = isScan ? null : state.getFrontier(replica, probe.firstToken());
+            long committedMicros = frontier == null ? replica.getWatermark().getLowestMicros() : frontier.micros();
             state.readRows(replica, spans, pages -> {
                 if (pages == null) {
                     restart();
@@ -440,7 +444,7 @@ public final class Reader {
                         ? replica.getAppliedBoundMicros()
                         : state.getFrontier(replica, probe.firstToken()).micros();
                 long upperMicros = Math.max(Math.max(observedMicros, appliedMicros), state.getCurrentMicros(replica));
-                succeed(new ReadResult(pages, committedMicros, upperMicros), Event.READ_LOCAL);
+                succeed(new ReadResult(pages, committedMicros, upperMicros, frontier), Event.READ_LOCAL);
             });
         }
     }
