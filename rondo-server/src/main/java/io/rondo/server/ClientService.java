@@ -69,12 +69,7 @@ final class ClientService {
                 executor,
                 accessControl);
         initializer = new ClientInitializer(processor, limits, view::getJoinProgress);
-        sweeper = new Sweeper(
-                database,
-                view.getRanges(),
-                membership.getClock(),
-                view::isSweeper,
-                () -> processor.getSchema().getRetiredTableIds());
+        sweeper = new Sweeper(database, view.getRanges(), membership.getClock(), view::isSweeper, processor::getSchema);
     }
 
     /** Blocks until the schema is current and the port is bound. */

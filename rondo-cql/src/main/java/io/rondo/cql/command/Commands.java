@@ -13,6 +13,7 @@ public final class Commands {
     static final int UNRECORDED_RECLAIM = 4;
     static final int STATUS = 8;
     static final int RECLAIM = 9;
+    static final int PRUNE = 10;
 
     private Commands() {}
 
@@ -27,6 +28,7 @@ public final class Commands {
             case UNRECORDED_RECLAIM -> UnrecordedReclaimCommand.read(reader);
             case STATUS -> StatusCommand.read(reader);
             case RECLAIM -> ReclaimCommand.read(reader);
+            case PRUNE -> PruneCommand.read(reader);
             default -> throw new IllegalArgumentException("Unknown command tag " + tag);
         };
     }

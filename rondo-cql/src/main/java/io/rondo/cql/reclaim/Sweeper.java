@@ -1,9 +1,10 @@
 package io.rondo.cql.reclaim;
 
-import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.row.Slice;
+import io.rondo.cql.schema.Schema;
 import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Clock;
@@ -12,6 +13,7 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -54,7 +56,7 @@ public final class Sweeper {
     private final Ranges ranges;
     private final Clock clock;
     private final IntPredicate isOwnRange;
-    private final Supplier<IntPredicate> retiredTableIds;
+    private final Supplier<Schema> schemas;
 
     /** The unanswered requests of the last step. The other fields belong to whoever holds one, or to the next step. */
     private final AtomicInteger pendingCount = new AtomicInteger();
@@ -70,19 +72,14 @@ public final class Sweeper {
      * Creates an idle sweeper.
      *
      * @param isOwnRange whether this node sweeps a range; true at one replica of each
-     * @param retiredTableIds supplies a test for the tables that have been dropped or truncated
+     * @param schemas supplies the newest schema that this node knows
      */
-    public Sweeper(
-            Database database,
-            Ranges ranges,
-            Clock clock,
-            IntPredicate isOwnRange,
-            Supplier<IntPredicate> retiredTableIds) {
+    public Sweeper(Database database, Ranges ranges, Clock clock, IntPredicate isOwnRange, Supplier<Schema> schemas) {
         this.database = database;
         this.ranges = ranges;
         this.clock = clock;
         this.isOwnRange = isOwnRange;
-        this.retiredTableIds = retiredTableIds;
+        this.schemas = schemas;
         nextPassMicros = clock.getMonotonicMicros() + FIRST_PASS_DELAY_MICROS;
         // A node that restarts often must not sweep the same first ranges every time.
         range = Math.floorMod(clock.getClusterMicros() / 1000, ranges.dataRangeCount());
@@ -126,18 +123,20 @@ public final class Sweeper {
     }
 
     private void reclaim(Span span, Page page, long nowMicros) {
-        Garbage garbage = new Garbage(nowMicros, clock.getCalendarMicros(), retiredTableIds.get());
+        Schema schema = schemas.get();
+        Garbage garbage = new Garbage(nowMicros, clock.getCalendarMicros(), schema.getRetiredTableIds());
         position = page.isTruncated() ? getResumeKey(page.rows().getLast(), garbage) : null;
         long earnedBytes = CREDIT_PER_GARBAGE_BYTE
                 * Row.countBytes(page.rows().stream().filter(garbage::contains).toList());
         creditBytes = Math.clamp(
                 creditBytes + earnedBytes - Row.countBytes(page.rows()) - READ_OVERHEAD_BYTES, 0, MAX_CREDIT_BYTES);
-        submitInTurn(
-                garbage.createCommands(span, page, ranges.getLastToken(range)).iterator());
+        List<Command> commands = new ArrayList<>(garbage.createCommands(span, page, ranges.getLastToken(range)));
+        DroppedCells.createCommands(schema, page.rows()).forEach(commands::add);
+        submitInTurn(commands.iterator());
     }
 
     /** One at a time, because they share the token of the horizon, and together would hold up an event loop. */
-    private void submitInTurn(Iterator<ReclaimCommand> commands) {
+    private void submitInTurn(Iterator<Command> commands) {
         if (commands.hasNext()) {
             database.submit(commands.next(), track(_ -> submitInTurn(commands)));
         } else if (creditBytes > 0) {

@@ -17,12 +17,8 @@ final class SweeperTest {
     private final TestSession session =
             new TestSession("CREATE TABLE items (player int, item int, PRIMARY KEY (player, item))");
     private final CheckedDatabase database = session.getDatabase();
-    private final Sweeper sweeper = new Sweeper(
-            database,
-            CheckedDatabase.RANGES,
-            database,
-            range -> true,
-            () -> session.getSchema().getRetiredTableIds());
+    private final Sweeper sweeper =
+            new Sweeper(database, CheckedDatabase.RANGES, database, range -> true, session::getSchema);
 
     @Test
     void deletesExpiredOutcomesOfColdAndHotTokens() {
@@ -51,6 +47,24 @@ final class SweeperTest {
         sweep();
         assertThat(database.getRowCount()).isOne();
         assertThat(session.run("SELECT * FROM items")).containsExactly("0, 0");
+    }
+
+    @Test
+    void removesTheCellsOfDroppedColumnsAndNoOthers() {
+        session.define("CREATE TABLE players (id int PRIMARY KEY, coins int, address blob)");
+        session.run("UPDATE players USING TTL 9000 SET coins = 5 WHERE id IN (1, 2)");
+        session.run("UPDATE players SET address = ? WHERE id IN (1, 2, 3)", new byte[1000]);
+        session.define("ALTER TABLE players DROP address");
+        session.define("ALTER TABLE players ADD address blob");
+        session.run("UPDATE players SET address = 0x01 WHERE id = 2");
+        String query = "SELECT id, coins, writetime(coins), ttl(coins), address FROM players";
+        database.advanceSeconds(3600);
+        List<String> expected = session.run(query);
+        sweep();
+
+        assertThat(database.countValueBytes()).isLessThan(100);
+        assertThat(database.getRowCount()).isEqualTo(2);
+        assertThat(session.run(query)).hasSize(2).isEqualTo(expected);
     }
 
     @Test

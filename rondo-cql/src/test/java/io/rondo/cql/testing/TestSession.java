@@ -58,8 +58,7 @@ public final class TestSession {
 
     /** Runs a pass of the sweeper. */
     public void sweep() {
-        Sweeper sweeper =
-                new Sweeper(database, CheckedDatabase.RANGES, database, _ -> true, () -> schema.getRetiredTableIds());
+        Sweeper sweeper = new Sweeper(database, CheckedDatabase.RANGES, database, _ -> true, () -> schema);
         IntStream.range(0, 1000).forEach(_ -> sweeper.runStep());
     }
 

@@ -5,6 +5,7 @@ import io.rondo.cql.command.Commands;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.reclaim.Sweeper;
+import io.rondo.cql.schema.Schema;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.ring.Ranges;
@@ -246,6 +247,6 @@ public final class CqlWorkload {
                 environment.parameters().ranges(),
                 process.getClock(),
                 _ -> true,
-                () -> _ -> false);
+                () -> Schema.EMPTY);
     }
 }
