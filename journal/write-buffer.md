@@ -41,6 +41,33 @@ The goal of 1.5 µs is missed. In a cluster at peak (37.8 µs an operation), hit
 that waits for memory: about four lines for a cached row, and a path of three to five tree entries for a write. Beyond memory, the cheaper writes are paid for by more misses,
 because the cache now gives up the buffers' and the indexes' memory.
 
+## A cluster with ten times more data than memory
+
+`WARM_UP=25 DURATION=20 scripts/large-data run LAUNCHER DIRECTORY 0 20000`: three nodes of two cores on one disk, each with 4.1 GB of rows that 0.4.0 wrote and 390 MiB of
+storage memory. The table files were evicted from the page cache twice a second. The load was `--distribution sessions --request-ids`, with no injected delay. The runs alternated in this
+order, and 0.5.0 includes the other changes of that hour. Only its last run had the final pacer.
+
+| | Peak, ops/s | CPU there (µs) | Written there: journal, tables | CAS p50 / p99 at 20,000 ops/s (ms) | Resident without the heap (MiB) | Restart (s) |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 54,400 | 106 | 3.1x, 4.7x | 3.1 / 25 | 641 | 4.3 |
+| 0.4.0 | 37,900 | 149 | 3.6x, 7.5x | 2.6 / 10 | 666 | 3.3 |
+| 0.5.0 | 45,300 | 126 | 3.1x, 5.8x | 4.4 / 39 | 639 | 4.5 |
+| 0.4.0 | 47,900 | 120 | 3.6x, 2.7x | 4.0 / 13 | 673 | 3.9 |
+| 0.5.0 | 23,100 | 190 | 3.4x, 1.3x | 2.1 / 8.1 | 635 | 4.0 |
+| 0.4.0 | 37,700 | 144 | 3.4x, 5.8x | 10 / 289 | 668 | 6.5 |
+| 0.5.0 | 30,400 | 144 | 3.0x, 1.0x | 3.2 / 13 | 636 | 4.8 |
+
+No run had an error or a wrong answer. **They show no gain in peak or p99, and cannot exclude a loss.** Other work shared the disk, and wrote up to 1.5 GB/s during the peak of 23,100.
+Twenty seconds are also too few for the tables' bytes; the steady 4.2x from above and the journal's 3.1x make 7.3x, against a target of 7 and 9.3x for 0.4.0. At 20,000 ops/s the rounding of the
+journal to blocks adds another 2 to 4x.
+
+In a profile at peak, lookups took 43% of a node's CPU. The row cache had about 250 MiB for an online tenth of 450 MiB. Resident memory was 250 MiB after the start and grew by 384 to 391 MiB.
+
+A node with all rows in memory and a heap of 4 GiB, killed at 70% of peak and without an AOT cache, served after 11.1 s, of which 6.6 s passed before it listened.
+
+Computed for 200 GB and 20 GiB: indexes and filters take about 2 GB of the budget and are read at each start. With 16 loops a flush is at most 768 MiB, so the data is 250 flushes in place of
+125, and the tables' bytes rise by part of one more level.
+
 ## Changes, each by itself
 
 | Change | Before | After | Kept |
