@@ -47,3 +47,28 @@ One run each on warm clusters, with the inlining limits. Peaks are side by side 
 
 G1 saves up to 14% of the CPU time, but copies the retained transactions in its pauses, so Shenandoah stays. It could win if applied transactions were kept in
 arrays of primitives. A wrong guess: that the collector's pacer causes the slow seconds. Its statistics showed no delay in 26 intervals, with the default slack or 90%.
+
+## After the flat engine: G1
+
+With applied transactions in arrays of primitives and the write buffers outside the heap, a young collection copies a few MB. Three clusters of one core a node ran at
+the same time, with 2 GB heaps, 20,000 players and 1,024 requests in flight, for 25 and 30 s. An operation allocated 5.8 KB.
+
+| Options | CPU µs/op in two runs | CAS p99 at the peak (ms) |
+|---|---|---|
+| Shenandoah | 38.7; 30.9 | 64; 49 |
+| G1 with one aging: 1 GB of young generation; a pause goal of 20 ms | 35.2; 28.5 | 51; 41 |
+| Parallel with one aging | 26.2 in the second | 36 |
+| Shenandoah, with the JIT compiler's default inlining | 38.1 in the first | 61 |
+
+On nodes of 2 cores with 4 GB, at 75,000 ops/s, for 30 s each, one after the other:
+
+| Collector | CAS p50 / p99 / p99.9 (ms) | Collections |
+|---|---|---|
+| Shenandoah | 4.4 / 20 / 98 | 280 ms of concurrent work on the loops' cores, every 19 s |
+| G1 with a pause goal of 40 ms | 3.5 / 16 / 36 | A pause of 7 to 12 ms, every 9 s |
+
+Their peaks, taken one after the other for 8 s, disagreed with the first table: 25.6 µs on the long-running Shenandoah cluster, and 27.3 on the new G1 one.
+With values of 2 MB, G1's longest pause was 17 ms in a 4 GB heap. In 1 GB, both collectors had pauses of 100 to 170 ms.
+
+G1 is now the default. Parallel is cheaper still, but it bounds no pause: an overloaded node holds hundreds of MB of pending requests, and its old generation is only ever collected
+in a full pause. Default inlining gained 2%, and took 68 s instead of 21 to reach 90% of the peak, so the limits stay.

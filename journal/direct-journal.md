@@ -63,9 +63,10 @@ Both by AIO, one run each.
 |---|---|---|
 | 2 loops: peak, ops/s | 125,000 (158,000 in the next run) | 157,000 |
 | 2 loops, 75,000 ops/s: CPU µs; CAS p50 / p99; mean commit | 56.8; 5.5 / 23; 0.67 ms, with 3% steal time | 56.7; 4.4 / 17; 0.51 ms |
-@@ROWS@@
+| 8 loops on 3 cores, closed loop: ops/s; mean commit | 100,000; 0.47 ms | 109,000; 1.07 ms |
+| The same at 20,000 ops/s: CPU µs; CAS p50 / p99; mean commit | 295; 2.6 / 8.0; 0.26 ms | 295; 2.8 / 8.5; 0.56 ms |
 
-With two loops, the difference is within the noise. But the number of writes grows with the loops, and the first table shows where that ends: three nodes of 16 loops
+A journal for each loop may be a little faster at the peak, though by no more than the noise. With 8 loops its commits take twice as long: the number of writes grows with the loops, and the first table shows where that ends: three nodes of 16 loops
 would wait 1.9 ms for a commit on this disk, and a cloud volume allows far fewer than its 25,000 a second. The node keeps one journal. That also keeps the format,
 so nothing is migrated, and the simulator runs the same `SharedJournal`.
 

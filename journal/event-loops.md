@@ -78,6 +78,9 @@ At 60,000 ops/s, an operation took 85 µs without pacing, 77 with the pacer, and
 Pinning with both settings wins beside a busy thread, where the loops otherwise seem to share one core, and loses a little without one. It was not kept:
 nice 7 leaves a compaction a sixth of a saturated core, and that was not measured with more data than memory. It is the next thing to try if compactions set the p99.
 
+At 20,000 ops/s on nodes of 3 cores, CAS p50 / p99 was 2.0 / 7.3 ms with 4 loops, and 2.7 / 8.5 ms with 16. These were runs of 7 s, in which the generator's own
+lag had a p99 of 2.3 ms. Several engines on one thread were not built.
+
 **The tail below the peak is the hottest keys.** At 75,000 ops/s the p99 was three times the median in nearly every second, so stalls are not its cause.
 
 | Rank of the player | Share of CAS | CAS p50 / p99 (ms) | Read p50 / p99 (ms) |
