@@ -8,6 +8,8 @@ public final class CachedClock implements Clock {
 
     private final Clock source;
     private long monotonicMicros;
+    private long confirmationDeadlineMicros;
+    private long maxClusterMicros;
     private int remainingCallCount;
 
     public CachedClock(Clock source) {
@@ -22,20 +24,29 @@ public final class CachedClock implements Clock {
     @Override
     public long getMonotonicMicros() {
         if (--remainingCallCount < 0) {
+            confirmationDeadlineMicros = source.getConfirmationDeadlineMicros();
+            boolean hasDeadline = confirmationDeadlineMicros != Long.MAX_VALUE;
+            long clusterMicros = hasDeadline ? source.getClusterMicros() : 0;
             monotonicMicros = source.getMonotonicMicros();
+            maxClusterMicros =
+                    hasDeadline ? clusterMicros + confirmationDeadlineMicros - monotonicMicros : Long.MAX_VALUE;
             remainingCallCount = CALLS_PER_READING;
         }
         return monotonicMicros;
     }
 
+    /** Stops at the confirmation deadline, which a pause of the thread can pass after the caller has checked it. */
     @Override
     public long getClusterMicros() {
-        return source.getClusterMicros();
+        if (remainingCallCount == 0) {
+            getMonotonicMicros();
+        }
+        return Math.min(source.getClusterMicros(), maxClusterMicros);
     }
 
     @Override
     public long getConfirmationDeadlineMicros() {
-        return source.getConfirmationDeadlineMicros();
+        return confirmationDeadlineMicros;
     }
 
     @Override
