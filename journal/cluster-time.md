@@ -78,4 +78,4 @@ Idle gossip grew from 945 to 963 bytes per node and second at 100 nodes (`Gossip
 | `clock-full-stop-takes-wall-clocks` | 68,868 | 361 | 10,629 |
 
 The simulator's `CLUSTER_TIME` check finds both patches at seed 2. [`upgrade-after-wrong-clocks`](scripts/upgrade-after-wrong-clocks) left a range of a real 0.4.0 cluster a year ahead: it refused a new
-request ID, and a TTL of 5 s did not expire. After a rolling upgrade both worked, a backup succeeded, and a row with a TTL of a day in another range was still there.
+request ID, and a TTL of 5 s did not expire. After a rolling upgrade both worked, a backup succeeded, and a row with a TTL of a day in another range was still there. Before rebasing, a batch over both ranges expired that row; now it does not.

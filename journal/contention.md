@@ -111,3 +111,54 @@ clients, and from 46% to 31% for its own. At 35 and 250 ms they fell from 2.6% t
 | Ask all replicas for rows | Up to 20% less latency, for 15 to 20% more messages |
 | Single-token commands join the contended queue | 7 to 20% fewer messages, but more failures with seven nodes |
 | No second transaction once the first is 50 ms old; `Accept` without waiting for the last vote | Little change |
+
+## A window of conflicts
+
+Trades among 1,000 to 20,000 players collapsed under thousands of clients. Nothing bounded the transactions in flight, so every wait exceeded 50 ms, and commands merged into
+hundreds of medium batches. Conflicts grow with the square of a batch's tokens, so those formed one chain that outlasted the request timeout. That explanation comes from the code; no trace was taken.
+
+`ConflictWindow` admits multi-token commands only while fewer than eight queues have a conflict. A conflicting command now joins the other queue at once: polling commands would fill the window, and a hot
+token would never get a large batch. A fixed limit on transactions was not built, because it would also cap uncontended trades on slow links.
+
+In `allWritesSucceedAfterALargeBurst` with 1,000 tokens, successes rose from 523 to all 6,000, and messages fell from 293,000 to 154,000. The table has trades a second from
+[`trade-contention`](scripts/trade-contention), with errors in brackets. Three nodes of two loops and the generator shared 8 cores, 1 ms apart. Each figure is one run of 4 s, and the host's speed varied by a quarter.
+
+| Uniform players, clients | Before | Window | And one transaction in flight on a busy chain |
+|---|---|---|---|
+| 20, 300 | 5,600 | 10,200 | 12,300 |
+| 20, 10,000 | 22,900 | 23,700 | 22,200 |
+| 100, 300 | 9,900 | 8,200 | 9,000 |
+| 100, 3,000 | 20,000 | 20,900 | 15,300 |
+| 100, 10,000 | 15,600 | 19,000 | 14,700 |
+| 300, 300 | 14,900 | 7,700 | 13,100 |
+| 300, 10,000 | 15,700 | 9,000 (16,568) | 12,000 (1,248) |
+| 1,000, 300 | 22,600 | 17,200 | 18,800 |
+| 1,000, 10,000 | 9 (28,416) | 14,200 (1,225) | 15,700 |
+| 3,000, 10,000 | 3,500 (22,316) | 17,400 | 17,900 |
+
+Further runs of the window alone, against a slightly older engine:
+
+| | Before | Window |
+|---|---|---|
+| 20,000 Zipf players, 10,000 clients | 2,800 (20,185) | 16,800 |
+| 100,000 uniform players, 10,000 clients | 21,200 | 22,700 |
+| Six nodes of one core, 1,000 players, 4,500 a second: recovery from a burst of 5,900 | 5 s (6,795) | 1 s |
+| Purchases of one drop, 5,000 clients | 19,400 | 20,000 |
+
+| Not kept | Result |
+|---|---|
+| A window of three queues | 7,000 with 100 players and 3,000 clients |
+| Batches of a third of the last wait, not a 25th | 26,900 there, but other tokens of the loop would wait eight times as long |
+| Always one multi-token transaction in flight | 14,600 with 20 players and 300 clients, 14,400 with 300 and 10,000; but no commit overlaps another, even on an idle chain |
+
+Wrong guess: exactly 9,216 trades a second with 10,000 clients looked like a limit of the server. Three driver sessions have that many stream IDs.
+
+## Large snapshots
+
+A snapshot was a transaction, so snapshots formed a chain, and every replica journaled their results. Large ones now read twice and compare frontiers. Comparing rows instead would miss
+an item that arrives and leaves between the reads. Small ones stay transactions, which need one round trip instead of two. One run each of [`LargeSnapshots`](scripts/LargeSnapshots.java), on the same cluster:
+
+| In 10 s: successes (errors) | Snapshots of 2 MB | Transfers on the same rows | Other writes |
+|---|---|---|---|
+| Transactions | 553 (103) | 6 (6) | 2,662 |
+| Two rounds of reads | 5,529, none torn | 251 | 3,152 |
