@@ -1,5 +1,68 @@
 # The independent check
 
+## The check of 0.5.0
+
+A model that wrote none of the code read the changes from `6172b87` (0.4.0) to `e90ac3af`, and `2539ebb4`: the engine, the row store, the journal's writer, the
+clock, the disk check, request outcomes, the execution of statements, and backup. It did not read the shell, the HTTP port or the login. It then recorded 3,050,001
+requests in 95 runs on real clusters. No answer was wrong. It wrote the three fixes below, and nobody else has reviewed those.
+
+### Defects in 0.5.0
+
+| Defect | Found by | Test |
+|---|---|---|
+| **An acknowledged write was lost.** The new rule that votes no on a stale timestamp also applied to the coordinator's own vote. After a pause or a clock step of over 1.5 s within the proposal, that vote was journaled as a no and counted as a yes. If the peers voted yes, because they had not yet stepped or ran 0.4.0, a recovery could invalidate the unanimous commit. | Reading. Simulated clocks were constant within a step. They now change there, and 2 of 6,000 seeds find the planted bug. | `ClockScenarioTest` |
+| **`recover-range` deleted rows that it reported as present.** A survivor with damaged rows, even all rows, counted as complete. It now is a partial copy. | Reading | `DamagedRowsIT` |
+| **Scans timed out for 10 s after a fault had ended.** Each reserved 8 MiB of the read budget, so two that waited for a range blocked a small node's others. A scan now reserves only beyond 64 KiB. | `rejoin`, three at a time on 8 cores: 0.4.0 failed 0 of 6 runs, 0.5.0 failed 3 of 6, and with the fix 0 of 6, with no unserved request. The first guess was a lack of CPU. | `ConcurrentScanTest` |
+
+The reading missed a defect that ring seeds found meanwhile: a replayed deletion of damaged rows erased a file that was ingested later.
+
+Two suspicions were wrong. A reclaim command's limited read could skip a live row after an earlier write of its batch, but no such batch is formed. The sweep's new command
+could reach a 0.4.0 replica, but the sweep waits for the upgrade.
+
+Open, all but the first by reading:
+
+- One run of `ring-outage` (seed 9300) left 161 of 8,267 requests unserved, against a limit of 1%. Nearly all came 6 to 11 s after a full restart, with seven cold nodes and
+  a second cluster on 8 cores. That fits the documented limit for cold nodes. Beside another `ring-outage`, the seed failed with 0.4.0 (236 of 10,964) and passed with 0.5.0.
+- Damage that is found on a range's only replica, such as a survivor after `recover-range`, cannot be repaired or given up. The range then cannot be copied.
+- Large reads wait up to 5 s in arrival order, longer than a driver's timeout, so their queue can also outlast a fault.
+- The engine tests the confirmation of cluster time with a cached monotonic time. A loop that is paused within an iteration can propose an unconfirmed time.
+
+### Promises and runs in 0.5.0
+
+The promises are P1 to P5, requests that apply once, atomic transactions and snapshots, deletions that last, TTLs, definite errors, and old disks that never vote. `verify` checks
+[each of them](../docs/guarantees.md#what-is-checked) in every run. Unlike earlier checks, this one used that recorder, and no loss of power. Machines had 8 cores and ext4.
+
+| Runs | Faults | Result |
+|---|---|---|
+| 46 | All 23 scenarios of `verify` with two seeds, before the fixes | One `rejoin` failed `AVAILABILITY` |
+| 12 | `rejoin`, before and after the fix of scans | Above |
+| 18 | 18 other scenarios, after the fixes | The `ring-outage` above |
+| 14 | 12 scenarios during an upgrade from 0.4.0 | Passed |
+| 5 | `scripts/storage-faults`: 150 MB of rows and 32 MiB of storage memory; crashes during flushes, copies and repairs; deleted, overwritten and rolled-back row files | Passed; the scrub found no difference in 3.9 million compared tokens |
+
+`patches/execute-with-earlier-release.patch` ran the commands of the CQL tests with both releases. All 31,492 that a mixed cluster can submit had equal results and writes.
+
+Of the defects of 0.4.0, seven differences from Cassandra had no test through a driver, and the JVM cache's option had none; they now have. An unreadable `rows/` needs an unprivileged
+user, and was run once: the node refused to start, and kept its identity. No client can force the schedules of the lost half of a trade, or of the refused flush.
+
+### Changes to tests in 0.5.0
+
+| Change | Verdict |
+|---|---|
+| `FakeEngines` accepts an equal epoch | Weaker. Restored: an equal epoch needs an equal topology. |
+| The differential test excuses more results of `CONTAINS` on a static column | Weaker. `CassandraResultsTest` now pins that filter. The other new exceptions concern inputs that it did not generate before. |
+| `RecoverRangeIT` expects "unknown" for an unused ID on a forced range | Needed for fast client clocks. It now also checks the fence. |
+| `ClusterClockTest` no longer follows steps of all clocks | The behaviour changed on purpose, and the new tests bound the error. |
+| `FinalChecksTest`, `OverloadScenarioTest` | The same strength; the first has both orders now. |
+| `ReleaseCompatibilityIT` | It ignored spacing for a while, and is exact again. |
+| `WitnessChecker` lets a digest omit replicated transactions | Sound: the rows are checked at each completion, and three planted bugs cover digests. |
+| `disk` keeps the marker when it restores a copy | Detection by peers alone has moved to `old-disk`. |
+| The simulator stops no machine for its final checks while rows are damaged | Affects only runs with that new fault. |
+| `StorageTest`, `JournalRecoveryTest`, `JavaDriverTest`, `TransactionTest` | They follow the new rules for damage, column types and arithmetic. |
+| Planted bugs | The one that was deleted has a successor. They were not all run again here. |
+
+## The check of 0.4.0
+
 A model that wrote none of the code read the changes to the nodes, the client library and the existing tests from `4447fb4` (0.3.0) to `bf96fbf`, and checked the promises on
 real clusters. No answer to 3,175,290 requests at `bf96fbf` was wrong, nor to 4,379,594 at earlier commits. The checks of [0.3.0](#the-check-of-030) and
 [0.2.0](#the-check-of-020) follow.
