@@ -33,7 +33,7 @@ Heaps of 256 MiB, and streaming at 1 MiB/s:
 |---|---|
 | 0.4.0 | `OutOfMemoryError` at about 200,000 transactions, and the node did not start again. |
 | A limit in bytes alone (commit `e53016f`) | Levels off at 66,700 transactions. Writes get `Overloaded` for 75 s. The node restarts and recovers by itself. |
-| **With comparison, and no throttle for such a range** | The copy ends before the limit, and no write is refused. |
+| **With comparison, and no throttle for such a range** | The copy ends before the limit, and no write is refused in an outage of 10 minutes. |
 
 The count follows what a replay would hold, not what the process holds: decisions are not journaled, so a definition counts until it is applied or evicted.
 

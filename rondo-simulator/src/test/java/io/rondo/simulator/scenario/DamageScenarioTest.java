@@ -14,10 +14,12 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.simulator.workload.Operation;
+import io.rondo.simulator.workload.Statement;
 import io.rondo.simulator.workload.TestRows;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +105,24 @@ class DamageScenarioTest {
         scenario.runFor(20 * MILLISECOND);
 
         assertThat(scenario.getEventCount(Event.ROWS_REPAIRED)).isZero();
+        scenario.finish();
+    }
+
+    @Test
+    void replayedDeletionOfDamageKeepsRowsOfLaterFile() {
+        Operation write =
+                scenario.awaitSuccess(scenario.submit(1, new Statement(Statement.Kind.PUT, TOKEN_A, 2, 1000)));
+        damageToken(4, TOKEN_A);
+        awaitRepair(4);
+        scenario.runFor(2 * SECOND);
+        scenario.restart(4);
+        scenario.publish(Placement.Phase.LEARNING, NodeSet.of(1, 2, 4), 1, 2, 3, 4);
+        scenario.awaitPhase(4);
+        scenario.restart(4);
+        scenario.moveRange(NodeSet.of(1, 2, 4), 1, 2, 3, 4);
+
+        assertThat(scenario.getEventCount(Event.SNAPSHOT_FILE_INGESTED)).isPositive();
+        assertThat(scenario.readWriter(4, TOKEN_A, 2)).isEqualTo(write.getId());
         scenario.finish();
     }
 
