@@ -16,3 +16,10 @@ def figures($rates):
         "wrong answers": .violationCount
     } + ($rates | with_entries(select($throughput > 0) | {key: "bytes \(.key) an operation", value: (.value / $throughput)}))
     | with_entries(select(.value != null));
+
+# The CAS p99 of the median and the worst second, and the errors, among the seconds that start in [$first, $last).
+def summarize_interval($name; $first; $last):
+    .startEpochMillis as $start
+    | [.timeline[] | select($start + .index * 1000 | . >= $first and . < $last)]
+    | (map(.conditionalLatency.p99Millis | fixed) | sort) as $values
+    | "\($name)=\($values[length / 2 | floor])/\($values[-1]) errors=\(map(.errorCount) | add)";

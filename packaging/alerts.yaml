@@ -61,8 +61,11 @@ groups:
         annotations:
           summary: "Cluster time is {{ $value | humanizeDuration }} behind the wall clocks. If they are right, see 'rondo admin step-clock'."
       - alert: RondoJournalSyncSlow
-        expr: rate(rondo_journal_sync_micros_total[5m]) / rate(rondo_journal_syncs_total[5m]) > 20000
-        for: 10m
+        # Both counters stop while a sync hangs.
+        expr: >-
+          rate(rondo_journal_sync_micros_total[2m]) / rate(rondo_journal_syncs_total[2m]) > 20000
+          or rondo_journal_pending_sync_micros > 1000000
+        for: 1m
         labels: {severity: warning}
         annotations:
           summary: "A journal sync on {{ $labels.instance }} takes over 20 ms."

@@ -132,6 +132,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         tls = config.tlsDirectory() == null ? null : TlsContexts.load(config.tlsDirectory());
         faults = new FaultInjector(
                 config.faultFile(), config.getDescriptor().address().host());
+        storage.getDiskDelay().setSource(faults::getDiskDelayMicros);
         observations = loadObservations();
         loopMetrics = Stream.generate(() -> new LoopMetrics(config.slowRequestMicros()))
                 .limit(identity.loopCount())

@@ -25,6 +25,7 @@ public final class Committer {
 
     private final SharedJournal journal;
     private final @Nullable DirectWriter writer;
+    private final DiskDelay diskDelay;
     private final Runnable wakeAnyLoop;
     private final Worker worker;
 
@@ -45,15 +46,21 @@ public final class Committer {
     private volatile boolean isSealed = true;
     private volatile long endNanos;
 
-    // Guarded by isCommitting.
-    private long startNanos;
+    // Written under isCommitting.
+    private volatile long startNanos;
+    private volatile boolean isSyncing;
     private long slowPeriodEndNanos = System.nanoTime();
 
     /** @param writer the one that the files of {@code journal} use, if any */
     Committer(
-            SharedJournal journal, @Nullable DirectWriter writer, Thread.Builder threadBuilder, Runnable wakeAnyLoop) {
+            SharedJournal journal,
+            @Nullable DirectWriter writer,
+            DiskDelay diskDelay,
+            Thread.Builder threadBuilder,
+            Runnable wakeAnyLoop) {
         this.journal = journal;
         this.writer = writer;
+        this.diskDelay = diskDelay;
         this.wakeAnyLoop = wakeAnyLoop;
         worker = new Worker(threadBuilder, _ -> commitOnThread());
     }
@@ -82,7 +89,7 @@ public final class Committer {
         if (!isPolledByLoops) {
             isPolledByLoops = true;
         }
-        while (hasRequest && !isDiskSlow && isCommitting.compareAndSet(false, true)) {
+        while (hasRequest && !isThreadResponsible() && isCommitting.compareAndSet(false, true)) {
             if (!startCommit(eventDescriptor, false)) {
                 continue;
             }
@@ -92,6 +99,9 @@ public final class Committer {
                 hasBlockingCommit.set(true);
                 worker.requestWork();
             }
+        }
+        if (hasRequest && diskDelay.isActive()) {
+            worker.requestWork();
         }
     }
 
@@ -114,6 +124,11 @@ public final class Committer {
         return commitNanos.get();
     }
 
+    /** How long the commit in progress has lasted, or 0 if there is none. */
+    long getPendingCommitNanos() {
+        return isSyncing ? Math.max(0, System.nanoTime() - startNanos) : 0;
+    }
+
     /** Commits what is requested, and seals the log. The loops must have stopped. */
     void stop() throws InterruptedException {
         worker.stop();
@@ -125,7 +140,7 @@ public final class Committer {
     }
 
     private boolean isThreadResponsible() {
-        return !isPolledByLoops || isDiskSlow;
+        return !isPolledByLoops || isDiskSlow || diskDelay.isActive();
     }
 
     private void commitOnThread() {
@@ -147,6 +162,7 @@ public final class Committer {
 
     private void commitBlocking(boolean maySeal) {
         if (isCommitting.compareAndSet(false, true) && startCommit(AioContext.NO_EVENT_DESCRIPTOR, maySeal)) {
+            diskDelay.delayWrite();
             finishCommit();
         }
     }
@@ -155,6 +171,7 @@ public final class Committer {
     private boolean startCommit(int eventDescriptor, boolean maySeal) {
         hasRequest = false;
         startNanos = System.nanoTime();
+        isSyncing = true;
         if (writer != null) {
             writer.setEventDescriptor(eventDescriptor);
         }
@@ -180,6 +197,7 @@ public final class Committer {
     }
 
     private void releaseCommit(boolean startsSealTimer) {
+        isSyncing = false;
         isCommitting.set(false);
         if (startsSealTimer || (hasRequest && isThreadResponsible())) {
             worker.requestWork();

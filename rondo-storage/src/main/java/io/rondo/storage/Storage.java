@@ -48,6 +48,7 @@ public final class Storage implements Closeable {
 
     private final StorageHost host;
     private final int loopCount;
+    private final DiskDelay diskDelay = new DiskDelay();
     private final Committer committer;
     private final Worker maintainer;
     private final Worker rowWriter;
@@ -102,7 +103,7 @@ public final class Storage implements Closeable {
             throw e;
         }
         committer = new Committer(
-                journal, directWriter, createThreadBuilder().name("journal-commit"), () -> host.wakeLoop(0));
+                journal, directWriter, diskDelay, createThreadBuilder().name("journal-commit"), () -> host.wakeLoop(0));
     }
 
     private static @Nullable DirectWriter createDirectWriter(Path directory, JournalOptions options) {
@@ -178,6 +179,10 @@ public final class Storage implements Closeable {
         return committer;
     }
 
+    public DiskDelay getDiskDelay() {
+        return diskDelay;
+    }
+
     /** The row store of an event loop, to be used on that loop alone. */
     public RowStore getRowStore(int loopIndex) {
         return rows.getRowStore(loopIndex);
@@ -202,6 +207,7 @@ public final class Storage implements Closeable {
             return switch (metric) {
                 case JOURNAL_SYNCS -> committer.getCommitCount();
                 case JOURNAL_SYNC_MICROS -> TimeUnit.NANOSECONDS.toMicros(committer.getCommitNanos());
+                case JOURNAL_PENDING_SYNC_MICROS -> TimeUnit.NANOSECONDS.toMicros(committer.getPendingCommitNanos());
                 case JOURNAL_WRITTEN_BYTES -> getDurableOffset() - getRecoveredOffset();
                 case JOURNAL_DISK_BYTES -> journal.getDiskBytes();
                 case ROW_CACHE_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.ROW_CACHE));
@@ -237,6 +243,9 @@ public final class Storage implements Closeable {
             rows.balanceMemory();
         }
         RowWriter.Progress progress = rows.getWriter().runStep();
+        if (progress == RowWriter.Progress.ADVANCED) {
+            diskDelay.delayWrite();
+        }
         if (progress == RowWriter.Progress.IDLE) {
             worker.waitForRequest(ROW_MAINTENANCE_INTERVAL);
         } else {

@@ -4,6 +4,7 @@ package io.rondo.storage;
 public enum StorageMetric {
     JOURNAL_SYNCS(true, "Group commits of the journal."),
     JOURNAL_SYNC_MICROS(true, "Time spent in writing and syncing the journal."),
+    JOURNAL_PENDING_SYNC_MICROS(false, "Age of the group commit in progress."),
     JOURNAL_WRITTEN_BYTES(true, "Bytes written to the journal."),
     JOURNAL_DISK_BYTES(false, "Size of the journal's segments, spare ones included."),
     ROW_CACHE_READS(true, "Spans read from the row cache."),

@@ -14,9 +14,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The subcommands of {@code rondo cluster} that change the fault file. Faults affect only the traffic between nodes. */
+/** The subcommands of {@code rondo cluster} that change the fault file. Network faults affect only the traffic between nodes. */
 abstract class FaultCommands {
     private static final double MAX_DELAY_MILLIS = 60_000;
+    private static final double MAX_DISK_DELAY_MILLIS = 3_600_000;
     private static final double MAX_SKEW_MILLIS = 1e12;
     private static final double ALL_PERCENT = 100;
 
@@ -62,6 +63,23 @@ abstract class FaultCommands {
         }
     }
 
+    @Command(name = "disk-delay", description = "Slows the disks of the selected nodes. A long delay freezes them.")
+    void delayDisks(
+            @Mixin DirectoryOption directory,
+            @ArgGroup(multiplicity = "1") NodeSelection selection,
+            @Option(
+                            names = "--ms",
+                            required = true,
+                            paramLabel = "MILLIS",
+                            description = "Added to each commit of the journal and each write of a flush.")
+                    double delayMillis)
+            throws IOException {
+        checkRange("--ms", delayMillis, 0, MAX_DISK_DELAY_MILLIS);
+        LocalCluster cluster = directory.openCluster();
+        List<String> hosts = LocalCluster.getHosts(selection.select(cluster));
+        cluster.updateFaults(plan -> plan.withDiskDelay(hosts, toMicros(delayMillis)));
+    }
+
     @Command(
             name = "loss",
             description = "Drops a share of the frames between all nodes, or to and from the selected ones.")
@@ -96,7 +114,18 @@ abstract class FaultCommands {
                 plan -> plan.withRule("partition " + hosts, new FaultRule(scope, hosts, new LinkFault(0, 0, 0))));
     }
 
-    @Command(name = "heal", description = "Ends partitions, delay, loss and skew.")
+    @Command(
+            name = "disconnect",
+            description = "Cuts the links among the selected nodes. Each still reaches all others.")
+    void disconnectNodes(@Mixin DirectoryOption directory, @ArgGroup(multiplicity = "1") NodeSelection selection)
+            throws IOException {
+        LocalCluster cluster = directory.openCluster();
+        Set<String> hosts = new TreeSet<>(LocalCluster.getHosts(selection.select(cluster)));
+        FaultRule rule = new FaultRule(FaultRule.Scope.AMONG_HOSTS, hosts, new LinkFault(0, 0, 0));
+        cluster.updateFaults(plan -> plan.withRule("disconnect " + hosts, rule));
+    }
+
+    @Command(name = "heal", description = "Ends partitions, delays, loss and skew.")
     void healCluster(@Mixin DirectoryOption directory) throws IOException {
         directory.openCluster().updateFaults(_ -> FaultPlan.NONE);
     }

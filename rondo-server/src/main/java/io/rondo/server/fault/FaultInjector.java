@@ -20,6 +20,7 @@ public final class FaultInjector implements SystemClock {
     private final String localHost;
     private volatile Map<String, LinkFault> linkFaults = Map.of();
     private volatile long clockOffsetMicros;
+    private volatile long diskDelayMicros;
 
     /** @param file a {@link FaultPlan}, or null for a node without fault injection */
     public FaultInjector(@Nullable Path file, String localHost) throws IOException {
@@ -39,7 +40,12 @@ public final class FaultInjector implements SystemClock {
         FaultPlan plan = FaultPlan.read(file);
         linkFaults = plan.computeLinkFaults(localHost);
         clockOffsetMicros = plan.clockOffsetsMicros().getOrDefault(localHost, 0L);
+        diskDelayMicros = plan.diskDelaysMicros().getOrDefault(localHost, 0L);
         return true;
+    }
+
+    public long getDiskDelayMicros() {
+        return diskDelayMicros;
     }
 
     public LinkFault getLinkFault(Address destination) {

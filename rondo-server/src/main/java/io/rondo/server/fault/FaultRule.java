@@ -12,7 +12,9 @@ public record FaultRule(Scope scope, Set<String> hosts, LinkFault fault) {
         /** From the rule's hosts to all others. */
         FROM_HOSTS,
         /** Between the rule's hosts and all others. */
-        TO_AND_FROM_HOSTS
+        TO_AND_FROM_HOSTS,
+        /** Between any two of the rule's hosts. */
+        AMONG_HOSTS
     }
 
     boolean matches(String source, String destination, Map<String, String> zones) {
@@ -21,6 +23,7 @@ public record FaultRule(Scope scope, Set<String> hosts, LinkFault fault) {
             case BETWEEN_ZONES -> !Objects.equals(zones.get(source), zones.get(destination));
             case FROM_HOSTS -> hosts.contains(source) && !hosts.contains(destination);
             case TO_AND_FROM_HOSTS -> hosts.contains(source) != hosts.contains(destination);
+            case AMONG_HOSTS -> hosts.contains(source) && hosts.contains(destination);
         };
     }
 }
