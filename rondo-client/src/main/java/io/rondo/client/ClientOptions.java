@@ -7,7 +7,8 @@ import java.time.Duration;
  *
  * @param minHedgeDelay the shortest wait before an unanswered request is also sent to another replica; the actual wait
  *     rises with the observed latency
- * @param timeout how long a request is retried; the status query that resolves a timed-out write gets the same again
+ * @param timeout how long a request is retried, in place of the driver's timeout. The status query that then resolves a
+ *     write goes on while its range has a majority.
  */
 public record ClientOptions(Duration minHedgeDelay, Duration timeout) {
     public static final ClientOptions DEFAULT = new ClientOptions(Duration.ofMillis(15), Duration.ofSeconds(10));

@@ -5,6 +5,7 @@ import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.metadata.NodeState;
 import com.datastax.oss.driver.api.core.metadata.TokenMap;
+import com.datastax.oss.driver.api.core.metadata.schema.KeyspaceMetadata;
 import com.datastax.oss.driver.api.core.metadata.token.Token;
 import com.datastax.oss.driver.api.core.metadata.token.TokenRange;
 import com.datastax.oss.driver.api.core.session.Request;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +43,7 @@ final class Coordinators {
     static List<Node> select(Session session, Request request) {
         CqlIdentifier keyspace = request.getRoutingKeyspace() != null
                 ? request.getRoutingKeyspace()
-                : session.getKeyspace().orElse(null);
+                : session.getKeyspace().or(() -> findAnyKeyspace(session)).orElse(null);
         TokenMap tokenMap = session.getMetadata().getTokenMap().orElse(null);
         Token token = findToken(session, request);
         Coordinators coordinators = new Coordinators(session);
@@ -58,6 +60,36 @@ final class Coordinators {
         }
         coordinators.addNodes(session.getMetadata().getNodes().values());
         return coordinators.nodes;
+    }
+
+    /** Returns whether the driver has marked half of the replicas of some range as down, or the session is closed. */
+    static boolean hasRangeWithoutMajority(Session session) {
+        Collection<Node> nodes = session.getMetadata().getNodes().values();
+        TokenMap tokenMap = session.getMetadata().getTokenMap().orElse(null);
+        CqlIdentifier keyspace = findAnyKeyspace(session).orElse(null);
+        if (session.isClosed() || tokenMap == null || keyspace == null) {
+            return session.isClosed() || lacksMajority(nodes);
+        }
+        return nodes.stream()
+                .filter(node -> node.getState() == NodeState.DOWN)
+                .flatMap(node -> tokenMap.getTokenRanges(keyspace, node).stream())
+                .anyMatch(interval -> lacksMajority(tokenMap.getReplicas(keyspace, interval)));
+    }
+
+    private static boolean lacksMajority(Collection<Node> nodes) {
+        return 2
+                        * nodes.stream()
+                                .filter(node -> node.getState() == NodeState.DOWN)
+                                .count()
+                >= nodes.size();
+    }
+
+    /** All keyspaces have the same replicas, except for the local ones of the system. */
+    private static Optional<CqlIdentifier> findAnyKeyspace(Session session) {
+        return session.getMetadata().getKeyspaces().values().stream()
+                .filter(keyspace -> keyspace.getReplication().size() > 1)
+                .map(KeyspaceMetadata::getName)
+                .findAny();
     }
 
     /** A new node has open connections before its pool takes requests, so this asks the pool if it is accessible. */

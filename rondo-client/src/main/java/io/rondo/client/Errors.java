@@ -11,6 +11,7 @@ import com.datastax.oss.driver.api.core.servererrors.ProtocolError;
 import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
 import com.datastax.oss.driver.api.core.servererrors.ServerError;
 import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 
 /** Classifies the errors that the driver reports for one attempt of a statement that is not marked idempotent. */
@@ -43,6 +44,16 @@ public final class Errors {
     static boolean isRequestIdReuse(Throwable error) {
         return error instanceof InvalidQueryException
                 && String.valueOf(error.getMessage()).contains("was already used for a different statement");
+    }
+
+    /** Returns the error of the attempt's node, which the driver wraps if it would have tried another node. */
+    static Throwable getNodeError(Throwable error) {
+        return error instanceof AllNodesFailedException failure
+                ? failure.getAllErrors().values().stream()
+                        .flatMap(List::stream)
+                        .findFirst()
+                        .orElse(error)
+                : error;
     }
 
     /** Removes the wrapper that dependent completion stages put around an error. */

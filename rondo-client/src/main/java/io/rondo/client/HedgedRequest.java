@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,8 @@ final class HedgedRequest {
 
     private final Context context;
     private final Statement<?> statement;
+    private final Duration timeout;
+    private final Consumer<Throwable> errorListener;
     private final long deadlineNanos;
     /** An attempt that is in flight at the deadline makes the outcome unknown, so the last one leaves well before it. */
     private final long lastAttemptDeadlineNanos;
@@ -60,12 +63,21 @@ final class HedgedRequest {
     private boolean finished;
 
     HedgedRequest(Context context, Statement<?> statement) {
+        this(context, statement, context.timeout(), error -> {});
+    }
+
+    /** {@code errorListener} receives the error of each attempt. */
+    HedgedRequest(Context context, Statement<?> statement, Duration timeout, Consumer<Throwable> errorListener) {
         this.context = context;
+        this.timeout = timeout;
+        this.errorListener = errorListener;
         // Otherwise the driver retries by itself and reports an unanswered attempt like one that was never sent.
-        this.statement = statement.setIdempotent(false);
+        // With its own timeout, it would discard the late responses of an overloaded node, and then close the
+        // connection.
+        this.statement = statement.setIdempotent(false).setTimeout(timeout);
         long nowNanos = System.nanoTime();
-        this.deadlineNanos = nowNanos + context.timeout().toNanos();
-        this.lastAttemptDeadlineNanos = deadlineNanos - context.timeout().toNanos() / 4;
+        this.deadlineNanos = nowNanos + timeout.toNanos();
+        this.lastAttemptDeadlineNanos = deadlineNanos - timeout.toNanos() / 4;
         this.round = new ArrayDeque<>(context.nodeSelector().selectNodes(statement, nowNanos));
     }
 
@@ -172,6 +184,7 @@ final class HedgedRequest {
     }
 
     private void handleError(Node node, Throwable error) {
+        errorListener.accept(error);
         synchronized (this) {
             pendingNodes.remove(node);
             hasUnansweredAttempt |= Errors.mayHaveApplied(error);
@@ -187,7 +200,7 @@ final class HedgedRequest {
 
     private synchronized Throwable getTimeoutError() {
         if (!pendingNodes.isEmpty()) {
-            return new DriverTimeoutException("No answer from " + pendingNodes + " within " + context.timeout());
+            return new DriverTimeoutException("No answer from " + pendingNodes + " within " + timeout);
         }
         return lastError != null ? lastError : new NoNodeAvailableException();
     }

@@ -1,13 +1,11 @@
 package io.rondo.client;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
-import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.metadata.token.Token;
@@ -34,7 +32,6 @@ import java.util.function.Supplier;
  * <p>Thread-safe; create one for each session. Stages complete on I/O or timer threads, so callbacks must not block.
  */
 public final class RondoClient implements AutoCloseable {
-    private static final String STATUS_QUERY = "SELECT status FROM system.transactions WHERE id = ?";
     private static final long TIMER_TICK_MILLIS = 2;
     private static final long MAINTENANCE_INTERVAL_SECONDS = 30;
 
@@ -130,11 +127,7 @@ public final class RondoClient implements AutoCloseable {
 
     /** The asynchronous form of {@link #getStatus}. */
     public CompletionStage<TransactionStatus> getStatusAsync(TransactionId id) {
-        SimpleStatement query = SimpleStatement.newInstance(STATUS_QUERY, id.toString());
-        return readPageAsync(query).thenApply(result -> {
-            Row row = requireNonNull(result.one());
-            return TransactionStatus.valueOf(requireNonNull(row.getString(0)));
-        });
+        return new StatusRequest(context, id).start();
     }
 
     /** Fails the requests in flight and stops the client's timer. The session stays open. */

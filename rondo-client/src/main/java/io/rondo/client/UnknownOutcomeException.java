@@ -1,7 +1,7 @@
 package io.rondo.client;
 
 /**
- * The write may have been applied, and its status could not be read before the timeout. Send the same {@link Write}
+ * The write may have been applied, and its status cannot be read without a majority. Send the same {@link Write}
  * again or call {@link RondoClient#getStatus} once a majority of the replicas is reachable.
  */
 public final class UnknownOutcomeException extends RuntimeException {

@@ -25,6 +25,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +117,57 @@ class RondoClientTest {
         assertThatThrownBy(() -> client.write(write))
                 .isInstanceOf(UnknownOutcomeException.class)
                 .hasMessageContaining(write.id().toString());
+    }
+
+    @Test
+    void repeatsTheStatusQueryForAsLongAsTheClusterIsOverloaded() {
+        Message overloaded = new Error(ErrorCode.OVERLOADED, "overloaded");
+        Write write = createWrite(
+                SHORT_TIMEOUT, request -> request.reply(request.isStatusQuery() ? overloaded : WRITE_TIMEOUT));
+        CompletableFuture<WriteResult> result = client.writeAsync(write).toCompletableFuture();
+
+        assertThatThrownBy(() -> result.get(5, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        cluster.handler = replyWithStatus("APPLIED", request -> {});
+
+        assertThat(result.join().applied()).isTrue();
+    }
+
+    @Test
+    void acceptsAStatusThatArrivesAfterTheSessionTimeout() {
+        Consumer<Request> reply = replyWithStatus("APPLIED", request -> {});
+        Executor delayed = CompletableFuture.delayedExecutor(2500, TimeUnit.MILLISECONDS);
+        Write write = createWrite(ClientOptions.DEFAULT, request -> delayed.execute(() -> reply.accept(request)));
+
+        assertThat(client.getStatus(write.id())).isEqualTo(TransactionStatus.APPLIED);
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeOnceTheReplicasAreDown() {
+        CompletableFuture<Request> received = new CompletableFuture<>();
+        Write write = createWrite(SHORT_TIMEOUT, received::complete);
+        CompletableFuture<WriteResult> result = client.writeAsync(write).toCompletableFuture();
+
+        received.join();
+        cluster.close();
+
+        assertThatThrownBy(result::join).hasCauseInstanceOf(UnknownOutcomeException.class);
+    }
+
+    @Test
+    void sendsTheStatusQueryToReplicas() {
+        try (FakeCluster largeCluster = new FakeCluster(9);
+                CqlSession largeSession = largeCluster.connect()) {
+            largeCluster.handler = replyWithStatus("APPLIED", request -> {});
+            client = RondoClient.create(largeSession, WITHOUT_HEDGING);
+            TransactionId id =
+                    client.newWrite(UPDATE.setRoutingToken(new Murmur3Token(4))).id();
+
+            for (int index = 0; index < 20; index++) {
+                assertThat(client.getStatus(id)).isEqualTo(TransactionStatus.APPLIED);
+            }
+
+            assertThat(largeCluster.requests).extracting(Request::nodeIndex).isSubsetOf(4, 5, 6);
+        }
     }
 
     @Test

@@ -1,0 +1,79 @@
+package io.rondo.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.servererrors.CoordinatorException;
+import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
+import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Queries the status of a write at its replicas. Silence and refusals may be overload, so the query has no deadline. It fails
+ * only on evidence of a lost majority. See journal/client-hedging.md.
+ */
+final class StatusRequest {
+    private static final String QUERY = "SELECT status FROM system.transactions WHERE id = ?";
+
+    /** A node can hold a request for 1.5 s before it responds. */
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(3);
+
+    /** An overloaded node also responds with {@code Unavailable}, but only while its peers are late. */
+    private static final int MAX_CONSECUTIVE_UNAVAILABLE_COUNT = 8;
+
+    private final HedgedRequest.Context context;
+    private final Duration timeout;
+    private final SimpleStatement statement;
+    private final AtomicInteger unavailableCount = new AtomicInteger();
+    private final CompletableFuture<TransactionStatus> result = new CompletableFuture<>();
+
+    StatusRequest(HedgedRequest.Context context, TransactionId id) {
+        this.context = context;
+        this.timeout = context.timeout().compareTo(MIN_TIMEOUT) > 0 ? context.timeout() : MIN_TIMEOUT;
+        this.statement =
+                SimpleStatement.newInstance(QUERY, id.toString()).setRoutingToken(new Murmur3Token(id.token()));
+    }
+
+    CompletionStage<TransactionStatus> start() {
+        sendQuery();
+        return result;
+    }
+
+    private void sendQuery() {
+        CompletionStage<AsyncResultSet> response =
+                new HedgedRequest(context, statement, timeout, this::countError).start();
+        response.thenApply(StatusRequest::readStatus).whenComplete((status, error) -> {
+            if (error == null) {
+                result.complete(status);
+            } else if (Errors.isRetryable(Errors.unwrap(error)) && !isMajorityLost()) {
+                sendQuery();
+            } else {
+                result.completeExceptionally(error);
+            }
+        });
+    }
+
+    private static TransactionStatus readStatus(AsyncResultSet rows) {
+        return TransactionStatus.valueOf(
+                requireNonNull(requireNonNull(rows.one()).getString(0)));
+    }
+
+    private void countError(Throwable error) {
+        Throwable cause = Errors.getNodeError(error);
+        if (cause instanceof UnavailableException) {
+            unavailableCount.incrementAndGet();
+        } else if (cause instanceof CoordinatorException) {
+            unavailableCount.set(0);
+        }
+    }
+
+    /** Any range counts, because a transaction that is stuck there blocks its other tokens, whose requests get {@code Overloaded}. */
+    private boolean isMajorityLost() {
+        return unavailableCount.get() >= MAX_CONSECUTIVE_UNAVAILABLE_COUNT
+                || Coordinators.hasRangeWithoutMajority(context.session());
+    }
+}
