@@ -57,6 +57,11 @@ public class CqlException extends RuntimeException {
         return new CqlException(ErrorCode.WRITE_TIMEOUT, message);
     }
 
+    /** Stock drivers send the request to the next node. */
+    public static CqlException unavailable(String message) {
+        return new CqlException(ErrorCode.UNAVAILABLE, message);
+    }
+
     public static CqlException overloaded(String message) {
         return new CqlException(ErrorCode.OVERLOADED, message);
     }
@@ -79,8 +84,7 @@ public class CqlException extends RuntimeException {
      */
     public static CqlException ofWriteFailure(Failure failure) {
         return switch (failure) {
-            case UNAVAILABLE ->
-                new CqlException(ErrorCode.UNAVAILABLE, "No majority of replicas is reachable; nothing was applied");
+            case UNAVAILABLE -> unavailable("No majority of replicas is reachable; nothing was applied");
             case OVERLOADED -> overloaded("The node is overloaded; nothing was applied");
             case TIMEOUT -> writeTimeout("The write timed out and may still be applied");
             case STALE_SCHEMA -> new StaleSchemaException();

@@ -4,6 +4,7 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Health;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.backup.BackupSource;
 import io.rondo.protocol.barrier.BarrierRounds;
@@ -47,6 +48,7 @@ import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.OutcomeQuery;
 import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.message.Outlier;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.message.PreAccept;
@@ -90,6 +92,7 @@ import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.BackoffSource;
 import io.rondo.protocol.runtime.CachedClock;
 import io.rondo.protocol.runtime.CongestionQueues;
+import io.rondo.protocol.runtime.HealthCheck;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Peers;
@@ -126,6 +129,7 @@ public final class Engine implements Database {
     private final Outbox outbox;
     private final ResumeGuard resumeGuard;
     private final BackoffSource backoffSource;
+    private final HealthCheck healthCheck;
     private final ReplicaState state;
     private final RestartHandshake handshake;
     private final Watermarks watermarks;
@@ -169,6 +173,7 @@ public final class Engine implements Database {
         peers = new Peers(self.getAddress(), self.getIncarnation(), clock, host.network(), settings);
         outbox = new Outbox(host, self, settings, ring, scheduler, peers, this::dispatch);
         resumeGuard = new ResumeGuard(self, ring, scheduler, peers, settings.requestTimeoutMicros());
+        healthCheck = new HealthCheck(self, settings, ring, peers, outbox);
         backoffSource = new BackoffSource(settings, scheduler, outbox);
         CongestionQueues congestionQueues = new CongestionQueues(settings, scheduler, peers);
         StreamingBudget streamingBudget = host.streamingBudget();
@@ -411,6 +416,11 @@ public final class Engine implements Database {
         return handshake.isReadyEverywhere();
     }
 
+    /** Compares this engine with the other replicas. The host calls it periodically, since a call can start a measurement. */
+    public Health checkHealth() {
+        return healthCheck.checkHealth();
+    }
+
     /** The number of transactions in memory. */
     public int getTransactionCount() {
         return state.getTxnCount();
@@ -530,7 +540,9 @@ public final class Engine implements Database {
             case Pong pong -> {
                 peers.onPong(sender.nodeId(), pong);
                 resumeGuard.onPong(sender.nodeId(), pong);
+                healthCheck.onPong(sender.nodeId(), pong);
             }
+            case Outlier report -> healthCheck.onOutlier(sender.nodeId(), report);
             case Backoff backoff -> peers.onBackoff(sender.nodeId(), backoff);
             case NewerEpoch newer -> outbox.requestEpoch(sender.nodeId(), newer.topologyEpoch());
         }
@@ -538,6 +550,7 @@ public final class Engine implements Database {
 
     private void answerPing(Address sender, Ping ping) {
         backoffSource.sendIfOverloaded(sender);
+        healthCheck.reportIfOutlier(sender, ping);
         outbox.send(sender, new Pong(ping.sentMicros()));
     }
 

@@ -115,6 +115,11 @@ final class ClientService {
     }
 
     /** Thread-safe. */
+    void setAllowsConnections(boolean isAllowed) {
+        initializer.setAllowsConnections(isAllowed);
+    }
+
+    /** Thread-safe. */
     int getConnectionCount() {
         return initializer.getConnectionCount();
     }

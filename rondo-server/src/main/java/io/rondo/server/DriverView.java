@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster as drivers see it, and the events that tell them of changes. */
 final class DriverView implements ClusterView {
@@ -48,6 +49,7 @@ final class DriverView implements ClusterView {
     private final Map<Integer, InetSocketAddress> announcedAddresses = new HashMap<>();
     private Map<Integer, List<Long>> announcedTokens = Map.of();
     private volatile Snapshot snapshot;
+    private volatile @Nullable HealthMonitor healthMonitor;
     private volatile long schemaChangeNanos = System.nanoTime();
 
     DriverView(
@@ -103,6 +105,16 @@ final class DriverView implements ClusterView {
             };
             var _ = controlLoop.getIo().schedule(announcement, delaySeconds, TimeUnit.SECONDS);
         }
+    }
+
+    void setHealthMonitor(HealthMonitor monitor) {
+        healthMonitor = monitor;
+    }
+
+    @Override
+    public @Nullable String findImpairment() {
+        HealthMonitor monitor = healthMonitor;
+        return monitor == null ? null : monitor.findImpairment();
     }
 
     double getJoinProgress() {

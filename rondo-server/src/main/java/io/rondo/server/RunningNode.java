@@ -107,11 +107,11 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     private volatile Phase phase = Phase.WAITING;
     private volatile @Nullable ClientService clients;
     private volatile @Nullable DiskMarker diskMarker;
+    private volatile @Nullable DriverView driverView;
 
     // Confined to the control loop.
     private @Nullable DiskGuard diskGuard;
     private @Nullable EngineGroup engines;
-    private @Nullable DriverView driverView;
 
     /** @param termination completed to stop the node, exceptionally if it has failed */
     RunningNode(
@@ -345,6 +345,10 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         InetSocketAddress address =
                 config.getSocketAddress(config.getDescriptor().clientPort());
         service.start(address, config.sweepIntervalMicros());
+        HealthMonitor monitor = new HealthMonitor(
+                startedEngines.join(), membership, loops.getEngineLoops().getFirst(), service::setAllowsConnections);
+        requireNonNull(driverView).setHealthMonitor(monitor);
+        monitor.start();
         phase = Phase.SERVING;
         LOGGER.info("Serving CQL on {}:{}", address.getHostString(), address.getPort());
     }
@@ -413,11 +417,13 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         if (state != null && self != null) {
             state.findMissingRanges(self).forEach(laggingRanges::add);
         }
+        String impairment = driverView == null ? null : driverView.findImpairment();
         return new NodeStatus(
                 phase,
                 ProcessHandle.current().pid(),
                 self == null ? 0 : self.id(),
                 phase == Phase.SERVING
+                        && impairment == null
                         && self != null
                         && !self.state().isJoining()
                         && statuses.stream().allMatch(EngineStatus::isReady),
@@ -439,7 +445,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                         .mapToLong(status -> status.scrubCursor().lastPassEndMicros())
                         .min()
                         .orElse(0),
-                membership.getClock().getOffsetMicros());
+                membership.getClock().getOffsetMicros(),
+                impairment);
     }
 
     private record EngineStatus(

@@ -35,7 +35,9 @@ public record StatusReport(ClusterStatus cluster, Map<Integer, NodeStatus> nodeS
                 }
                 continue;
             }
-            if (cluster.isStable() && status.phase() == NodeStatus.Phase.SERVING && !status.isHealthy()) {
+            if (status.impairment() != null) {
+                problems.add(name + "sheds its clients, because " + status.impairment());
+            } else if (cluster.isStable() && status.phase() == NodeStatus.Phase.SERVING && !status.isHealthy()) {
                 problems.add(name + "has not reached a majority of some of its ranges since it started");
             }
             if (status.phase() == NodeStatus.Phase.STARTING) {

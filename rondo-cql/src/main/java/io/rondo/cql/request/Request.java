@@ -112,6 +112,7 @@ final class Request implements Execution {
                     generatedTable, environment.cluster(), environment.schema().getSnapshot(), environment.clock());
             ranges = SystemTables.RANGES;
         } else {
+            checkNodeHealth();
             schemaVersion = planned.getSchemaVersion();
             tables = planned.getTables();
         }
@@ -120,11 +121,20 @@ final class Request implements Execution {
     }
 
     void executeBatch(PlannedBatch batch, byte[] @Nullable [] batchValues) {
+        checkNodeHealth();
         schemaVersion = batch.schemaVersion();
         metadataCache = batch.metadataCache();
         values = batchValues;
         mayHaveWritten = true;
         batch.plan().execute(this);
+    }
+
+    private void checkNodeHealth() {
+        String impairment = environment.cluster().findImpairment();
+        if (impairment != null) {
+            throw CqlException.unavailable(
+                    "This node sheds its clients, because " + impairment + "; nothing was applied");
+        }
     }
 
     boolean skipsMetadata() {

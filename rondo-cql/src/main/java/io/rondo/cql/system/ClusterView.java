@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What clients may know about the cluster. The server implements it. Thread-safe, and no method blocks. */
 public interface ClusterView {
@@ -59,6 +60,11 @@ public interface ClusterView {
 
     /** Whether no member runs release 0.4.0, so that commands may use what only later releases can execute. */
     boolean isUpgradeComplete();
+
+    /** Why this node refuses to read and write rows for clients, or null if it does not. */
+    default @Nullable String findImpairment() {
+        return null;
+    }
 
     /** Whether each majority of each range is known to have a node with schema {@code version} or a later one. */
     CompletableFuture<Boolean> checkSchemaCoverage(long version);

@@ -236,6 +236,14 @@ final class Proposal {
         if (phase != Phase.VOTING) {
             return;
         }
+        if (isOwnSyncSlow()) {
+            if (votes.hasMajorityOnEveryToken()) {
+                sendAccept(Phase.ACCEPTING, votes.getHighestMicros());
+                return;
+            } else if (timeoutCount == 0) {
+                return;
+            }
+        }
         if (votes.isUnanimousAfterOwnSync()) {
             return; // Only the own vote's sync is missing, and it comes before that of a commit record.
         }
@@ -249,7 +257,7 @@ final class Proposal {
         } else if (votes.hasMajorityOnEveryToken()) {
             if (timeoutCount > 0
                     || !votes.holdsOnEveryToken(
-                            index -> votes.isFastPathPossible(index, getLiveMask(index), mayUseQuorumPath))) {
+                            index -> votes.isFastPathPossible(index, getPromptMask(index), mayUseQuorumPath))) {
                 sendAccept(Phase.ACCEPTING, votes.getHighestMicros());
             }
         } else if ((isRefusedPermanently || blocksLiveToken()) && !votes.holdsOnEveryToken(this::isMajorityPossible)) {
@@ -257,6 +265,18 @@ final class Proposal {
             coordinator.observer.countEvent(Event.PROPOSAL_ABANDONED);
             sendAccept(Phase.INVALIDATING, Acceptance.INVALID);
         }
+    }
+
+    /** Whether the other voters can finish the slow path long before the own sync, which both fast paths need. */
+    private boolean isOwnSyncSlow() {
+        int nodeId = coordinator.self.getNodeId();
+        return txn != null
+                && coordinator.outbox.getExpectedSyncMicros() > coordinator.settings.minRetryMicros() / 2
+                && votes.holdsOnEveryToken(index -> {
+                    int promptMask = getPromptMask(index);
+                    return (promptMask & shards[index].getBit(nodeId)) == 0
+                            && votes.isMajorityPossible(index, promptMask);
+                });
     }
 
     /** The quorum fast path: the commit exists once its record is synced, and nothing reveals it earlier. */
@@ -386,6 +406,10 @@ final class Proposal {
 
     private boolean isMajorityPossible(int index) {
         return votes.isMajorityPossible(index, getLiveMask(index));
+    }
+
+    private int getPromptMask(int index) {
+        return coordinator.peers.getPromptMask(shards[index], coordinator.outbox.getExpectedSyncMicros());
     }
 
     private int getLiveMask(int index) {

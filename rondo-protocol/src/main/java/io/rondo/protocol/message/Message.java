@@ -50,6 +50,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     NoOutcome,
                     NoticeStored,
                     OutcomeStored,
+                    Outlier,
                     Pong,
                     ProbeReply,
                     Promise,

@@ -57,7 +57,8 @@ public final class MessageCodec {
             new Type(Backoff.class, Backoff::readFrom),
             new Type(RepairRequest.class, RepairRequest::readFrom),
             new Type(RepairReply.class, RepairReply::readFrom),
-            new Type(ScrubReply.class, ScrubReply::readFrom));
+            new Type(ScrubReply.class, ScrubReply::readFrom),
+            new Type(Outlier.class, Outlier::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

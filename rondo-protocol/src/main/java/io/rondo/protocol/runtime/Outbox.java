@@ -31,6 +31,7 @@ public final class Outbox {
     private final long lazySyncMicros;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private Scheduler.Timer lazySync = Scheduler.Timer.NONE;
+    private final SyncTimer syncTimer = new SyncTimer();
     private long requestedPosition;
     private long requiredPosition;
 
@@ -149,9 +150,15 @@ public final class Outbox {
         held.add(new Held(requiredPosition, task));
     }
 
+    /** How long the next sync will probably take. */
+    public long getExpectedSyncMicros() {
+        return syncTimer.getExpectedMicros(scheduler.getNowMicros());
+    }
+
     /** Runs the tasks whose records are durable, and returns whether there were any. */
     public boolean releaseSynced() {
         long syncedPosition = journal.getSyncedPosition();
+        syncTimer.onSynced(syncedPosition, scheduler.getNowMicros());
         boolean hasReleased = false;
         while (!held.isEmpty() && held.element().position() <= syncedPosition) {
             held.remove().task().run();
@@ -167,6 +174,7 @@ public final class Outbox {
         if (requiredPosition > requestedPosition) {
             requestedPosition = endPosition;
             lazySync.cancel();
+            syncTimer.onRequest(endPosition, scheduler.getNowMicros());
             journal.requestSync();
         } else if (endPosition > requestedPosition && !lazySync.isScheduled()) {
             lazySync = scheduler.schedule(lazySyncMicros, () -> requiredPosition = journal.getEndPosition());

@@ -22,6 +22,9 @@ public final class Peers {
     private static final int PING_INTERVAL_IN_TIMEOUTS = 2;
     private static final int OUTLIER_FACTOR = 2;
 
+    /** The slow path takes two round trips to a majority. The third is a margin for noise. */
+    private static final int MAX_AWAITED_ROUND_TRIPS = 3;
+
     private static final class Peer {
         final RequestWindow window;
         final RoundTripEstimator roundTrip;
@@ -127,6 +130,57 @@ public final class Peers {
             mask |= hasProcessed(shards.voters().get(index), sentMicros) ? 1 << index : 0;
         }
         return mask;
+    }
+
+    /** The last round trip to {@code nodeId}, or the age of an unanswered ping if that is longer; 0 before the first ping. */
+    long getLatencyMicros(int nodeId) {
+        Peer peer = getPeer(nodeId);
+        return Math.max(peer.roundTrip.getLatestMicros(), peer.window.getPingAgeMicros(clock.getMonotonicMicros()));
+    }
+
+    long getLowestLatencyMicros(int nodeId) {
+        return getPeer(nodeId).roundTrip.getLowestMicros();
+    }
+
+    /** How long {@code nodeId} has owed a response. */
+    long getSilenceMicros(int nodeId) {
+        long sinceMicros = getPeer(nodeId).unansweredSinceMicros;
+        return sinceMicros == NEVER ? 0 : clock.getMonotonicMicros() - sinceMicros;
+    }
+
+    /**
+     * The unsuspected voters whose vote is worth waiting for, because no majority would finish the slow path much sooner. This
+     * node's own vote takes {@code syncMicros}.
+     */
+    public int getPromptMask(Shards shards, long syncMicros) {
+        int liveMask = getLiveMask(shards);
+        int mask = liveMask;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            long excessMicros = getVoteMicros(shards.voters().get(index), syncMicros) - minTimeoutMicros / 2;
+            if (excessMicros > 0
+                    && shards.hasMajority(
+                            liveMask & getMaskWithin(shards, excessMicros / MAX_AWAITED_ROUND_TRIPS, syncMicros))) {
+                mask &= ~(1 << index);
+            }
+        }
+        return mask;
+    }
+
+    private int getMaskWithin(Shards shards, long limitMicros, long syncMicros) {
+        int mask = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            mask |= getVoteMicros(shards.voters().get(index), syncMicros) <= limitMicros ? 1 << index : 0;
+        }
+        return mask;
+    }
+
+    /** A peer with a frozen disk still responds to probes, so only its unanswered pings show the fault. */
+    private long getVoteMicros(int nodeId, long syncMicros) {
+        if (nodeId == self.nodeId()) {
+            return syncMicros;
+        }
+        Peer peer = getPeer(nodeId);
+        return Math.max(peer.roundTrip.getExpectedMicros(), peer.window.getPingAgeMicros(clock.getMonotonicMicros()));
     }
 
     /** The voters that are not suspected. */

@@ -71,6 +71,11 @@ final class RequestWindow {
         capacity = MIN_CAPACITY;
     }
 
+    /** The age of the oldest unanswered ping, or 0 if there is none. */
+    long getPingAgeMicros(long nowMicros) {
+        return pings.isEmpty() ? 0 : nowMicros - pings.element().sentMicros();
+    }
+
     boolean mayPing(long nowMicros) {
         return nowMicros >= earliestPingMicros;
     }
@@ -81,8 +86,6 @@ final class RequestWindow {
         if (isReplica) {
             return pendingCount >= MAX_CAPACITY;
         }
-        return isClosed
-                || pendingCount >= capacity
-                || (!pings.isEmpty() && nowMicros - pings.element().sentMicros() > overdueMicros);
+        return isClosed || pendingCount >= capacity || getPingAgeMicros(nowMicros) > overdueMicros;
     }
 }

@@ -14,6 +14,8 @@ final class RoundTripEstimator {
     private long windowMinimumMicros;
     private long windowEndMicros;
     private long lastSampleMicros;
+    private long latestMicros;
+    private long lowestMicros;
 
     RoundTripEstimator(long minTimeoutMicros, long maxTimeoutMicros) {
         this.minTimeoutMicros = minTimeoutMicros;
@@ -23,6 +25,8 @@ final class RoundTripEstimator {
 
     /** A sample counts as at most three timeouts, so that one long pause does not inflate the timeout for long. */
     void addSample(long sentMicros, long nowMicros) {
+        latestMicros = Math.max(1, nowMicros - sentMicros);
+        lowestMicros = meanMicros == 0 ? latestMicros : Math.min(lowestMicros, latestMicros);
         long sampleMicros = Math.clamp(nowMicros - sentMicros, 1, 3 * timeoutMicros);
         if (meanMicros == 0) {
             meanMicros = sampleMicros;
@@ -60,6 +64,16 @@ final class RoundTripEstimator {
     /** The lowest sample of the last 5 to 10 s. Unlike the base, it hardly rises under a steady load. */
     long getMinimumMicros() {
         return minimumMicros;
+    }
+
+    /** The last sample, or 0 before the first. */
+    long getLatestMicros() {
+        return latestMicros;
+    }
+
+    /** The lowest sample ever, or the longest timeout before the first. */
+    long getLowestMicros() {
+        return meanMicros == 0 ? maxTimeoutMicros : lowestMicros;
     }
 
     private void updateMinimum(long sampleMicros, long nowMicros) {

@@ -62,6 +62,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final ScheduledFuture<?> handshakeTimer;
     private final AnnouncementDelay announcementDelay;
     private @Nullable ByteBuf output;
+    private @Nullable HeldRefusals heldRefusals;
     private int outputCapacity = MIN_OUTPUT_CAPACITY;
     private int loginResponseCount;
     private boolean isFlushScheduled;
@@ -120,7 +121,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     public void onFrame(int streamId, ByteBuf bytes) {
         try {
             RequestFrame frame = Frames.decode(bytes, handshake.usesCompression(), getMaxBodyLength());
-            if (isDraining) {
+            if (heldRefusals != null) {
+                heldRefusals.add(streamId);
+                return;
+            } else if (isDraining) {
                 throw CqlException.ofWriteFailure(Failure.UNAVAILABLE);
             }
             Message response = handshake.answer(frame.message());
@@ -179,15 +183,40 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     /** Refuses new requests with Unavailable, which drivers resend elsewhere, and closes once the others are answered. */
     void drain() {
         loop.execute(() -> {
+            if (!isDraining && handshake.isJavaDriver() && !isControlConnection()) {
+                heldRefusals = new HeldRefusals();
+                scheduleRefusals(heldRefusals);
+            }
             isDraining = true;
             scheduleFlush();
         });
     }
 
+    private void scheduleRefusals(HeldRefusals refusals) {
+        var _ = channel.eventLoop()
+                .schedule(() -> sendRefusalsIfDue(refusals), HeldRefusals.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void sendRefusalsIfDue(HeldRefusals refusals) {
+        if (!refusals.pollIsDue(pendingRequests.getCount())) {
+            scheduleRefusals(refusals);
+            return;
+        }
+        heldRefusals = null;
+        for (int streamId : refusals.getStreamIds()) {
+            onRefusedFrame(streamId, CqlException.ofWriteFailure(Failure.UNAVAILABLE));
+        }
+        scheduleFlush();
+    }
+
+    private boolean isControlConnection() {
+        return handshake.isRegisteredFor(ProtocolConstants.EventType.TOPOLOGY_CHANGE);
+    }
+
     /** Makes the Java driver learn the topology from another node. Its control connection carries no other requests. */
     void drainIfControlConnection() {
         loop.execute(() -> {
-            if (handshake.isJavaDriver() && handshake.isRegisteredFor(ProtocolConstants.EventType.TOPOLOGY_CHANGE)) {
+            if (handshake.isJavaDriver() && isControlConnection()) {
                 drain();
             }
         });

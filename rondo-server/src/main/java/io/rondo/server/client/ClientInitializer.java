@@ -23,6 +23,7 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
     private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
     private boolean isDraining;
+    private boolean allowsConnections = true;
 
     /** @param joinProgress the finished share of a join in progress, or 1 */
     public ClientInitializer(RequestProcessor processor, ClientLimits limits, DoubleSupplier joinProgress) {
@@ -37,7 +38,7 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
 
     @Override
     public synchronized void initChannel(Channel channel) {
-        if (isDraining || connections.size() >= limits.maxConnections()) {
+        if (isDraining || !allowsConnections || connections.size() >= limits.maxConnections()) {
             var _ = channel.close();
             return;
         }
@@ -71,6 +72,14 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
     public synchronized CompletableFuture<?> drain() {
         drainOpenConnections();
         return awaitDisconnection();
+    }
+
+    /** While this is false, new connections are refused, and the open ones are drained. */
+    public synchronized void setAllowsConnections(boolean isAllowed) {
+        if (allowsConnections && !isAllowed) {
+            drainOpenConnections();
+        }
+        allowsConnections = isAllowed;
     }
 
     /** Closes each connection once its requests are answered. */

@@ -1,5 +1,7 @@
 package io.rondo.server.metrics;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The body of {@code /health}.
  *
@@ -11,6 +13,7 @@ package io.rondo.server.metrics;
  * @param hasDamagedRows whether unreadable rows wait for their repair
  * @param scrubProgress the part of the token ring that the event loops' current passes have covered on average, from 0 to 1
  * @param lastScrubMicros the cluster time at which the earliest of the event loops' last passes ended, or 0
+ * @param impairment why the node sheds its clients; null if it does not
  */
 public record NodeStatus(
         Phase phase,
@@ -25,7 +28,8 @@ public record NodeStatus(
         boolean hasDamagedRows,
         double scrubProgress,
         long lastScrubMicros,
-        long clockOffsetMicros) {
+        long clockOffsetMicros,
+        @Nullable String impairment) {
 
     public enum Phase {
         /** Waiting for {@code admin init}, for its seeds to admit it, or for the cluster time of a peer. */

@@ -253,6 +253,25 @@ class NativeProtocolTest {
     }
 
     @Test
+    void drainRefusesTheHeldRequestsOfTheJavaDriver() throws Exception {
+        try (RawClient driver = new RawClient(node.address)) {
+            driver.call(new Startup(Map.of("DRIVER_NAME", "Apache Cassandra Java Driver")));
+            BlockingQueue<Runnable> delayed = new LinkedBlockingQueue<>();
+            cluster.interceptor = (operation, _) -> delayed.add(operation);
+            driver.send(RawClient.encode(2, new Query(SELECT)));
+            Runnable started = delayed.poll(30, TimeUnit.SECONDS);
+            node.initializer.drainOpenConnections();
+            CompletableFuture.runAsync(() -> {}, node.loop).get();
+
+            assertError(driver.query(SELECT), ErrorCode.UNAVAILABLE, "nothing was applied");
+            started.run();
+            assertThat(driver.receive().message).isInstanceOf(Rows.class);
+            assertThat(driver.isClosedByServer()).isTrue();
+            assertThat(delayed).isEmpty();
+        }
+    }
+
+    @Test
     void everyMutatedFrameGetsOneResponse() throws IOException {
         String insert = "INSERT INTO ks.t (k, v) VALUES (?, ?)";
         byte[] id = ((Prepared) client.call(new Prepare(insert))).preparedQueryId;

@@ -41,6 +41,21 @@ class FaultPlanTest {
     }
 
     @Test
+    void readsAFileOfRelease040(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("faults.json"), "{\"zones\": {}, \"rules\": {}, \"clock_offsets_micros\": {}}");
+
+        assertThat(FaultPlan.read(file)).isEqualTo(FaultPlan.NONE);
+    }
+
+    @Test
+    void disconnectedHostsReachTheOthers() {
+        FaultPlan plan = PLAN.withRule("link", new FaultRule(FaultRule.Scope.AMONG_HOSTS, Set.of("a", "b"), PARTITION));
+
+        assertThat(plan.computeLinkFaults("a")).isEqualTo(Map.of("b", PARTITION));
+        assertThat(plan.computeLinkFaults("c")).isEmpty();
+    }
+
+    @Test
     void injectorFollowsItsFileAndHasNoneByDefault(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("faults.json");
         FaultInjector injector = new FaultInjector(file, "a");

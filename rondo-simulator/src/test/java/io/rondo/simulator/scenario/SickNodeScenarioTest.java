@@ -1,0 +1,101 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.protocol.api.Health.GOOD;
+import static io.rondo.protocol.api.Health.ISOLATED;
+import static io.rondo.protocol.api.Health.SLOW_DISK;
+import static io.rondo.simulator.scenario.Packets.sentBy;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.Health;
+import io.rondo.protocol.host.Event;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The nodes 1, 2 and 3 are replicas, and node 4 is none. All times are simulated. */
+class SickNodeScenarioTest {
+    private final Scenario scenario = Scenario.withThreeReplicas(4);
+
+    @ParameterizedTest
+    @ValueSource(longs = {20, 3000})
+    void noCoordinatorWaitsForASlowDisk(long syncMillis) {
+        runLoad(100);
+        scenario.getMachine(3).setExtraSyncMicros(syncMillis * MILLISECOND);
+        runLoad(60);
+        long recoveryCount = scenario.getEventCount(Event.RECOVERY_STARTED);
+
+        for (int nodeId = 1; nodeId <= 4; nodeId++) {
+            long startMicros = scenario.getNowMicros();
+            scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A, TOKEN_B));
+            assertThat(scenario.getNowMicros() - startMicros).as("node %d", nodeId).isLessThan(2 * MILLISECOND);
+        }
+
+        assertThat(scenario.getEventCount(Event.RECOVERY_STARTED)).isEqualTo(recoveryCount);
+        scenario.finish();
+    }
+
+    @Test
+    void commitWithoutTheOwnSyncSurvivesAPowerLossOfAllReplicas() {
+        runLoad(100);
+        scenario.getMachine(3).setExtraSyncMicros(3 * SECOND);
+        runLoad(20);
+        int previousVersion = scenario.readVersion(1, TOKEN_A);
+
+        scenario.awaitSuccess(scenario.append(3, TOKEN_A));
+        IntStream.of(1, 2, 3).forEach(scenario::crash);
+        IntStream.of(2, 3).forEach(scenario::restart);
+
+        assertThat(scenario.readVersion(3, TOKEN_A)).isGreaterThan(previousVersion);
+        scenario.finish();
+    }
+
+    @Test
+    void slowDiskIsReportedUntilItRecovers() {
+        assertThat(runLoad(100)).containsOnly(GOOD);
+        scenario.getMachine(3).setExtraSyncMicros(300 * MILLISECOND);
+        assertThat(runLoad(1000)).containsExactly(GOOD, GOOD, SLOW_DISK);
+        scenario.getMachine(3).setExtraSyncMicros(0);
+        assertThat(runLoad(2000)).containsOnly(GOOD);
+        scenario.finish();
+    }
+
+    @Test
+    void slowMajorityIsNotReported() {
+        runLoad(100);
+        scenario.getMachine(2).setExtraSyncMicros(300 * MILLISECOND);
+        scenario.getMachine(3).setExtraSyncMicros(400 * MILLISECOND);
+        runLoad(1500);
+        for (int index = 0; index < 50; index++) {
+            assertThat(runLoad(20)).containsOnly(GOOD);
+        }
+        scenario.finish();
+    }
+
+    @Test
+    void slowDiskIsNotReportedWhileTheMajorityNeedsIt() {
+        runLoad(100);
+        scenario.getMachine(3).setExtraSyncMicros(300 * MILLISECOND);
+        runLoad(1000);
+        scenario.block(sentBy(2).or(sentTo(2)));
+        assertThat(runLoad(1500)).containsExactly(GOOD, ISOLATED, GOOD);
+        scenario.finish();
+    }
+
+    /** Writes through every node, and returns the last health of the replicas. */
+    private List<Health> runLoad(int durationMillis) {
+        List<Health> results = List.of();
+        for (int index = 0; index < durationMillis / 2; index++) {
+            scenario.append(1 + index % 4, TOKEN_A);
+            scenario.runFor(2 * MILLISECOND);
+            results = IntStream.of(1, 2, 3).mapToObj(nodeId -> scenario.getEngine(nodeId).checkHealth()).toList();
+        }
+        return results;
+    }
+}
