@@ -47,9 +47,14 @@ class SickNodeIT {
         URI metrics = URI.create("http://" + cluster.getAdminAddress(3) + "/metrics");
         waitUnderLoad(() -> {
             assertThatThrownBy(client.executeAsync(3, UPDATE, 0)::join).hasMessageContaining("sheds its clients");
-            assertThat(client.executeAsync(3, "SELECT * FROM system.local").join().one()).isNotNull();
-            assertThat(IOUtils.toString(metrics, StandardCharsets.UTF_8)).containsPattern("rondo_journal_pending_sync_micros [1-9]");
-            assertThat(TestCluster.runSuccessfully("admin", "status", "--host", cluster.getHost(1))).contains("sheds its clients, because its disk");
+            assertThat(client.executeAsync(3, "SELECT * FROM system.local")
+                            .join()
+                            .one())
+                    .isNotNull();
+            assertThat(IOUtils.toString(metrics, StandardCharsets.UTF_8))
+                    .containsPattern("rondo_journal_pending_sync_micros [1-9]");
+            assertThat(TestCluster.runSuccessfully("admin", "status", "--host", cluster.getHost(1)))
+                    .contains("sheds its clients, because its disk");
         });
         healAndWrite(1);
 
@@ -90,6 +95,8 @@ class SickNodeIT {
     }
 
     private NodeStatus getStatus(int nodeNumber) {
-        return new AdminClient(null).findNodeStatus(cluster.getAdminAddress(nodeNumber)).orElseThrow();
+        return new AdminClient(null)
+                .findNodeStatus(cluster.getAdminAddress(nodeNumber))
+                .orElseThrow();
     }
 }

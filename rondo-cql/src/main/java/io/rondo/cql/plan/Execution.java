@@ -49,6 +49,11 @@ public interface Execution {
         fetch.run();
     }
 
+    /** Whether the client has disconnected. */
+    default boolean isCancelled() {
+        return false;
+    }
+
     Database getDatabase();
 
     /** The ranges of {@link #getDatabase}. */

@@ -341,12 +341,17 @@ final class Request implements Execution {
             readReservation = environment.readBudget().createReservation();
         }
         continueAfter(readReservation.resize(byteCount), isGranted -> {
-            if (!isGranted || session.isClosed()) {
+            if (!isGranted || isCancelled()) {
                 throw CqlException.overloaded(
                         "Too many large reads are in progress on this node; use paging, or fewer reads at a time");
             }
             fetch.run();
         });
+    }
+
+    @Override
+    public boolean isCancelled() {
+        return session.isClosed();
     }
 
     @Override

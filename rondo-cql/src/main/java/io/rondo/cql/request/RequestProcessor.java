@@ -360,7 +360,11 @@ public final class RequestProcessor {
         }
         environment.executor().execute(() -> {
             queuePermits.release();
-            request.wrapWithErrorHandler(step).run();
+            if (request.isCancelled()) {
+                request.fail(CqlException.overloaded("The connection closed while the request was queued"));
+            } else {
+                request.wrapWithErrorHandler(step).run();
+            }
         });
     }
 }

@@ -116,7 +116,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
     private void fetchMore() {
         long nowMicros = execution.getClock().getMonotonicMicros();
         deadlineMicros = Math.min(deadlineMicros, nowMicros + TIMEOUT_MICROS);
-        if (nowMicros > deadlineMicros) {
+        if (nowMicros > deadlineMicros || execution.isCancelled()) {
             onFailure(Failure.TIMEOUT);
         } else if (pendingFetchCount.getAndIncrement() == 0) {
             do {

@@ -70,6 +70,10 @@ final class SnapshotReader implements Callback<ReadResult> {
 
     @Override
     public void onSuccess(ReadResult result) {
+        if (execution.isCancelled()) {
+            onFailure(Failure.TIMEOUT);
+            return;
+        }
         if (ConsistentReads.hasUnsettledRow(result)) {
             ConsistentReads.readByCommand(execution.getDatabase(), fetchedSpans, this);
             return;

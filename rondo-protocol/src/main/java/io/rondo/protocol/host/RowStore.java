@@ -27,6 +27,11 @@ public interface RowStore {
     /** Like {@link #read(List, Consumer)}, but passes no pages once it has loaded more than {@code maxBytes} from the disk. */
     void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback);
 
+    /** Like {@link #read(List, Consumer)}, but may skip the disk and pass null after {@code cancellation}. */
+    default void read(List<Span> spans, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
+        read(spans, callback);
+    }
+
     /**
      * The keys whose rows are lost, which may include those of other engines. A key stays damaged, across restarts, until a
      * {@link Write.DeleteInterval} covers it. Cheap enough to call for each request.

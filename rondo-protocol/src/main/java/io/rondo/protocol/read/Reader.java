@@ -6,6 +6,7 @@ import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.ForwardedRead;
@@ -203,7 +204,7 @@ public final class Reader {
     }
 
     /** One attempt, with its deadline and retransmission timer. */
-    private abstract class Read {
+    private abstract class Read implements Cancellation {
         final long id = self.createRequestId();
         final long startMicros;
         final List<Span> spans;
@@ -220,6 +221,7 @@ public final class Reader {
         int timeoutCount;
 
         boolean isFinished;
+        volatile boolean isCancelled;
 
         Read(List<Span> spans, boolean mayForward, Callback<ReadResult> callback, long startMicros) {
             this.startMicros = startMicros;
@@ -231,6 +233,11 @@ public final class Reader {
             this.shards = ring.getShards(rangeIndex);
             this.probe = new Probe(
                     id, spans.getFirst().getFirstToken(), spans.getFirst().getLastToken(), getPlacementEpoch());
+        }
+
+        @Override
+        public boolean isCancelled() {
+            return isCancelled;
         }
 
         void startUnlessCongested() {
@@ -301,6 +308,7 @@ public final class Reader {
         /** Continues under a new ID, so that no reply to this attempt is counted. */
         void restart() {
             if (!isFinished) {
+                isCancelled = true;
                 finish();
                 startRead(spans, mayForward, callback, startMicros);
             }
@@ -309,6 +317,7 @@ public final class Reader {
         private boolean failIfExpired() {
             boolean isMajorityLost = !hasQuorum() && peers.isMajorityLost(shards, startMicros);
             if (isMajorityLost || scheduler.getNowMicros() - startMicros >= settings.requestTimeoutMicros()) {
+                isCancelled = true;
                 finish();
                 observer.failRequest(callback, isMajorityLost ? Failure.UNAVAILABLE : Failure.TIMEOUT);
             }
@@ -435,7 +444,7 @@ public final class Reader {
             boolean isScan = probe.firstToken() != probe.lastToken();
             Timestamp frontier = isScan ? null : state.getFrontier(replica, probe.firstToken());
             long committedMicros = frontier == null ? replica.getWatermark().getLowestMicros() : frontier.micros();
-            state.readRows(replica, spans, pages -> {
+            state.readRows(replica, spans, this, pages -> {
                 if (pages == null) {
                     restart();
                     return;

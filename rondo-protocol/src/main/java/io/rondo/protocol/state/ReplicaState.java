@@ -3,6 +3,7 @@ package io.rondo.protocol.state;
 import static io.rondo.protocol.Invariants.checkState;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Journal;
@@ -243,17 +244,29 @@ public final class ReplicaState {
         readRows(range, spans, Long.MAX_VALUE, callback);
     }
 
+    /** The same, but may pass null after {@code cancellation}. */
+    public void readRows(
+            RangeState range, List<Span> spans, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
+        if (range.isCurrent()) {
+            rowStore.read(spans, cancellation, discardIfOutdated(range, callback));
+        } else {
+            callback.accept(null);
+        }
+    }
+
     /** The same, but may pass no pages if the rows hold more than {@code maxBytes}. */
     public void readRows(RangeState range, List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
         if (!range.isCurrent() || spans.isEmpty()) {
             callback.accept(range.isCurrent() ? List.of() : null);
             return;
         }
+        rowStore.read(spans, maxBytes, discardIfOutdated(range, callback));
+    }
+
+    private static Consumer<@Nullable List<Page>> discardIfOutdated(
+            RangeState range, Consumer<@Nullable List<Page>> callback) {
         int copyCount = range.copyCount;
-        rowStore.read(
-                spans,
-                maxBytes,
-                pages -> callback.accept(range.isCurrent() && range.copyCount == copyCount ? pages : null));
+        return pages -> callback.accept(range.isCurrent() && range.copyCount == copyCount ? pages : null);
     }
 
     /**

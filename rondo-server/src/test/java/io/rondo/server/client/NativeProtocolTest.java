@@ -272,6 +272,28 @@ class NativeProtocolTest {
     }
 
     @Test
+    void scanStopsWhenItsConnectionCloses() throws Exception {
+        BlockingQueue<Runnable> delayed = new LinkedBlockingQueue<>();
+        cluster.interceptor = (operation, _) -> delayed.add(operation);
+        client.send(RawClient.encode(2, new Query("SELECT count(*) FROM ks.t")));
+        List<Runnable> firstFetch = new ArrayList<>(List.of(delayed.take()));
+        client.close();
+        while (node.initializer.getConnectionCount() > 0) {
+            Thread.sleep(1);
+        }
+        // Netty removes the handlers in two further tasks.
+        for (int index = 0; index < 3; index++) {
+            node.loop.getIo().submit(() -> {}).sync();
+        }
+        delayed.drainTo(firstFetch);
+
+        firstFetch.forEach(Runnable::run);
+
+        assertThat(firstFetch).hasSizeLessThan(8);
+        assertThat(delayed).isEmpty();
+    }
+
+    @Test
     void everyMutatedFrameGetsOneResponse() throws IOException {
         String insert = "INSERT INTO ks.t (k, v) VALUES (?, ?)";
         byte[] id = ((Prepared) client.call(new Prepare(insert))).preparedQueryId;

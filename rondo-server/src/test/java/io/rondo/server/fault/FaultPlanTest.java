@@ -42,7 +42,8 @@ class FaultPlanTest {
 
     @Test
     void readsAFileOfRelease040(@TempDir Path directory) throws IOException {
-        Path file = Files.writeString(directory.resolve("faults.json"), "{\"zones\": {}, \"rules\": {}, \"clock_offsets_micros\": {}}");
+        Path file = Files.writeString(
+                directory.resolve("faults.json"), "{\"zones\": {}, \"rules\": {}, \"clock_offsets_micros\": {}}");
 
         assertThat(FaultPlan.read(file)).isEqualTo(FaultPlan.NONE);
     }

@@ -34,7 +34,9 @@ class SickNodeScenarioTest {
         for (int nodeId = 1; nodeId <= 4; nodeId++) {
             long startMicros = scenario.getNowMicros();
             scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A, TOKEN_B));
-            assertThat(scenario.getNowMicros() - startMicros).as("node %d", nodeId).isLessThan(2 * MILLISECOND);
+            assertThat(scenario.getNowMicros() - startMicros)
+                    .as("node %d", nodeId)
+                    .isLessThan(2 * MILLISECOND);
         }
 
         assertThat(scenario.getEventCount(Event.RECOVERY_STARTED)).isEqualTo(recoveryCount);
@@ -94,7 +96,9 @@ class SickNodeScenarioTest {
         for (int index = 0; index < durationMillis / 2; index++) {
             scenario.append(1 + index % 4, TOKEN_A);
             scenario.runFor(2 * MILLISECOND);
-            results = IntStream.of(1, 2, 3).mapToObj(nodeId -> scenario.getEngine(nodeId).checkHealth()).toList();
+            results = IntStream.of(1, 2, 3)
+                    .mapToObj(nodeId -> scenario.getEngine(nodeId).checkHealth())
+                    .toList();
         }
         return results;
     }

@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.row.KeyIntervals;
@@ -161,6 +162,15 @@ public final class LoopRowStore implements RowStore {
             groupIndex.scan(spans.getFirst(), maxBytes, callback);
         } else {
             reader.read(spans, maxBytes, callback);
+        }
+    }
+
+    @Override
+    public void read(List<Span> spans, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
+        if (spans.getFirst().getFirstToken() == spans.getFirst().getLastToken()) {
+            reader.read(spans, Long.MAX_VALUE, cancellation, callback);
+        } else {
+            read(spans, callback);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
@@ -40,6 +41,7 @@ final class RowReader {
     private final WriteBuffers buffers;
     private final RowCache cache;
     private final LookupPredictor predictor = new LookupPredictor();
+    private final SlowTokens slowTokens = new SlowTokens();
     private final AtomicLong undeliveredBytes = new AtomicLong();
     private final AtomicLongArray readCounts = new AtomicLongArray(ReadSource.values().length);
 
@@ -58,6 +60,7 @@ final class RowReader {
         final List<Span> spans;
         final List<SpanRead> spanReads;
         final long maxBytes;
+        final Cancellation cancellation;
         final Consumer<@Nullable List<Page>> callback;
         /** The number of flushes when the read began. */
         final long flushCount;
@@ -66,15 +69,24 @@ final class RowReader {
         final List<SpanRead> incompleteReads = new ArrayList<>();
 
         long loadedBytes;
+        /** The duration of the last load of an interval, until it is recorded. */
+        long loadNanos;
+
         boolean isFinished;
 
         /** What runs once this read and all earlier ones have finished. */
         @Nullable
         List<Runnable> laterTasks;
 
-        PendingRead(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback, long flushCount) {
+        PendingRead(
+                List<Span> spans,
+                long maxBytes,
+                Cancellation cancellation,
+                Consumer<@Nullable List<Page>> callback,
+                long flushCount) {
             this.spans = List.copyOf(spans);
             this.maxBytes = maxBytes;
+            this.cancellation = cancellation;
             this.callback = callback;
             this.flushCount = flushCount;
             spanReads = new ArrayList<>(spans.size());
@@ -93,13 +105,17 @@ final class RowReader {
     }
 
     void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+        read(spans, maxBytes, Cancellation.NEVER, callback);
+    }
+
+    void read(List<Span> spans, long maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
         List<Page> pages = spans.size() == 1 ? readOneFromMemory(spans.getFirst()) : readAllFromMemory(spans, maxBytes);
         if (pages != null) {
             deliverPages(spans, pages, callback);
         } else if (shouldLoadWhole(spans)) {
-            loadWholeToken(List.copyOf(spans), maxBytes, callback);
+            loadWholeToken(List.copyOf(spans), maxBytes, cancellation, callback);
         } else {
-            startRead(spans, maxBytes, callback);
+            startRead(spans, maxBytes, cancellation, callback);
         }
     }
 
@@ -150,9 +166,9 @@ final class RowReader {
         return page;
     }
 
-    private void deliverPages(List<Span> spans, List<Page> pages, Consumer<@Nullable List<Page>> callback) {
+    private void deliverPages(List<Span> spans, @Nullable List<Page> pages, Consumer<@Nullable List<Page>> callback) {
         KeyIntervals damage = database.getDamage();
-        for (int index = 0; !damage.isEmpty() && index < pages.size(); index++) {
+        for (int index = 0; !damage.isEmpty() && pages != null && index < pages.size(); index++) {
             if (damage.intersects(SpanRead.getCoveredSpan(spans.get(index), pages.get(index)))) {
                 callback.accept(null);
                 return;
@@ -172,23 +188,33 @@ final class RowReader {
     }
 
     /** Caches the token of {@code spans} and then reads them. It reads backward, because write-once rows come first. */
-    private void loadWholeToken(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
+    private void loadWholeToken(
+            List<Span> spans, long maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
         long token = spans.getFirst().getFirstToken();
         Span tokenSpan = new Span(
                 Keys.getTokenStart(token), Keys.getTokenEnd(token), true, MAX_WHOLE_TOKEN_ROWS, MAX_WHOLE_TOKEN_BYTES);
-        startRead(List.of(tokenSpan), Long.MAX_VALUE, _ -> {
+        startRead(List.of(tokenSpan), Long.MAX_VALUE, cancellation, _ -> {
             cache.markLoadedWhole(token);
-            startRead(spans, maxBytes, callback);
+            startRead(spans, maxBytes, cancellation, callback);
         });
     }
 
-    private void startRead(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
-        PendingRead read = new PendingRead(spans, maxBytes, callback, buffers.getFlushCount());
+    private void startRead(
+            List<Span> spans, long maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
+        PendingRead read = new PendingRead(spans, maxBytes, cancellation, callback, buffers.getFlushCount());
         pendingReads.add(read);
         continueRead(read);
     }
 
     private void continueRead(PendingRead read) {
+        if (read.loadNanos > 0) {
+            slowTokens.recordRead(read.spans.getFirst().getFirstToken(), read.loadNanos);
+            read.loadNanos = 0;
+        }
+        if (read.cancellation.isCancelled()) {
+            finishRead(read, null);
+            return;
+        }
         if (copiedBytes > MAX_UNDELIVERED_BYTES) {
             undeliveredBytes.addAndGet(read.loadedBytes);
             deferredReads.add(read);
@@ -244,7 +270,7 @@ final class RowReader {
         }
     }
 
-    private void finishRead(PendingRead read, List<Page> pages) {
+    private void finishRead(PendingRead read, @Nullable List<Page> pages) {
         read.isFinished = true;
         deliverPages(read.spans, pages, read.callback);
         read.spanReads.forEach(SpanRead::releaseRows);
@@ -273,6 +299,7 @@ final class RowReader {
     private void scheduleRead(PendingRead read) {
         Span span = read.incompleteReads.getFirst().getSpan();
         if (span.getFirstToken() != span.getLastToken()
+                || (span.end() != null && slowTokens.contains(span.getFirstToken()))
                 || (span.byteLimit() > MAX_LOOKUP_BYTE_LIMIT && span.byteLimit() != Span.UNLIMITED)) {
             host.executeScan(() -> readDatabase(List.of(read)));
             return;
@@ -315,6 +342,10 @@ final class RowReader {
 
     /** Returns the number of bytes loaded. */
     private long loadPages(PendingRead read) throws IOException {
+        if (read.cancellation.isCancelled()) {
+            return 0;
+        }
+        long startNanos = System.nanoTime();
         long earlierBytes = read.loadedBytes;
         for (int i = 0; i < read.incompleteReads.size() && read.loadedBytes <= read.maxBytes; i++) {
             SpanRead spanRead = read.incompleteReads.get(i);
@@ -323,6 +354,9 @@ final class RowReader {
             if (read.loadedBytes <= read.maxBytes) {
                 spanRead.addPage(page);
             }
+        }
+        if (read.incompleteReads.getFirst().getSpan().end() != null) {
+            read.loadNanos = System.nanoTime() - startNanos;
         }
         return read.loadedBytes - earlierBytes;
     }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +71,22 @@ class RowStoreTest {
         fixture.store.flush();
         fixture.crash();
         assertThat(fixture.readPage(createTokenSpan(7, 10)).rows()).hasSize(1);
+    }
+
+    @Test
+    void cancelledReadLoadsNothing() {
+        insertRows(7, 100);
+        fixture.flushWrites();
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        List<Boolean> hasPages = new ArrayList<>();
+
+        fixture.getLoop()
+                .read(List.of(createTokenSpan(7, 100)), isCancelled::get, pages -> hasPages.add(pages != null));
+        isCancelled.set(true);
+        fixture.runTasks();
+
+        assertThat(hasPages).containsExactly(false);
+        assertThat(fixture.readPage(createTokenSpan(7, 100)).rows()).hasSize(100);
     }
 
     @Test
