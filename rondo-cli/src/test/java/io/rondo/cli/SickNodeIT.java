@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.rondo.cli.admin.AdminClient;
+import io.rondo.cli.api.AdminClient;
 import io.rondo.server.metrics.NodeStatus;
 import java.io.IOException;
 import java.net.URI;
@@ -46,7 +46,7 @@ class SickNodeIT {
         waitUntilShedding("its disk");
         URI metrics = URI.create("http://" + cluster.getAdminAddress(3) + "/metrics");
         waitUnderLoad(() -> {
-            assertThatThrownBy(client.executeAsync(3, UPDATE, 0)::join).hasMessageContaining("sheds its clients");
+            assertThatThrownBy(client.executeAsync(3, UPDATE, 0)::join).hasMessageContaining("UnavailableException");
             assertThat(client.executeAsync(3, "SELECT * FROM system.local")
                             .join()
                             .one())
@@ -94,7 +94,7 @@ class SickNodeIT {
         });
     }
 
-    private NodeStatus getStatus(int nodeNumber) {
+    private NodeStatus getStatus(int nodeNumber) throws IOException {
         return new AdminClient(null)
                 .findNodeStatus(cluster.getAdminAddress(nodeNumber))
                 .orElseThrow();

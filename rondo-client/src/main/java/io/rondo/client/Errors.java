@@ -46,6 +46,11 @@ public final class Errors {
                 && String.valueOf(error.getMessage()).contains("was already used for a different statement");
     }
 
+    /** Returns whether the node has found too many nodes down. It also responds with {@code Unavailable} if overloaded replicas are late. */
+    static boolean reportsLostMajority(Throwable error) {
+        return error instanceof UnavailableException unavailable && unavailable.getAlive() < unavailable.getRequired();
+    }
+
     /** Returns the error of the attempt's node, which the driver wraps if it would have tried another node. */
     static Throwable getNodeError(Throwable error) {
         return error instanceof AllNodesFailedException failure

@@ -136,6 +136,8 @@ public final class RondoClient implements AutoCloseable {
         for (Timeout timeout : context.timer().stop()) {
             if (timeout.task() instanceof HedgedRequest.Retry retry) {
                 retry.abandon();
+            } else if (timeout.task() instanceof StatusRequest request) {
+                request.abandon();
             }
         }
     }

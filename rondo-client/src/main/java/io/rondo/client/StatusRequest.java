@@ -1,11 +1,14 @@
 package io.rondo.client;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import io.netty.util.TimerTask;
+import io.netty.util.Timeout;
 import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.servererrors.CoordinatorException;
-import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
 import com.datastax.oss.driver.internal.core.metadata.token.Murmur3Token;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -16,15 +19,18 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Queries the status of a write at its replicas. Silence and refusals may be overload, so the query has no deadline. It fails
  * only on evidence of a lost majority. See journal/client-hedging.md.
  */
-final class StatusRequest {
+final class StatusRequest implements TimerTask {
     private static final String QUERY = "SELECT status FROM system.transactions WHERE id = ?";
 
     /** A node can hold a request for 1.5 s before it responds. */
     private static final Duration MIN_TIMEOUT = Duration.ofSeconds(3);
 
-    /** An overloaded node also responds with {@code Unavailable}, but only while its peers are late. */
+    /** Enough for each replica to have been asked, since a single one may be cut off. */
     private static final int MAX_CONSECUTIVE_UNAVAILABLE_COUNT = 8;
 
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private final long startNanos = System.nanoTime();
     private final HedgedRequest.Context context;
     private final Duration timeout;
     private final SimpleStatement statement;
@@ -43,6 +49,26 @@ final class StatusRequest {
         return result;
     }
 
+    @Override
+    public void run(Timeout expired) {
+        sendQuery();
+    }
+
+    /** Fails the request, because the timer has stopped. */
+    void abandon() {
+        result.completeExceptionally(new IllegalStateException("The client was closed during a status query"));
+    }
+
+    /** The backoff grows with the age of the request, so that status queries do not sustain an overload. */
+    private void scheduleQuery() {
+        long maxDelayNanos = Math.min(System.nanoTime() - startNanos, MAX_BACKOFF_NANOS);
+        try {
+            context.timer().newTimeout(this, ThreadLocalRandom.current().nextLong(maxDelayNanos), TimeUnit.NANOSECONDS);
+        } catch (IllegalStateException e) {
+            abandon();
+        }
+    }
+
     private void sendQuery() {
         CompletionStage<AsyncResultSet> response =
                 new HedgedRequest(context, statement, timeout, this::countError).start();
@@ -50,7 +76,7 @@ final class StatusRequest {
             if (error == null) {
                 result.complete(status);
             } else if (Errors.isRetryable(Errors.unwrap(error)) && !isMajorityLost()) {
-                sendQuery();
+                scheduleQuery();
             } else {
                 result.completeExceptionally(error);
             }
@@ -64,7 +90,7 @@ final class StatusRequest {
 
     private void countError(Throwable error) {
         Throwable cause = Errors.getNodeError(error);
-        if (cause instanceof UnavailableException) {
+        if (Errors.reportsLostMajority(cause)) {
             unavailableCount.incrementAndGet();
         } else if (cause instanceof CoordinatorException) {
             unavailableCount.set(0);

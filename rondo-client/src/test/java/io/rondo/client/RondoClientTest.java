@@ -31,6 +31,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class RondoClientTest {
     private static final SimpleStatement UPDATE =
@@ -50,7 +52,7 @@ class RondoClientTest {
     @AfterEach
     void closeAll() {
         client.close();
-        session.close();
+        session.forceCloseAsync().toCompletableFuture().join();
         cluster.close();
     }
 
@@ -119,9 +121,15 @@ class RondoClientTest {
                 .hasMessageContaining(write.id().toString());
     }
 
-    @Test
-    void repeatsTheStatusQueryForAsLongAsTheClusterIsOverloaded() {
-        Message overloaded = new Error(ErrorCode.OVERLOADED, "overloaded");
+    static List<Message> listOverloadErrors() {
+        return List.of(
+                new Error(ErrorCode.OVERLOADED, "overloaded"),
+                new Unavailable("late majority", ConsistencyLevel.SERIAL, 2, 2));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listOverloadErrors")
+    void repeatsTheStatusQueryForAsLongAsTheClusterIsOverloaded(Message overloaded) {
         Write write = createWrite(
                 SHORT_TIMEOUT, request -> request.reply(request.isStatusQuery() ? overloaded : WRITE_TIMEOUT));
         CompletableFuture<WriteResult> result = client.writeAsync(write).toCompletableFuture();

@@ -166,6 +166,15 @@ final class DriverView implements ClusterView {
     }
 
     @Override
+    public boolean mayLackMajority() {
+        long downCount = snapshot.state().nodes().stream()
+                .filter(node -> !membership.getHealth(node.id()).isUp())
+                .count();
+        return 2 * downCount
+                >= Math.min(getReplicationFactor(), snapshot.tokens().size());
+    }
+
+    @Override
     public long getSchemaFence() {
         return schemaFence.getVersion();
     }

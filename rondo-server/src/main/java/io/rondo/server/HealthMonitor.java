@@ -1,9 +1,14 @@
 package io.rondo.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.membership.Membership;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.Node;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.api.Health;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.routing.EngineGroup;
 import java.util.Collections;
@@ -84,7 +89,9 @@ final class HealthMonitor {
         } else if (hasMajority(results, Health.SLOW) && loopDelayMicros < MAX_LOOP_DELAY_MICROS) {
             return Health.SLOW;
         }
-        return hasMajority(results, Health.ISOLATED) && isEveryMajorityDown() ? Health.ISOLATED : Health.GOOD;
+        return hasMajority(results, Health.ISOLATED) && isEveryMajorityDown(!results.contains(Health.GOOD))
+                ? Health.ISOLATED
+                : Health.GOOD;
     }
 
     private static boolean hasMajority(List<Health> results, Health health) {
@@ -93,12 +100,19 @@ final class HealthMonitor {
     }
 
     /** A node whose own ranges have no majority can still coordinate the others. */
-    private boolean isEveryMajorityDown() {
-        ClusterState state = membership.getState();
-        return state != null
+    private boolean isEveryMajorityDown(boolean areAllReplicasSilent) {
+        ClusterState state = requireNonNull(membership.getState());
+        Node self = state.findNode(membership.getHostId());
+        // Gossip takes seconds longer than the engines.
+        NodeSet silent = state.topology().placements().stream()
+                .map(Placement::source)
+                .filter(replicas -> areAllReplicasSilent && self != null && replicas.contains(self.id()))
+                .reduce(NodeSet.EMPTY, NodeSet::union);
+        return self != null
                 && state.topology()
-                        .intersectsEveryMajority(
-                                nodeId -> !membership.getHealth(nodeId).isUp());
+                        .intersectsEveryMajority(nodeId -> nodeId != self.id()
+                                && (silent.contains(nodeId)
+                                        || !membership.getHealth(nodeId).isUp()));
     }
 
     private void recordHealth(Health health, long nowMicros) {

@@ -27,6 +27,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -231,6 +233,24 @@ class RondoClientIT {
 
         assertThat(status).isIn(TransactionStatus.APPLIED, TransactionStatus.ABORTED);
         assertThat(readStock()).isEqualTo(status == TransactionStatus.APPLIED ? 4 : 5);
+    }
+
+    @Test
+    void outcomeIsDefiniteWhileAMajorityIsUpButLate() {
+        setStock(5);
+        try (RondoClient shortTimeoutClient =
+                RondoClient.create(session, new ClientOptions(Duration.ofMillis(15), Duration.ofSeconds(1)))) {
+            CompletableFuture<TransactionStatus> status;
+            cluster.run("disk-delay --all --ms 3600000");
+            try {
+                status = shortTimeoutClient.getStatusAsync(createSale().id()).toCompletableFuture();
+                assertThatThrownBy(() -> status.get(7, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            } finally {
+                cluster.run("heal");
+            }
+
+            assertThat(status.join()).isEqualTo(TransactionStatus.ABORTED);
+        }
     }
 
     private static void waitForSales(AtomicInteger saleCount, List<CompletableFuture<Void>> callers)

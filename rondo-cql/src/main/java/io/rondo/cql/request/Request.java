@@ -274,7 +274,7 @@ final class Request implements Execution {
         };
         // Drivers cannot decode an error with an unknown consistency level.
         int knownConsistency = consistency <= ConsistencyLevel.LOCAL_ONE ? consistency : ConsistencyLevel.QUORUM;
-        respond(Responses.toError(error, knownConsistency, environment.cluster().getReplicationFactor()));
+        respond(Responses.toError(error, knownConsistency, environment.cluster()));
     }
 
     @Override

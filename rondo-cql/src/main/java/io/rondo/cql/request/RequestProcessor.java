@@ -140,8 +140,7 @@ public final class RequestProcessor {
 
     /** The response to a request that was refused before {@link #process}. */
     public Message toError(CqlException error) {
-        return Responses.toError(
-                error, ConsistencyLevel.QUORUM, environment.cluster().getReplicationFactor());
+        return Responses.toError(error, ConsistencyLevel.QUORUM, environment.cluster());
     }
 
     private void dispatch(Request request) {

@@ -11,6 +11,7 @@ import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
 import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.ddl.AlreadyExistsException;
+import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.term.FunctionFailureException;
 import io.rondo.cql.type.ColumnSpec;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ final class Responses {
     private Responses() {}
 
     /** The counts say that no replica answered, so that no driver's default policy resends after a timeout. */
-    static Message toError(CqlException error, int consistency, int replicationFactor) {
+    static Message toError(CqlException error, int consistency, ClusterView cluster) {
         if (error instanceof AlreadyExistsException exists) {
             return new AlreadyExists(getMessage(error), exists.getKeyspace(), exists.getTable());
         }
@@ -35,9 +36,12 @@ final class Responses {
         if (error instanceof FunctionFailureException failure) {
             return new FunctionFailure(getMessage(error), "system", failure.getFunction(), failure.getArgumentTypes());
         }
-        int majority = replicationFactor / 2 + 1;
+        int majority = cluster.getReplicationFactor() / 2 + 1;
         return switch (error.getCode()) {
-            case ErrorCode.UNAVAILABLE -> new Unavailable(getMessage(error), consistency, majority, majority - 1);
+            // By the count of live replicas, clients tell a lost majority from a late one.
+            case ErrorCode.UNAVAILABLE ->
+                new Unavailable(
+                        getMessage(error), consistency, majority, cluster.mayLackMajority() ? majority - 1 : majority);
             case ErrorCode.READ_TIMEOUT -> new ReadTimeout(getMessage(error), consistency, 0, majority, false);
             case ErrorCode.WRITE_TIMEOUT -> new WriteTimeout(getMessage(error), consistency, 0, majority, "CAS");
             default -> new com.datastax.oss.protocol.internal.response.Error(error.getCode(), getMessage(error));

@@ -58,6 +58,11 @@ public interface ClusterView {
      */
     long getSchemaFence();
 
+    /** Whether so many nodes are down that some range may lack a majority. */
+    default boolean mayLackMajority() {
+        return true;
+    }
+
     /** Whether no member runs release 0.4.0, so that commands may use what only later releases can execute. */
     boolean isUpgradeComplete();
 

@@ -1,5 +1,7 @@
 package io.rondo.protocol.runtime;
 
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Health;
 import io.rondo.protocol.message.Outlier;
@@ -28,6 +30,9 @@ public final class HealthCheck {
     /** The peers whose last pong came with a report, and the time of its ping. */
     private final Int2LongMap reportMicrosByNodeId = new Int2LongOpenHashMap();
 
+    /** The peers to measure again. A ping in response to a ping could go on forever. */
+    private final IntSet reportedNodeIds = new IntArraySet();
+
     private NodeSet otherReplicas = NodeSet.EMPTY;
     private int epoch;
 
@@ -49,10 +54,10 @@ public final class HealthCheck {
                 || !getOtherReplicas().contains(nodeId)) {
             return;
         }
-        peers.check(nodeId);
         if (getOtherReplicas().stream()
                 .mapToLong(peers::getLatencyMicros)
                 .anyMatch(micros -> micros > 0 && OUTLIER_FACTOR * micros < latencyMicros)) {
+            reportedNodeIds.add(nodeId);
             outbox.send(sender, new Outlier(ping.sentMicros()));
         }
     }
@@ -69,6 +74,8 @@ public final class HealthCheck {
 
     /** Pings the other replicas while there is any doubt, so that a later call has current reports. */
     public Health checkHealth() {
+        reportedNodeIds.intStream().forEach(peers::check);
+        reportedNodeIds.clear();
         NodeSet others = getOtherReplicas();
         int silentCount = 0;
         int reportCount = 0;
