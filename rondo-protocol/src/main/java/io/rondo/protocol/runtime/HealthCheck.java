@@ -1,7 +1,5 @@
 package io.rondo.protocol.runtime;
 
-import it.unimi.dsi.fastutil.ints.IntArraySet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Health;
 import io.rondo.protocol.message.Outlier;
@@ -11,6 +9,8 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ring;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**
  * Finds out whether other replicas would serve this engine's clients better. An engine cannot tell its own slowness from that of
@@ -51,6 +51,7 @@ public final class HealthCheck {
         long latencyMicros = peers.getLatencyMicros(nodeId);
         // A node that has always been distant is not impaired, and may have clients nearby.
         if (latencyMicros < Math.max(minOutlierMicros, OUTLIER_FACTOR * peers.getLowestLatencyMicros(nodeId))
+                || !peers.hasRecentPing(nodeId)
                 || !getOtherReplicas().contains(nodeId)) {
             return;
         }

@@ -138,6 +138,11 @@ public final class Peers {
         return Math.max(peer.roundTrip.getLatestMicros(), peer.window.getPingAgeMicros(clock.getMonotonicMicros()));
     }
 
+    /** Whether {@code nodeId} was pinged within the last request timeout, so that its latency is current. */
+    boolean hasRecentPing(int nodeId) {
+        return clock.getMonotonicMicros() - getPeer(nodeId).lastPingMicros < 3 * maxTimeoutMicros;
+    }
+
     long getLowestLatencyMicros(int nodeId) {
         return getPeer(nodeId).roundTrip.getLowestMicros();
     }
