@@ -56,3 +56,4 @@ versions are measured against it.
 - [The roofline of the main job](roofline.md)
 - [The flat engine](flat-engine.md)
 - [Proof of replication](outcome-replication.md)
+- [Sick nodes and greedy clients](sick-nodes.md)

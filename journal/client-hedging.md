@@ -51,3 +51,16 @@ Three local nodes with two event loops each, `bench --players 20000 --rate 6000 
 | SIGKILL | 32 | 23 | 23 |
 
 In the slow run, latency had already reached 348 ms in the second before the kill, which points to CPU starvation. That was not confirmed.
+
+## Unknown outcomes in overload
+
+Six small nodes shared one CPU under `bench --workload trade --players 20000 --rondo-client --concurrency 8000 --sessions 2`, which collapses them. All stayed up.
+
+| Status query | `UnknownOutcomeException` |
+|---|---|
+| 0.4.0: to random nodes, with the driver's 2 s for an attempt and a deadline of 10 s | 17,072 |
+| To replicas, with the client's timeout for an attempt, until eight `Unavailable` in a row | 2,702, because overloaded nodes also respond with that |
+| The same, counting only those that gossip confirms | No result: the queries kept the cluster collapsed, and we ended the run after 7 minutes. |
+| **The same, with a backoff that grows with the query's age** | 0 in 30 s. These servers also limit conflicting queues, and did not collapse. |
+
+The confirmation was first a sentence in the error, but the Java driver discards the text of `Unavailable`. It is now its count of live replicas.
