@@ -117,10 +117,10 @@ clients, and from 46% to 31% for its own. At 35 and 250 ms they fell from 2.6% t
 Trades among 1,000 to 20,000 players collapsed under thousands of clients. Nothing bounded the transactions in flight, so every wait exceeded 50 ms, and commands merged into
 hundreds of medium batches. Conflicts grow with the square of a batch's tokens, so those formed one chain that outlasted the request timeout. That explanation comes from the code; no trace was taken.
 
-`ConflictWindow` admits multi-token commands only while fewer than eight queues have a conflict. A conflicting command now joins the other queue at once: polling commands would fill the window, and a hot
+`ConflictWindow` admits multi-token commands only while fewer than eight queues have a conflict. In its first version a conflicting command joined the other queue at once: polling commands would fill the window, and a hot
 token would never get a large batch. A fixed limit on transactions was not built, because it would also cap uncontended trades on slow links.
 
-In `allWritesSucceedAfterALargeBurst` with 1,000 tokens, successes rose from 523 to all 6,000, and messages fell from 293,000 to 154,000. The table has trades a second from
+In `allWritesSucceedAfterALargeBurst` with 1,000 tokens, successes rose from 523 to all 6,000, and in that version messages fell from 293,000 to 154,000. The table has trades a second from
 [`trade-contention`](scripts/trade-contention), with errors in brackets. Three nodes of two loops and the generator shared 8 cores, 1 ms apart. Each figure is one run of 4 s, and the host's speed varied by a quarter.
 
 | Uniform players, clients | Before | Window | And one transaction in flight on a busy chain |
@@ -136,7 +136,11 @@ In `allWritesSucceedAfterALargeBurst` with 1,000 tokens, successes rose from 523
 | 1,000, 10,000 | 9 (28,416) | 14,200 (1,225) | 15,700 |
 | 3,000, 10,000 | 3,500 (22,316) | 17,400 | 17,900 |
 
-Further runs of the window alone, against a slightly older engine:
+The last column ([patch](patches/one-transaction-on-a-busy-chain.patch)) was not kept: in a second pair of runs it lost two of three cases. Joining at once had halved the rate with 300 players and clients, as
+[before](#queues-that-converge). In the chosen version, commands wait for 50 ms again unless the window has a backlog of 64. Its run was on a slower host, where a control load reached 11,000 instead of 15,000 to 18,800. It gave
+5,500 (20 players, 300 clients), 6,300 (100, 300), 17,100 (100, 3,000), 10,500 (300, 300), 10,000 with 2,120 errors (300, 10,000), 13,200 (1,000, 300) and 17,300 (1,000, 10,000).
+
+Further runs of the first version, against a slightly older engine:
 
 | | Before | Window |
 |---|---|---|

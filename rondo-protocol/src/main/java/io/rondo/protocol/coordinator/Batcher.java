@@ -123,7 +123,7 @@ public final class Batcher {
     /** Adds a multi-token request to the oldest queue with which it conflicts, or else to a new one. */
     void enqueue(Request request) {
         long[] tokens = request.command.getTokens();
-        CommandQueue claimant = claims.findOldestQueue(tokens);
+        CommandQueue claimant = conflictWindow.hasBacklog() ? claims.findOldestQueue(tokens) : null;
         CommandQueue queue = claimant != null ? claimant : multiTokenQueues.get(tokens[0]);
         if (queue != null) {
             queue.addConflicting(request);

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  * Keeps one or two transactions in flight. Commands that arrive meanwhile form the next batch, so more clients mean larger
  * batches, not more dependencies.
  *
- * <p>Transactions that share a token execute one after another, a round trip or more each. So a multi-token command joins
+ * <p>Transactions that share a token execute one after another, a round trip or more each. So a multi-token command soon joins
  * the oldest queue that has one of its tokens in flight, and an engine's contended commands converge there.
  * See journal/contention.md.
  */
@@ -202,6 +202,12 @@ final class CommandQueue implements Proposal.Listener {
                 .flatMapToLong(request -> LongStream.of(request.command.getTokens())));
     }
 
+    private boolean shouldAwait(CommandQueue claimant, Request request) {
+        return !claimant.isContended()
+                && !batcher.conflictWindow.hasBacklog()
+                && batcher.scheduler.getNowMicros() - request.arrivalMicros < getLongWaitMicros();
+    }
+
     private boolean isWaitLong() {
         return lastWaitMicros >= getLongWaitMicros();
     }
@@ -228,6 +234,8 @@ final class CommandQueue implements Proposal.Listener {
             CommandQueue claimant = isMultiToken ? batcher.claims.findOldestQueue(request.command.getTokens()) : null;
             if (request.command.getSchemaVersion() < batcher.schemaFence.getAsLong()) {
                 batcher.fail(request, Failure.STALE_SCHEMA);
+            } else if (claimant != null && !claimant.equals(this) && shouldAwait(claimant, request)) {
+                held.add(request);
             } else if (claimant != null && claimant.isOlderThan(this)) {
                 claimant.addConflicting(request);
             } else if (!excludedTokens.isEmpty()

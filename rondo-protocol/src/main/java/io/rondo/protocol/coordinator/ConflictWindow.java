@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
  */
 final class ConflictWindow {
     private static final int CAPACITY = 8;
+    private static final int MIN_BACKLOG_COUNT = 64;
 
     private final Batcher batcher;
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
@@ -25,6 +26,11 @@ final class ConflictWindow {
 
     int getWaitingCount() {
         return waiting.size();
+    }
+
+    /** Whether so many commands wait that batching them gains more than the further conflicts of a batch cost. */
+    boolean hasBacklog() {
+        return waiting.size() >= MIN_BACKLOG_COUNT;
     }
 
     void submit(Request request) {
