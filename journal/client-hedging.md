@@ -61,6 +61,9 @@ Six small nodes shared one CPU under `bench --workload trade --players 20000 --r
 | 0.4.0: to random nodes, with the driver's 2 s for an attempt and a deadline of 10 s | 17,072 |
 | To replicas, with the client's timeout for an attempt, until eight `Unavailable` in a row | 2,702, because overloaded nodes also respond with that |
 | The same, counting only those that gossip confirms | No result: the queries kept the cluster collapsed, and we ended the run after 7 minutes. |
-| **The same, with a backoff that grows with the query's age** | 0 in 30 s. These servers also limit conflicting queues, and did not collapse. |
+| **The same, with a backoff that grows with the query's age** | 0 in a run of 30 s, in which 30,414 trades succeeded |
+
+The servers of the last row also limit conflicting queues. On them, the old client had 9,994 unknown outcomes and 315 successes.
+In a second run with the new client the cluster collapsed, and the generator was still waiting for outcomes when we ended it after 6 minutes. The cause is not known.
 
 The confirmation was first a sentence in the error, but the Java driver discards the text of `Unavailable`. It is now its count of live replicas.
