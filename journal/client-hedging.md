@@ -64,6 +64,7 @@ Six small nodes shared one CPU under `bench --workload trade --players 20000 --r
 | **The same, with a backoff that grows with the query's age** | 0 in a run of 30 s, in which 30,414 trades succeeded |
 
 The servers of the last row also limit conflicting queues. On them, the old client had 9,994 unknown outcomes and 315 successes.
-In a second run with the new client the cluster collapsed, and the generator was still waiting for outcomes when we ended it after 6 minutes. The cause is not known.
+In a second run with the new client the cluster collapsed, and the generator was still waiting for outcomes when we ended it after 6 minutes. Node 1 then had no
+transaction in memory, so the last queries may have been in their backoff of up to a minute. A lost query in the client was not ruled out.
 
 The confirmation was first a sentence in the error, but the Java driver discards the text of `Unavailable`. It is now its count of live replicas.
