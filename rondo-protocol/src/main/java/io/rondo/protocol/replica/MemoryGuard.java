@@ -21,7 +21,7 @@ import io.rondo.protocol.state.ReplicaState;
  * may still vote. Such a range is full at a third of the limit, which leaves the rest to the others. See journal/catch-up.md.
  */
 public final class MemoryGuard {
-    /** A transaction is normally evicted within one barrier interval and one maximum lag. */
+    /** A transaction is normally evicted within one barrier interval and one maximum lag, but may run for a request timeout. */
     private static final int STALL_IN_EVICTION_PERIODS = 4;
 
     private final Identity self;
@@ -37,7 +37,8 @@ public final class MemoryGuard {
         this.scheduler = scheduler;
         this.state = state;
         this.maxBytes = settings.maxStateBytes();
-        this.stallMicros = STALL_IN_EVICTION_PERIODS * (settings.barrierIntervalMicros() + settings.maxLagMicros());
+        this.stallMicros = STALL_IN_EVICTION_PERIODS
+                * Math.max(settings.barrierIntervalMicros() + settings.maxLagMicros(), settings.requestTimeoutMicros());
     }
 
     /** Whether this engine must not vote on a new transaction on {@code token}. */
