@@ -37,6 +37,7 @@ final class WitnessChecker implements ClaimChecker {
     private final Ranges ranges;
     private final Quorums quorums;
     private final ReceivedRequests requests;
+    private final WatermarkChecker watermarks;
     private final ProtocolChecker decisions;
     private final Trace trace;
 
@@ -45,10 +46,17 @@ final class WitnessChecker implements ClaimChecker {
 
     private final Map<List<Object>, Long> proposedMicrosByBallot = new HashMap<>();
 
-    WitnessChecker(Ranges ranges, Quorums quorums, ReceivedRequests requests, ProtocolChecker decisions, Trace trace) {
+    WitnessChecker(
+            Ranges ranges,
+            Quorums quorums,
+            ReceivedRequests requests,
+            WatermarkChecker watermarks,
+            ProtocolChecker decisions,
+            Trace trace) {
         this.ranges = ranges;
         this.quorums = quorums;
         this.requests = requests;
+        this.watermarks = watermarks;
         this.decisions = decisions;
         this.trace = trace;
     }
@@ -91,7 +99,11 @@ final class WitnessChecker implements ClaimChecker {
         if (!acknowledged.containsKey(vote.id()) && !requests.mayHaveVotedEarlier(sender, vote.id())) {
             acknowledged.forEach((id, micros) -> {
                 Timestamp committed = decisions.findTimestamp(id);
-                if (micros >= part.micros() && (committed == null || committed.micros() >= part.micros())) {
+                // A replica that the watermark has passed evicts what it has not applied. Every quorum also has a
+                // member of the complete majority, whose vote is checked.
+                if (micros >= part.micros()
+                        && (committed == null || committed.micros() >= part.micros())
+                        && !watermarks.isBehindMajority(sender.getNodeId(), new TxnRef(id, part.token()))) {
                     reportOmission(sender, vote, new TxnRef(id, part.token()));
                 }
             });
