@@ -81,8 +81,16 @@ final class OptimisticSnapshot {
                         .map(span -> requireNonNull(pagesByToken.get(span.getFirstToken()))
                                 .next())
                         .toList(),
-                current.stream().mapToLong(ReadResult::committedMicros).min().orElseThrow(),
-                current.stream().mapToLong(ReadResult::observedMicros).max().orElseThrow()));
+                current.stream()
+                        .mapToLong(ReadResult::committedMicros)
+                        .map(Timestamp::toClusterMicros)
+                        .min()
+                        .orElseThrow(),
+                current.stream()
+                        .mapToLong(ReadResult::observedMicros)
+                        .map(Timestamp::toClusterMicros)
+                        .max()
+                        .orElseThrow()));
     }
 
     private static boolean isStale(ReadResult earlier, ReadResult current) {
