@@ -25,6 +25,7 @@ import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -107,6 +108,10 @@ public final class Coordinator {
             micros = Math.max(
                     micros, range == null ? 0 : Math.max(range.getFenceMicros(), state.getCurrentMicros(range)));
             micros = Math.max(micros, state.getHighestMicros(tokens[index]) + 1);
+        }
+        if (micros >= Timestamp.REBASE_OFFSET_MICROS) {
+            // A rebased fence is above cluster time, but stands for an earlier time.
+            micros = Math.max(micros, Timestamp.REBASE_OFFSET_MICROS + scheduler.getClusterMicros());
         }
         int epoch = ring.getEpoch(tokens);
         TxnId id = TxnId.create(micros, self.getNodeId(), self.getIncarnation(), epoch, self.createSequence());

@@ -76,6 +76,44 @@ class ClockScenarioTest {
         scenario.finish();
     }
 
+    @Test
+    void nonReplicaProposesClusterTimeAboveARecentRebasedFence() {
+        scenario.getMachine(3).setClockOffsetMicros(365 * 86_400 * SECOND);
+        scenario.awaitSuccess(scenario.append(3, TOKEN_A));
+        scenario.getMachine(3).setClockOffsetMicros(0);
+        scenario.completeUpgrade();
+        scenario.runFor(10 * SECOND);
+        for (int round = 0; round < 20; round++) {
+            scenario.runFor(700 * MILLISECOND);
+            long startMicros = scenario.getMachine(1).getWallMicros();
+
+            scenario.awaitSuccess(scenario.append(4, TOKEN_A));
+
+            assertThat(Timestamp.toClusterMicros(readTimes(1).committedMicros()))
+                    .isBetween(startMicros, scenario.getMachine(1).getWallMicros());
+        }
+        scenario.finish();
+    }
+
+    @Test
+    void readOfIdleRangeInTheFutureObservesClusterTime() {
+        scenario.getMachine(3).setClockOffsetMicros(365 * 86_400 * SECOND);
+        scenario.awaitSuccess(scenario.append(3, TOKEN_A));
+        scenario.getMachine(3).setClockOffsetMicros(0);
+        scenario.completeUpgrade();
+        for (int nodeId = 1; nodeId <= 4; nodeId++) {
+            scenario.runFor(10 * SECOND);
+            long startMicros = scenario.getMachine(1).getWallMicros();
+
+            assertThat(Timestamp.toClusterMicros(readTimes(nodeId).observedMicros()))
+                    .isBetween(startMicros, scenario.getMachine(1).getWallMicros());
+            scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A));
+            assertThat(Timestamp.toClusterMicros(readTimes(nodeId).committedMicros()))
+                    .isBetween(startMicros, scenario.getMachine(1).getWallMicros());
+        }
+        scenario.finish();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void writeOfCoordinatorWithStoppedClockCommitsAtCurrentTime(int nodeId) {
