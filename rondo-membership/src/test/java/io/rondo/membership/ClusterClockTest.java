@@ -195,6 +195,33 @@ class ClusterClockTest {
         assertErrorIsBetween(-17 * SECOND, 0);
     }
 
+    @Test
+    void twoZonesThatStoppedEarlierResumeAfterTheLastConfirmedTime() {
+        startNineNodes();
+        List<FakeNode> earlyNodes = getZones("z1", "z2");
+        earlyNodes.forEach(FakeNode::losePower);
+        cluster.events.runFor(HOUR);
+        long lastConfirmedMicros = getZone("z3").stream()
+                .map(node -> node.membership.getClock())
+                .mapToLong(clock -> clock.getClusterMicros() - clock.getUnconfirmedMicros())
+                .max()
+                .orElseThrow();
+        getZone("z3").forEach(FakeNode::losePower);
+        earlyNodes.forEach(FakeNode::start);
+        for (int step = 0; step < 120; step++) {
+            cluster.events.runFor(SECOND / 10);
+            assertThat(earlyNodes)
+                    .map(node -> node.membership.getClock())
+                    .allMatch(clock -> !clock.isConfirmed() || clock.getClusterMicros() >= lastConfirmedMicros);
+        }
+        assertThat(earlyNodes).allMatch(node -> node.membership.getClock().isConfirmed());
+        getZone("z3").forEach(FakeNode::start);
+        cluster.events.runFor(10 * SECOND);
+
+        // The third zone's time stayed confirmed for up to 5 s of the hour.
+        assertErrorIsBetween(-HOUR, -HOUR + 6 * SECOND);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"none", "restart", "reboot", "second zone stops", "suspension"})
     void zoneThatRanAloneDoesNotAdvanceTimeOfResumedZones(String variant) {
