@@ -63,6 +63,20 @@ All five variants of `zoneThatRanAloneDoesNotAdvanceTimeOfResumedZones` showed a
 
 A suspended machine also sees every range in its future, so a node rebases only in the 10 s after its start or the upgrade.
 
+## The first seconds after an uncounted outage
+
+Cluster time resumed behind times that nodes had already used. A step, or a transaction over two ranges, then took the difference from the TTL of new cells.
+Twelve of the 14 cases of `UncountedOutageTest` failed:
+
+| Cause | Difference | Fix |
+|---|---|---|
+| The saved time is older than the last timestamp | 3 s, of at most 5 | A node starts its engines only when cluster time has passed its saved time plus the save interval. |
+| Time was not saved when it was confirmed again, and a reboot followed | the whole partition, 590 s | A node also saves whenever its confirmed time is more than the interval ahead of the saved one. |
+| A node ran alone for its 5 s of confirmation, and the others stepped to it | 4.8 to 7.5 s | It stays unconfirmed until they have reached its time, if that is at most 10 s ahead. |
+
+Resuming 5 s after the saved time would avoid the wait, but after a shorter outage it would expire older cells early. Saving more often only shrinks the difference.
+The bound does not include the duration of the save itself.
+
 ## Cost
 
 Idle gossip grew from 945 to 963 bytes per node and second at 100 nodes (`GossipTest`). Each node writes its time every 5 s instead of every 10 minutes, and a vote reads the clock once. Neither was timed.

@@ -35,6 +35,7 @@ public final class ClockEstimator {
     private long stepMicros;
 
     private long lastUpdateMicros;
+    private long savedClusterMicros;
 
     public ClockEstimator(Context context, Runnable onTrusted) {
         this.context = context;
@@ -64,6 +65,9 @@ public final class ClockEstimator {
     }
 
     public void addSample(Node peer, Pong pong) {
+        if (clock.isTrusted() && confirmation.isWaitingForPeer(pong)) {
+            return;
+        }
         Sample sample = samples.add(peer, pong);
         if (sample != null && clock.isTrusted()) {
             confirmation.onSample(sample);
@@ -81,6 +85,7 @@ public final class ClockEstimator {
             samples.stream().forEach(this::followStep);
             calendar.updateEstimate();
             correctOrigin(maxSlewMicros);
+            saveTimeIfStale();
         } else {
             startClockIfPossible();
         }
@@ -177,6 +182,9 @@ public final class ClockEstimator {
         long ownMicros = clock.getOriginMicros();
         return samples
                 .groupByZone(ownMicros, filter.and(Sample::hasClusterTime), sample -> {
+                    if (confirmation.isPeerWaiting(sample)) {
+                        return ownMicros;
+                    }
                     // A peer that has missed a step, or is unconfirmed, will follow this node.
                     boolean hasMissedStep = !sample.isLegacy() && sample.pong().stepMicros() < stepMicros;
                     return hasMissedStep || !sample.isConfirmed()
@@ -195,7 +203,17 @@ public final class ClockEstimator {
         context.scheduler.schedule(SavedTime.SAVE_INTERVAL_MICROS, this::saveTimePeriodically);
     }
 
+    /** A step or a new confirmation can put cluster time further ahead of the saved time than a restart assumes. */
+    private void saveTimeIfStale() {
+        if (clock.isConfirmed()
+                && clock.getClusterMicros() - savedClusterMicros
+                        > SavedTime.SAVE_INTERVAL_MICROS + Samples.AGREEMENT_MICROS) {
+            saveTime();
+        }
+    }
+
     private void saveTime() {
+        savedClusterMicros = clock.getClusterMicros() - clock.getUnconfirmedMicros();
         SavedTime.writeTo(context.files, clock, context.host.clock());
     }
 }

@@ -1,5 +1,6 @@
 package io.rondo.membership.clock;
 
+import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.ClusterState;
@@ -10,6 +11,9 @@ import io.rondo.membership.state.ClusterState;
  */
 final class Confirmation {
     static final long LIFETIME_MICROS = 5_000_000;
+
+    /** How far a node that ran alone can be ahead of peers that have resumed from their saved time. */
+    private static final long MAX_LEAD_MICROS = SavedTime.SAVE_INTERVAL_MICROS + LIFETIME_MICROS;
 
     private final Context context;
     private final ClusterClock clock;
@@ -39,6 +43,28 @@ final class Confirmation {
         } else {
             clock.setConfirmationDeadline(context.getNowMicros() - Math.max(1, unconfirmedMicros));
         }
+    }
+
+    /**
+     * Whether this node stays unconfirmed until the sender of {@code pong} has reached the last time that this node has used. A
+     * step of the sender would shorten the TTL of its new cells.
+     */
+    boolean isWaitingForPeer(Pong pong) {
+        if (clock.isConfirmed()
+                || pong.clusterMicros() == 0
+                || pong.unconfirmedMicros() != 0
+                || pong.stepMicros() == Pong.LEGACY_STEP) {
+            return false;
+        }
+        long leadMicros = clock.getClusterMicros() - clock.getUnconfirmedMicros() - pong.clusterMicros();
+        return leadMicros > 0 && leadMicros <= MAX_LEAD_MICROS;
+    }
+
+    /** Whether the peer of {@code sample} is unconfirmed, and will take this node's time, if necessary after waiting for it. */
+    boolean isPeerWaiting(Sample sample) {
+        return clock.isConfirmed()
+                && !sample.isConfirmed()
+                && sample.getConfirmedOriginMicros() - clock.getOriginMicros() <= MAX_LEAD_MICROS;
     }
 
     /** An unconfirmed node first takes the time of a peer that has been confirmed more recently, even if that is earlier. */

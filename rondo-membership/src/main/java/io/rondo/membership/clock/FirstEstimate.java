@@ -30,6 +30,8 @@ final class FirstEstimate {
     private final @Nullable SavedTime saved;
     private final @Nullable Long resumedOriginMicros;
     private final long timeoutMicros;
+    private final long startMicros;
+    private final long maxUsedMicros;
     private long deadlineMicros = Long.MAX_VALUE;
 
     FirstEstimate(Context context, Samples samples) {
@@ -46,6 +48,8 @@ final class FirstEstimate {
                         && saved.reading().getProvenElapsedMicros(context.host.clock()) == 0
                 ? REBOOT_TIMEOUT_MICROS
                 : TIMEOUT_MICROS;
+        this.startMicros = context.getNowMicros();
+        this.maxUsedMicros = saved == null ? 0 : saved.computeMaxUsedMicros(context.host.clock());
     }
 
     /** The latest confirmed cluster time on this node's disk and at its peers, or 0. */
@@ -61,9 +65,17 @@ final class FirstEstimate {
         return resumedOriginMicros == null ? 0 : resumedOriginMicros + context.getNowMicros();
     }
 
-    /** Returns null while the node must wait for further samples. */
+    /**
+     * Returns null while the node must wait for further samples, or for cluster time to pass the timestamps on its disk. A
+     * transaction would carry those to other ranges, and shorten the TTL of their new cells.
+     */
     @Nullable
     Choice chooseOrigin() {
+        Choice choice = findCandidate();
+        return choice != null && choice.originMicros() + context.getNowMicros() >= maxUsedMicros ? choice : null;
+    }
+
+    private @Nullable Choice findCandidate() {
         Sample runningPeer = samples.stream()
                 .filter(Sample::hasClusterTime)
                 .max(Comparator.comparing(Sample::isConfirmed)
@@ -87,7 +99,7 @@ final class FirstEstimate {
             long savedOriginMicros = saved.clusterMicros() - context.getNowMicros();
             if (savedOriginMicros > peer.getHighestOriginMicros()) {
                 // The peer has resumed from an older time, and is behind the timestamps on this node's disk.
-                return new Choice(savedOriginMicros, true);
+                return new Choice(saved.clusterMicros() - startMicros, true);
             }
         }
         // A starting node's exchanges are slow, so one of its own clocks is more precise if it is consistent with the

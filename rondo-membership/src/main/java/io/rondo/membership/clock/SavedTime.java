@@ -30,6 +30,16 @@ record SavedTime(long clusterMicros, @Nullable Reading reading) {
         }
     }
 
+    /** The latest cluster time that the node can have used before it stopped, or 0 for a file of release 0.4.0. */
+    long computeMaxUsedMicros(SystemClock system) {
+        if (reading == null) {
+            return 0;
+        }
+        long elapsedMicros = reading.getProvenElapsedMicros(system);
+        return clusterMicros
+                + (elapsedMicros == 0 ? SAVE_INTERVAL_MICROS : Math.min(elapsedMicros, SAVE_INTERVAL_MICROS));
+    }
+
     static @Nullable SavedTime readFrom(Files files) {
         return files.read(
                 FILE_NAME,
