@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,6 +39,7 @@ public final class RondoClient implements AutoCloseable {
     private final HedgedRequest.Context context;
     private final ClusterClock clock;
     private final RequestIds requestIds;
+    private final Semaphore statusRetryPermits = new Semaphore(StatusRequest.MAX_CONCURRENT_RETRY_COUNT);
 
     private RondoClient(CqlSession session, ClusterClock clock, ClientOptions options) {
         // The driver's timer ticks every 100 ms by default, which is too coarse for hedging.
@@ -127,7 +129,7 @@ public final class RondoClient implements AutoCloseable {
 
     /** The asynchronous form of {@link #getStatus}. */
     public CompletionStage<TransactionStatus> getStatusAsync(TransactionId id) {
-        return new StatusRequest(context, id).start();
+        return new StatusRequest(context, statusRetryPermits, id).start();
     }
 
     /** Fails the requests in flight and stops the client's timer. The session stays open. */

@@ -11,6 +11,7 @@ import io.netty.util.TimerTask;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,6 +21,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * only on evidence of a lost majority. See journal/client-hedging.md.
  */
 final class StatusRequest implements TimerTask {
+    /** Each query is a transaction, so the repeated queries of thousands of timed-out writes would sustain an overload. */
+    static final int MAX_CONCURRENT_RETRY_COUNT = 16;
+
     private static final String QUERY = "SELECT status FROM system.transactions WHERE id = ?";
 
     /** A node can hold a request for 1.5 s before it responds. */
@@ -32,26 +36,34 @@ final class StatusRequest implements TimerTask {
 
     private final long startNanos = System.nanoTime();
     private final HedgedRequest.Context context;
+    private final Semaphore retryPermits;
     private final Duration timeout;
     private final SimpleStatement statement;
     private final AtomicInteger unavailableCount = new AtomicInteger();
     private final CompletableFuture<TransactionStatus> result = new CompletableFuture<>();
 
-    StatusRequest(HedgedRequest.Context context, TransactionId id) {
+    StatusRequest(HedgedRequest.Context context, Semaphore retryPermits, TransactionId id) {
         this.context = context;
+        this.retryPermits = retryPermits;
         this.timeout = context.timeout().compareTo(MIN_TIMEOUT) > 0 ? context.timeout() : MIN_TIMEOUT;
         this.statement =
                 SimpleStatement.newInstance(QUERY, id.toString()).setRoutingToken(new Murmur3Token(id.token()));
     }
 
     CompletionStage<TransactionStatus> start() {
-        sendQuery();
+        sendQuery(() -> {});
         return result;
     }
 
     @Override
     public void run(Timeout expired) {
-        sendQuery();
+        if (retryPermits.tryAcquire()) {
+            sendQuery(retryPermits::release);
+        } else if (isMajorityLost()) {
+            sendQuery(() -> {}); // This query is the last.
+        } else {
+            scheduleQuery();
+        }
     }
 
     /** Fails the request, because the timer has stopped. */
@@ -69,10 +81,11 @@ final class StatusRequest implements TimerTask {
         }
     }
 
-    private void sendQuery() {
+    private void sendQuery(Runnable onFinished) {
         CompletionStage<AsyncResultSet> response =
                 new HedgedRequest(context, statement, timeout, this::countError).start();
         response.thenApply(StatusRequest::readStatus).whenComplete((status, error) -> {
+            onFinished.run();
             if (error == null) {
                 result.complete(status);
             } else if (Errors.isRetryable(Errors.unwrap(error)) && !isMajorityLost()) {

@@ -4,6 +4,7 @@ import static io.rondo.client.FakeCluster.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
@@ -138,6 +139,22 @@ class RondoClientTest {
         cluster.handler = replyWithStatus("APPLIED", request -> {});
 
         assertThat(result.join().applied()).isTrue();
+    }
+
+    @Test
+    void limitsConcurrentRetriesOfStatusQueries() {
+        int queryCount = 100;
+        Duration timeout = Duration.ofSeconds(3);
+        Write write = createWrite(new ClientOptions(timeout, timeout), request -> {});
+        long startNanos = System.nanoTime();
+
+        for (int index = 0; index < queryCount; index++) {
+            client.getStatusAsync(write.id());
+        }
+        await().atMost(LONG).until(() -> cluster.requests.size() > queryCount + 16);
+
+        // The first query and one retry have timed out before the 17th retry.
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(timeout.multipliedBy(2));
     }
 
     @Test
