@@ -49,7 +49,27 @@ Measured with 4.8 GB in 4,096 ranges, 2,000 trades a second, TLS, one of three n
 Both had persistent HTTP connections. Before those, each request opened a TLS connection, and a backup of 6.5 MB in 4,096 ranges took 38 s.
 One request for all of a node's ranges would be cheaper still, and is not built.
 
+## Causal order
+
+The first point was only a timestamp. With one replica set's clocks ahead, a write there could commit above the point, and a write that started after its
+acknowledgement could commit below it elsewhere. The options were compared on paper; only the last was built.
+
+| Option | Assessment |
+|---|---|
+| Delay every acknowledgement by the clock error | Needs a clock bound, and costs latency while no backup runs. |
+| Hold acknowledgements at the coordinators | Needs every node, since one that the command cannot reach can still coordinate. |
+| Announce a future point, hold votes above it, fence, release | Three rounds, and the point must be guessed above all timestamps. Writes might not wait at all. |
+| Hold all votes, choose the point from the reports, fence and release in one request | Two rounds and no guess. Writes wait for about one round. |
+
+Ranges whose timestamps lead used to finish first, and the others got their point seconds later, which broke the order too. Now one hold yields all points.
+A transaction can commit between the points of two of its ranges only if a reporting node had voted for it and did not know its decision. So the reports list the ranges of those.
+
+The command opens its connections before the hold, and each step waits only for a quorum. The request that ends the hold first had one number for each range:
+about 70 KB, or 21 MB for 300 nodes while writes wait. It now has a bit set for each point. No large cluster was measured;
+[performance](../docs/performance.md#backup-and-restore) has the stall on three nodes. Without a backup, the engine tests one timer for each message and command.
+
 ## Tests
 
 `BackupScenarioTest` shows that a backup which follows the outcomes outlasts the limit, and that one which does not is refused.
+When the engine ignores the hold, it fails because the backup has the later of two writes without the earlier.
 When the second pass ignores the point, `BackupIT` fails because items are not conserved.

@@ -11,6 +11,7 @@ import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
+import io.rondo.server.format.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -112,9 +113,12 @@ class RequestRetentionIT {
                 session.execute("UPDATE game.wallets USING TTL ? SET bonus = 1 WHERE player = 0", TTL_SECONDS);
                 session.execute("UPDATE game.wallets USING TTL ? SET bonus = 1 WHERE player = 1", TTL_SECONDS);
             }
-            assertThat(TestCluster.runSuccessfully(
-                            "admin", "backup", "--host", cluster.getHost(1), "--directory", backup.toString()))
-                    .contains("Reading timestamps");
+            TestCluster.runSuccessfully(
+                    "admin", "backup", "--host", cluster.getHost(1), "--directory", backup.toString());
+            List<String> points = Json.MAPPER
+                    .readTree(backup.resolve("manifest.json").toFile())
+                    .findValuesAsText("point_micros");
+            assertThat(points.stream().distinct()).hasSizeGreaterThan(1);
 
             cluster.run("wipe --all");
             cluster.run("start");

@@ -7,6 +7,7 @@ import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Health;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.backup.BackupSource;
+import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.barrier.BarrierRounds;
 import io.rondo.protocol.barrier.Checkpointer;
 import io.rondo.protocol.barrier.Completion;
@@ -117,7 +118,7 @@ import java.util.random.RandomGenerator;
 public final class Engine implements Database {
     private static final int MAX_PARKED_MESSAGES = 16_384;
 
-    /** A message that names an epoch which this engine does not know yet. */
+    /** A message that names an epoch which this engine does not know yet, or that waits for a {@link VoteHold}. */
     private record Parked(Address sender, Message message) {}
 
     private final Identity self;
@@ -152,6 +153,7 @@ public final class Engine implements Database {
     private final CatchUp catchUp;
     private final RowRepair rowRepair;
     private final BackupSource backupSource;
+    private final VoteHold voteHold;
     private final Maintenance maintenance;
     private final Scrubber scrubber;
     private final StorageGuard storageGuard;
@@ -180,6 +182,7 @@ public final class Engine implements Database {
 
         state = new ReplicaState(self, settings, ring, scheduler, outbox, observer, clock, journal, rowStore);
         prefetcher = state.createPrefetcher();
+        voteHold = new VoteHold(ring, scheduler, outbox, state, this::dispatchParked);
         watermarks = new Watermarks(self, settings, ring, scheduler, peers, outbox, observer, state);
         handshake = new RestartHandshake(self, ring, scheduler, peers, outbox, observer, state, watermarks);
         decisions = new DecisionSource(ring, outbox, state);
@@ -240,6 +243,7 @@ public final class Engine implements Database {
                 rowStore,
                 schemaFence,
                 resumeGuard,
+                voteHold,
                 backoffSource,
                 congestionQueues,
                 state,
@@ -317,9 +321,7 @@ public final class Engine implements Database {
         reconcileRanges();
         reader.onTopologyChange();
         catchUp.onTopologyChange();
-        List<Parked> waiting = List.copyOf(parked);
-        parked.clear();
-        waiting.forEach(element -> runStep(element.sender(), element.message()));
+        dispatchParked();
     }
 
     /** A hint that {@code message} is about to be {@linkplain #receive received}. Hints for a whole batch of messages save the most. */
@@ -406,6 +408,10 @@ public final class Engine implements Database {
         return backupSource;
     }
 
+    public VoteHold getVoteHold() {
+        return voteHold;
+    }
+
     /** The status of every range that this loop holds. */
     public List<RangeStatus> getRangeStatuses() {
         return state.getRanges().stream().map(state::getStatus).toList();
@@ -438,13 +444,27 @@ public final class Engine implements Database {
         scheduler.finishStep();
     }
 
+    private void parkMessage(Address sender, Message message) {
+        if (parked.size() == MAX_PARKED_MESSAGES) {
+            parked.remove();
+        }
+        parked.add(new Parked(sender, message));
+    }
+
+    private void dispatchParked() {
+        List<Parked> waiting = List.copyOf(parked);
+        parked.clear();
+        waiting.forEach(element -> runStep(element.sender(), element.message()));
+    }
+
     private void dispatch(Address sender, Message message) {
         if (message.epoch() > ring.getEpoch()) {
             outbox.requestEpoch(sender.nodeId(), message.epoch());
-            if (parked.size() == MAX_PARKED_MESSAGES) {
-                parked.remove();
-            }
-            parked.add(new Parked(sender, message));
+            parkMessage(sender, message);
+            return;
+        }
+        if (voteHold.isActive() && (message instanceof PreAccept || message instanceof Accept)) {
+            parkMessage(sender, message);
             return;
         }
         switch (message) {

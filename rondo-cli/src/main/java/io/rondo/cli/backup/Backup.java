@@ -4,13 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.cli.api.AdminClient;
 import io.rondo.membership.state.Address;
-import io.rondo.protocol.backup.BackupRequest;
 import io.rondo.protocol.backup.BackupSource;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.admin.RingStatus;
 import io.rondo.server.backup.BackupMetadata;
-import io.rondo.server.backup.BoundRequest;
 import io.rondo.server.backup.LeaseRequest;
 import io.rondo.storage.DurableFiles;
 import java.io.IOException;
@@ -33,16 +31,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * One backup. It copies each range's rows from one replica, and from then on that replica's outcomes. When it has all rows,
- * it chooses a point above every timestamp so far, and copies the remaining outcomes below that point. If a replica fails,
+ * a {@link PointRound} chooses a point above every timestamp so far, and copies the remaining outcomes below that point. If a replica fails,
  * a new attempt copies its ranges again, and chooses a new point.
- *
- * <p>Wrong clocks may have left the timestamps of some ranges far in the future. Raising the others to such a point would
- * expire their cells, so the ranges then finish in groups, from the highest point to the lowest.
  */
 public final class Backup {
     private static final int MAX_ATTEMPTS = 5;
@@ -77,10 +71,7 @@ public final class Backup {
         createDirectory();
         try (ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor()) {
             var _ = renewer.scheduleAtFixedRate(
-                    () -> sendLeaseRequests("renew", BackupRequest.NO_POINT),
-                    0,
-                    RENEWAL_INTERVAL_MICROS,
-                    TimeUnit.MICROSECONDS);
+                    () -> sendLeaseRequests("renew"), 0, RENEWAL_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
             for (int attempt = 1; ; attempt++) {
                 Optional<Manifest> manifest = runAttempt(clusterId, ranges, attempt);
                 if (manifest.isPresent()) {
@@ -94,7 +85,7 @@ public final class Backup {
                 Thread.sleep(RETRY_DELAY);
             }
         } finally {
-            sendLeaseRequests("release", BackupRequest.NO_POINT);
+            sendLeaseRequests("release");
         }
     }
 
@@ -125,60 +116,32 @@ public final class Backup {
                 range -> Math.max(
                         metadata.clusterMicros(),
                         requireNonNull(copies.get(range)).getBoundMicros()));
-        long pointMicros = Long.MAX_VALUE;
-        long wallClockMicros = 0;
-        while (files.size() < rangeCount) {
-            if (!files.isEmpty()) {
-                raiseBounds(boundMicros, files.keySet());
-            }
-            pointMicros = Math.min(
-                    pointMicros,
-                    IntStream.range(0, rangeCount)
-                            .filter(range -> !files.containsKey(range))
-                            .mapToLong(range -> boundMicros[range])
-                            .max()
-                            .orElseThrow());
-            wallClockMicros = TimeShift.readWallClockMicros();
-            finishCopies(pointMicros, boundMicros, files);
-            if (copies.size() < rangeCount) {
-                return Optional.empty();
-            }
+        long wallClockMicros = TimeShift.readWallClockMicros();
+        long[] pointMicros = Retries.runWithRetries(_ -> new PointRound(client, contact).establishPoints(boundMicros));
+        finishCopies(pointMicros, files);
+        if (copies.size() < rangeCount) {
+            return Optional.empty();
         }
         if (!readMetadata().hasSameRegisters(metadata)) {
             lastFailure = "the schema or the roles changed while the outcomes were copied";
             return Optional.empty();
         }
-        return Optional.of(
-                new Manifest(clusterId, pointMicros, wallClockMicros, metadata, List.copyOf(files.values())));
+        return Optional.of(new Manifest(
+                clusterId,
+                Arrays.stream(pointMicros).min().orElseThrow(),
+                wallClockMicros,
+                metadata,
+                List.copyOf(files.values())));
     }
 
-    /** Adds to {@code files} the ranges whose time reaches {@code pointMicros} soon. */
-    private void finishCopies(long pointMicros, long[] boundMicros, Map<Integer, Manifest.RangeFiles> files)
+    private void finishCopies(long[] pointMicros, Map<Integer, Manifest.RangeFiles> files)
             throws IOException, InterruptedException {
-        sendLeaseRequests("renew", pointMicros);
-        runner.withParallelism(OUTCOME_PARALLELISM).runPhase("Copying outcomes", boundMicros.length, range -> {
-            if (files.containsKey(range) || boundMicros[range] < pointMicros - BackupSource.MAX_POINT_LEAD_MICROS) {
-                return;
-            }
+        runner.withParallelism(OUTCOME_PARALLELISM).runPhase("Copying outcomes", pointMicros.length, range -> {
             RangeCopy copy = requireNonNull(copies.get(range));
             try {
-                files.put(range, copy.finishCopy(pointMicros));
+                files.put(range, copy.finishCopy(pointMicros[range]));
             } catch (ChunkSource.ReplicaException e) {
                 discardCopy(range, copy, e);
-            }
-        });
-    }
-
-    /**
-     * Each transaction that the finished ranges include is replicated on all its ranges, so these reads find it, and the next
-     * point includes it too. That point is at most the last, so it includes none that the finished ranges lack.
-     */
-    private void raiseBounds(long[] boundMicros, Set<Integer> finishedRanges) throws IOException, InterruptedException {
-        runner.withParallelism(OUTCOME_PARALLELISM).runPhase("Reading timestamps", boundMicros.length, range -> {
-            if (!finishedRanges.contains(range)) {
-                long micros = Retries.runWithRetries(
-                        _ -> client.sendRequest(contact, "backup/bound", new BoundRequest(range), Long.class));
-                boundMicros[range] = Math.max(boundMicros[range], micros);
             }
         });
     }
@@ -249,11 +212,11 @@ public final class Backup {
     }
 
     /** A failure is only reported: a lost renewal fails a later chunk, and a lease that is not released expires. */
-    private void sendLeaseRequests(String operation, long pointMicros) {
+    private void sendLeaseRequests(String operation) {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             leaseHolders.forEach(node -> executor.execute(() -> {
                 try {
-                    client.runQuickOperation(node, "backup/" + operation, new LeaseRequest(backupId, pointMicros));
+                    client.runQuickOperation(node, "backup/" + operation, new LeaseRequest(backupId));
                 } catch (IOException e) {
                     runner.progress().println("Cannot " + operation + " the lease: " + e.getMessage());
                 }

@@ -11,7 +11,7 @@ final class Retries {
     /** One attempt of a request. The first has {@code attemptIndex} 0. */
     @FunctionalInterface
     interface Request<T> {
-        T sendRequest(int attemptIndex) throws IOException;
+        T sendRequest(int attemptIndex) throws IOException, InterruptedException;
     }
 
     private Retries() {}

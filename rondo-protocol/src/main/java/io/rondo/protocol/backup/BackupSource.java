@@ -100,12 +100,11 @@ public final class BackupSource {
         }
     }
 
-    /** Extends the lease of {@code backupId}, if any, and has barriers pass {@code pointMicros} on its ranges. */
-    public void renewLease(long backupId, long pointMicros) {
+    /** Extends the lease of {@code backupId}, if any. */
+    public void renewLease(long backupId) {
         Lease lease = leasesByBackupId.get(backupId);
         if (lease != null) {
             scheduleExpiry(backupId, lease);
-            lease.pinsByRange.values().forEach(pin -> requireBarrier(pin.range(), pointMicros));
         }
     }
 

@@ -4,6 +4,7 @@ import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowStore;
@@ -41,6 +42,7 @@ public final class Batcher {
     private final RowStore rowStore;
     final LongSupplier schemaFence;
     private final ResumeGuard resumeGuard;
+    private final VoteHold voteHold;
     final CongestionQueues congestionQueues;
     final Coordinator coordinator;
     final TokenClaims claims = new TokenClaims();
@@ -65,6 +67,7 @@ public final class Batcher {
             RowStore rowStore,
             LongSupplier schemaFence,
             ResumeGuard resumeGuard,
+            VoteHold voteHold,
             BackoffSource backoffSource,
             CongestionQueues congestionQueues,
             ReplicaState state,
@@ -78,6 +81,7 @@ public final class Batcher {
         this.rowStore = rowStore;
         this.schemaFence = schemaFence;
         this.resumeGuard = resumeGuard;
+        this.voteHold = voteHold;
         this.congestionQueues = congestionQueues;
         this.state = state;
         this.coordinator = coordinator;
@@ -161,6 +165,9 @@ public final class Batcher {
     }
 
     boolean hasStalledToken(Command command) {
+        if (voteHold.isActive()) {
+            return true;
+        }
         // A burst of large writes outruns the row store for a moment. Only a long stall fails the writers.
         if (rowStore.isBacklogged() || !scheduler.isClusterTimeConfirmed()) {
             return true;

@@ -15,9 +15,10 @@ import io.rondo.protocol.backup.BackupRequest;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.BackupService;
-import io.rondo.server.backup.BoundRequest;
+import io.rondo.server.backup.HoldRequest;
 import io.rondo.server.backup.LeaseRequest;
 import io.rondo.server.backup.RestoreRequest;
+import io.rondo.server.backup.ResumeRequest;
 import io.rondo.server.config.Addresses;
 import io.rondo.server.fault.FaultInjector;
 import io.rondo.server.format.Json;
@@ -101,8 +102,10 @@ public final class AdminApi {
             case "GET /admin/backup/metadata" -> runBackupOperation(BackupService::readMetadata);
             case "POST /admin/backup/chunk" ->
                 runBackupOperation(service -> service.readChunk(parseBody(body, BackupRequest.class)));
-            case "POST /admin/backup/bound" ->
-                runBackupOperation(service -> service.readBoundMicros(parseBody(body, BoundRequest.class)));
+            case "POST /admin/backup/hold" ->
+                runBackupOperation(service -> service.startHold(parseBody(body, HoldRequest.class)));
+            case "POST /admin/backup/resume" ->
+                runBackupOperation(service -> service.endHold(parseBody(body, ResumeRequest.class)));
             case "POST /admin/backup/renew" ->
                 runBackupOperation(service -> service.renewLease(parseBody(body, LeaseRequest.class)));
             case "POST /admin/backup/release" ->

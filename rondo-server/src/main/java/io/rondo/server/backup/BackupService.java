@@ -10,20 +10,21 @@ import io.rondo.membership.state.AdminResult;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
-import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.backup.BackupChunk;
 import io.rondo.protocol.backup.BackupRequest;
+import io.rondo.protocol.backup.HoldReport;
 import io.rondo.protocol.backup.RestoreCommand;
 import io.rondo.protocol.backup.WriteBlocks;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
-import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.server.routing.EngineGroup;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -65,22 +66,36 @@ public final class BackupService {
         return awaitResult(chunk);
     }
 
-    /** A time above the timestamp of every transaction that a majority of the range has witnessed. */
-    public long readBoundMicros(BoundRequest request) throws IOException {
-        checkRange(request.range());
-        Span span = new Span(
-                Keys.getTokenStart(ranges.getFirstToken(request.range())),
-                Keys.getTokenEnd(ranges.getLastToken(request.range())),
-                false,
-                1,
-                1);
-        return awaitResult(BackupService.<ReadResult>startRequest(callback -> database.read(List.of(span), callback)))
-                        .observedMicros()
-                + 1;
+    public HoldResponse startHold(HoldRequest request) throws IOException {
+        List<HoldReport> reports = new ArrayList<>();
+        for (Optional<HoldReport> report :
+                awaitResult(engines.query(engine -> engine.getVoteHold().startHold(request.holdId())))) {
+            reports.add(report.orElseThrow(() -> new IOException("another backup is choosing its point")));
+        }
+        return new HoldResponse(reports);
+    }
+
+    public AdminResult endHold(ResumeRequest request) throws IOException {
+        if (request.rangesByPoint().isEmpty()) {
+            engines.runOnEach(engine -> engine.getVoteHold().cancelHold(request.holdId()));
+            return AdminResult.accept("cancelled the hold");
+        }
+        long[] pointMicros = request.toPoints(ranges.dataRangeCount());
+        List<CompletableFuture<Boolean>> results = awaitResult(engines.query(engine -> {
+            CompletableFuture<Boolean> isFenced = new CompletableFuture<>();
+            engine.getVoteHold().finishHold(request.holdId(), pointMicros, isFenced::complete);
+            return isFenced;
+        }));
+        for (CompletableFuture<Boolean> isFenced : results) {
+            if (!awaitResult(isFenced)) {
+                return AdminResult.refuse("the hold has expired, or a point is far ahead of this node's timestamps");
+            }
+        }
+        return AdminResult.accept("fenced the ranges at their points");
     }
 
     public AdminResult renewLease(LeaseRequest request) {
-        engines.runOnEach(engine -> engine.getBackupSource().renewLease(request.backupId(), request.pointMicros()));
+        engines.runOnEach(engine -> engine.getBackupSource().renewLease(request.backupId()));
         return AdminResult.accept("renewed the lease");
     }
 

@@ -8,20 +8,29 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.backup.BackupChunk;
+import io.rondo.protocol.backup.BackupPoints;
 import io.rondo.protocol.backup.BackupRequest;
+import io.rondo.protocol.backup.HoldReport;
+import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.backup.WriteBlocks;
+import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Backups of range 0 from node 1, during which the journal grows by many times the history limit. */
+/** Backups of range 0, on the nodes 1 to 3, and of range 1. */
 class BackupScenarioTest {
     private static final int ROUND_COUNT = 20;
 
-    private final Scenario scenario = Scenario.withThreeReplicas(3);
+    private static final long HOLD_ID = 7;
+
+    private Scenario scenario = Scenario.withThreeReplicas(3);
 
     @Test
     void backupThatFollowsTheOutcomesOutlastsTheHistoryLimit() {
@@ -55,6 +64,97 @@ class BackupScenarioTest {
         assertThat(backup.copyChunks(BackupRequest.FUTURE_POINT)).isEqualTo(BackupChunk.Status.UNAVAILABLE);
     }
 
+    /** Nodes 3 and 6 never get the hold. An offset of a minute gives the two ranges different points. */
+    @ParameterizedTest
+    @CsvSource({"4, 1", "6, 1", "4, 60", "6, 60"})
+    void backupExcludesWriteThatStartsAfterAnExcludedOne(int coordinatorId, int offsetSeconds) {
+        startWithFastClocksOnRangeZero(offsetSeconds * SECOND);
+        List<Copy> copies = List.of(new Copy(1, 1, 0), new Copy(1, 4, 1));
+        long[] pointMicros = choosePoints(1, 2, 4, 5).orElseThrow();
+        assertThat(pointMicros[0] == pointMicros[1]).isEqualTo(offsetSeconds == 1);
+
+        assertThat(finishHolds(pointMicros, 1, 2)).containsOnly(true);
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        var laterWrite = scenario.append(coordinatorId, TOKEN_B);
+        scenario.runFor(20 * MILLISECOND);
+        assertThat(finishHolds(pointMicros, 4, 5)).containsOnly(true);
+        scenario.awaitSuccess(laterWrite);
+
+        for (Copy copy : copies) {
+            Object[] expectedValues = copy.rows.values().toArray();
+            while (copy.copyChunks(pointMicros[copy.range]) == BackupChunk.Status.PENDING) {
+                scenario.runFor(SECOND);
+            }
+            assertThat(copy.copyChunks(pointMicros[copy.range])).isEqualTo(BackupChunk.Status.LAST);
+            assertThat(copy.rows.values().toArray())
+                    .as("rows of range %d", copy.range)
+                    .isNotEmpty()
+                    .isEqualTo(expectedValues);
+        }
+        scenario.finish();
+    }
+
+    @Test
+    void expiredHoldResumesWritesAndIsNotConfirmed() {
+        long[] pointMicros = choosePoints(1, 2, 3).orElseThrow();
+        var write = scenario.append(1, TOKEN_A);
+        scenario.runFor(VoteHold.TIMEOUT_MICROS / 2);
+        assertThat(write.isAnswered()).isFalse();
+        scenario.awaitSuccess(write);
+        assertThat(finishHolds(pointMicros, 1, 2, 3)).containsOnly(false);
+        scenario.finish();
+    }
+
+    @Test
+    void holdIsNotConfirmedAfterRestartOrForDistantPoint() {
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
+        long[] pointMicros = choosePoints(1, 2, 3).orElseThrow();
+        scenario.restart(1);
+        assertThat(finishHolds(pointMicros, 1, 2)).containsExactly(false, true);
+        assertThat(finishHolds(new long[] {pointMicros[0], pointMicros[1] + 60 * SECOND}, 3))
+                .containsOnly(false);
+        scenario.finish();
+    }
+
+    @Test
+    void undecidedTransactionBetweenDifferentPointsPreventsThem() {
+        startWithFastClocksOnRangeZero(60 * SECOND);
+        var _ = scenario.block(_ -> true);
+        var _ = scenario.append(1, TOKEN_A, TOKEN_B);
+        scenario.runFor(MILLISECOND);
+        assertThat(choosePoints(1, 2, 4, 5)).isEmpty();
+    }
+
+    private void startWithFastClocksOnRangeZero(long offsetMicros) {
+        scenario = new Scenario(6, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+        List.of(1, 2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setClockOffsetMicros(offsetMicros));
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.awaitSuccess(scenario.append(4, TOKEN_B));
+        scenario.runFor(MILLISECOND);
+    }
+
+    private Optional<long[]> choosePoints(int... nodeIds) {
+        List<HoldReport> reports = new ArrayList<>();
+        for (int nodeId : nodeIds) {
+            scenario.getLoop(nodeId)
+                    .execute(engine ->
+                            reports.add(engine.getVoteHold().startHold(HOLD_ID).orElseThrow()));
+        }
+        scenario.runUntil(() -> reports.size() == nodeIds.length);
+        return BackupPoints.choosePoints(new long[2], reports);
+    }
+
+    private List<Boolean> finishHolds(long[] pointMicros, int... nodeIds) {
+        List<Boolean> results = new ArrayList<>();
+        for (int nodeId : nodeIds) {
+            int expectedCount = results.size() + 1;
+            scenario.getLoop(nodeId)
+                    .execute(engine -> engine.getVoteHold().finishHold(HOLD_ID, pointMicros, results::add));
+            scenario.runUntil(() -> results.size() == expectedCount);
+        }
+        return results;
+    }
+
     private void appendRows() {
         for (int index = 0; index < 3; index++) {
             scenario.awaitSuccess(scenario.append(1 + index, TOKEN_A, TOKEN_A2, TOKEN_B));
@@ -66,10 +166,18 @@ class BackupScenarioTest {
     private final class Copy {
         final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
         final long backupId;
+        final int nodeId;
+        final int range;
         byte[] cursor = new byte[0];
         long boundMicros;
 
         Copy(long backupId) {
+            this(backupId, 1, 0);
+        }
+
+        Copy(long backupId, int nodeId, int range) {
+            this.nodeId = nodeId;
+            this.range = range;
             this.backupId = backupId;
             assertThat(copyChunks(BackupRequest.NO_POINT)).isEqualTo(BackupChunk.Status.LAST);
         }
@@ -77,9 +185,10 @@ class BackupScenarioTest {
         BackupChunk.Status copyChunks(long pointMicros) {
             BackupChunk chunk;
             do {
-                BackupRequest request = new BackupRequest(backupId, 0, pointMicros, cursor);
+                BackupRequest request = new BackupRequest(backupId, range, pointMicros, cursor);
                 List<BackupChunk> answers = new ArrayList<>();
-                scenario.getLoop(1).execute(engine -> engine.getBackupSource().readChunk(request, answers::add));
+                scenario.getLoop(nodeId)
+                        .execute(engine -> engine.getBackupSource().readChunk(request, answers::add));
                 scenario.runUntil(() -> !answers.isEmpty());
                 chunk = answers.getFirst();
                 if (chunk.writes().length > 0) {

@@ -1,0 +1,137 @@
+package io.rondo.cli.backup;
+
+import io.rondo.cli.api.AdminClient;
+import io.rondo.membership.state.Address;
+import io.rondo.protocol.backup.BackupPoints;
+import io.rondo.protocol.backup.HoldReport;
+import io.rondo.protocol.backup.VoteHold;
+import io.rondo.server.admin.ClusterStatus;
+import io.rondo.server.admin.RingStatus;
+import io.rondo.server.backup.HoldRequest;
+import io.rondo.server.backup.HoldResponse;
+import io.rondo.server.backup.ResumeRequest;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * One attempt to choose a backup's points during a {@link VoteHold}. Each step waits only for a quorum, which here is a set of
+ * nodes that intersects every majority of every range. So a slow minority does not prolong the hold.
+ */
+final class PointRound {
+    private static final Duration HOLD_TIMEOUT = Duration.of(VoteHold.TIMEOUT_MICROS, ChronoUnit.MICROS);
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final AdminClient client;
+    private final Address contact;
+    private final long holdId = new SecureRandom().nextLong();
+    private final ResumeRequest cancellation = new ResumeRequest(holdId, Map.of());
+    private final BlockingQueue<Integer> connectedIds = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Integer> holdingIds = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Integer> fencedIds = new LinkedBlockingQueue<>();
+    private final Queue<HoldReport> reports = new ConcurrentLinkedQueue<>();
+    private final CompletableFuture<Boolean> shouldHold = new CompletableFuture<>();
+    private final CompletableFuture<ResumeRequest> resumeRequest = new CompletableFuture<>();
+    private volatile String lastFailure = "timeout";
+
+    PointRound(AdminClient client, Address contact) {
+        this.client = client;
+        this.contact = contact;
+    }
+
+    /** Returns each range's point, which is at least its element of {@code minMicros}, once a quorum is fenced there. */
+    long[] establishPoints(long[] minMicros) throws IOException, InterruptedException {
+        RingStatus ring = client.getRing(contact);
+        try {
+            client.getClusterStatus(contact).nodes().stream()
+                    .filter(ClusterStatus.Member::isUp)
+                    .forEach(node -> Thread.startVirtualThread(() -> sendRequests(node)));
+            awaitQuorum(ring, connectedIds, _ -> true, RESPONSE_TIMEOUT);
+            shouldHold.complete(true);
+            Set<Integer> reportedIds = awaitQuorum(ring, holdingIds, _ -> true, HOLD_TIMEOUT);
+            long[] pointMicros = BackupPoints.choosePoints(minMicros, List.copyOf(reports))
+                    .orElseThrow(() -> new IOException("an undecided transaction spans ranges with different points"));
+            resumeRequest.complete(ResumeRequest.fromPoints(holdId, pointMicros));
+            Set<Integer> confirmedIds = awaitQuorum(ring, fencedIds, reportedIds::contains, RESPONSE_TIMEOUT);
+            if (!isQuorum(client.getRing(contact), confirmedIds)) {
+                throw new IOException("a range moved while the backup's point was chosen");
+            }
+            return pointMicros;
+        } finally {
+            shouldHold.complete(false);
+            resumeRequest.complete(cancellation);
+        }
+    }
+
+    private void sendRequests(ClusterStatus.Member node) {
+        Address address = node.getAdminAddress();
+        try {
+            // This request has no effect. It opens the connection, so that writes do not wait for a TLS handshake.
+            sendResume(address, cancellation);
+            connectedIds.add(node.id());
+            if (shouldHold.join() && !resumeRequest.isDone()) {
+                try {
+                    reports.addAll(
+                            client.sendRequest(address, "backup/hold", new HoldRequest(holdId), HoldResponse.class)
+                                    .reports());
+                } catch (IOException e) {
+                    sendResume(address, cancellation);
+                    throw e;
+                }
+                holdingIds.add(node.id());
+                sendResume(address, resumeRequest.join());
+                fencedIds.add(node.id());
+            }
+        } catch (IOException e) {
+            lastFailure = String.valueOf(e.getMessage());
+        }
+    }
+
+    private void sendResume(Address node, ResumeRequest request) throws IOException {
+        client.runQuickOperation(node, "backup/resume", request);
+    }
+
+    /** Takes node IDs from {@code responses} until those that satisfy {@code filter} are a quorum, and returns them. */
+    private Set<Integer> awaitQuorum(
+            RingStatus ring, BlockingQueue<Integer> responses, Predicate<Integer> filter, Duration timeout)
+            throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        Set<Integer> nodeIds = new HashSet<>();
+        while (!isQuorum(ring, nodeIds)) {
+            Integer nodeId = responses.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            if (nodeId == null) {
+                throw new IOException("too few replicas of a range confirmed the backup's point: " + lastFailure);
+            }
+            if (filter.test(nodeId)) {
+                nodeIds.add(nodeId);
+            }
+        }
+        return nodeIds;
+    }
+
+    private static boolean isQuorum(RingStatus ring, Set<Integer> nodeIds) {
+        return ring.runs().stream().allMatch(run -> switch (run.phase()) {
+            case STABLE, LEARNING -> intersectsMajorities(nodeIds, run.replicas());
+            // Until the cleanup ends, transactions of the joint epoch need both sets, and later ones only the target.
+            case CLEANUP -> intersectsMajorities(nodeIds, run.targetReplicas());
+            case JOINT ->
+                intersectsMajorities(nodeIds, run.replicas()) && intersectsMajorities(nodeIds, run.targetReplicas());
+        });
+    }
+
+    private static boolean intersectsMajorities(Set<Integer> nodeIds, List<Integer> replicas) {
+        return 2 * replicas.stream().filter(nodeIds::contains).count() >= replicas.size();
+    }
+}
