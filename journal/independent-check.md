@@ -1,10 +1,38 @@
 # The independent check
 
+## The second check of 0.5.0
+
+Another model that wrote none of the code read most changes to the nodes and the client from `e90ac3af` to `06456ac3`, the confirmation of cluster time, and the first
+check's three fixes, in which it found no defect. No recorded answer was wrong. It wrote the three fixes below, and nobody else has reviewed those.
+
+| Defect | Found by | Test |
+|---|---|---|
+| **Status queries prolonged an overload.** See [the measurements](client-hedging.md#unknown-outcomes-in-overload). | `scripts/status-overload` | `RondoClientTest` |
+| **Cells on a rebased range expired up to 1.5 s early.** A coordinator that was no replica proposed the range's fence as its time. | Reading | `ClockScenarioTest` |
+| **A large snapshot compared rebased with plain timestamps**, and could report an expiry that was not yet committed. | Reading | `OptimisticSnapshotTest` |
+
+| Run | Faults | Result |
+|---|---|---|
+| `verify --hosts` at `06456ac3`, on three machines | Power losses that drop unsynced writes: one node; two; all three, twice, with their markers deleted; one and then the other two, after which the stale node served with one other | 234,702 requests, no violation |
+| 12 scenarios before the fixes, and 4 after | Those of `verify`, seeds 7102 and 7103 | 346,431 requests, all runs passed |
+| `scripts/snapshot-faults`, 150 s | Kills, pauses, loss and slow disks | 26,392 snapshots of 20 partitions, none torn or stale. Without the comparison of frontiers, 679 of 8,549 were torn. |
+
+| Changed test | Verdict |
+|---|---|
+| `ClusterClockTest`: a lone zone's time no longer counts | Intended, but the case of two zones that start before the third was lost. Restored, with the new bound. |
+| `ClockScenarioTest`: a range in the future | Stricter for commits, but it no longer checked a read's time on an idle range. Restored. |
+| `OverloadScenarioTest` waits 20 µs for 10 | As strict: the window's upper bound is the same, over a longer time. |
+| `MembershipRing.isSettled` needs confirmed clocks | Stricter. |
+| `scrubReportsAlteredRow` scrubs two chunks | As strict: the first is the metadata range. |
+| No machine stays down while rows are damaged | Justified: it could hold the only readable copy. Other runs are unchanged. |
+| Clock faults fire within a step | Stricter. Those without a trigger still fire between steps. |
+| `LocalCluster.reloadFaults` ignores an error if the process has exited | As strict: `OPERATION` reports a node that exits by itself. |
+
 ## The check of 0.5.0
 
 A model that wrote none of the code read the changes from `6172b87` (0.4.0) to `e90ac3af`, and `2539ebb4`: the engine, the row store, the journal's writer, the
 clock, the disk check, request outcomes, the execution of statements, and backup. It did not read the shell, the HTTP port or the login. It then recorded 3,050,001
-requests in 95 runs on real clusters. No answer was wrong. It wrote the three fixes below, and nobody else has reviewed those.
+requests in 95 runs on real clusters. No answer was wrong. It wrote the three fixes below.
 
 ### Defects in 0.5.0
 
