@@ -27,6 +27,26 @@ benchmark's own commands and rows.
 The last two rows come from a second run, in which the fourth row was 0.80 and 0.79. The six small changes were not measured one by one. Sealed messages and the end
 of re-entrant dispatch gave 0.83 and 0.74 there, so with six builds in one process a difference of 5% was within the noise.
 
+The benchmark was later changed so that its proposals conflict. The table predates that. Timer buckets also came later, and were not measured alone.
+
+With 1, 2, 3, 4 and 8 transactions of a token in flight, the simulated p99 of writes was 3,984, 3,320, 2,988, 2,988 and 2,988 µs. The limit stays 2.
+
+## Rare failures
+
+The campaigns of CI passed after every step. Larger ones then found these:
+
+| Seeds | Failure | Change |
+|---|---|---|
+| 145,000 | A replayed deletion of damaged rows erased an ingested file | The file waits for that deletion's flush |
+| | The scrub reported a false difference; barriers with digests never ended; barriers of a quiet range came too late | Fixed in `9fe18cb`; the first has no scenario |
+| 250,000 | 7 seeds with a memory limit of 30 KB refused writes, because a range counted as stalled within less than one request timeout | The threshold is at least four request timeouts, which changes nothing under default settings |
+| | 2 seeds had a vote below an acknowledged transaction | The fence rises before the eviction, see below |
+
+A replica that the watermark had passed evicted what it had accepted and not applied, and could then vote below it. We first judged that harmless, because every quorum also has a member of the complete majority,
+and relaxed the checker in `d5419cb`. An independent review by a model refuted that: this member may have voted before it witnessed the transaction, and the two votes then commit a write below an applied one.
+That schedule was derived, and `EvictionScenarioTest` runs it only up to the wrong vote. The checker is now stricter than before: it had forgotten such a transaction at the replica's next progress report.
+The model checker evicts only at complete replicas, so it could not find this.
+
 ## Wrong guesses
 
 - The profile showed 21% in the codec, but replacing `ByteBuf` gained 3 to 7%. The rest were cache misses and virtual calls on lists, which the profiler charged to the writer.

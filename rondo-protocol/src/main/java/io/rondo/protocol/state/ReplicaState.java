@@ -511,6 +511,9 @@ public final class ReplicaState {
             boolean isCurrent = range.hasRows && range.getComplete().covers(watermark);
             range.history.raiseFloor(
                     isCurrent ? Math.min(neededMicros, watermark.getLowestMicros()) : watermark.getHighestMicros());
+            if (!isCurrent) {
+                range.raiseFenceAboveUnapplied(watermark);
+            }
             indexes.evictBelow(range, watermark);
             range.lastEvictionMicros = scheduler.getNowMicros();
             records.appendRange(range);

@@ -16,16 +16,15 @@ public final class ClaimCheckers {
         quorums = new Quorums(ranges);
         MemberVotes memberVotes = new MemberVotes();
         ReceivedRequests requests = new ReceivedRequests();
-        WatermarkChecker watermarks = new WatermarkChecker(ranges, quorums, decisions, trace);
         checkers = List.of(
                 requests,
                 memberVotes,
                 new DurabilityChecker(trace),
                 new PromiseChecker(ranges, quorums, requests, trace),
-                new WitnessChecker(ranges, quorums, requests, watermarks, decisions, trace),
+                new WitnessChecker(ranges, quorums, requests, decisions, trace),
                 new QuorumChecker(quorums, memberVotes, decisions, trace),
                 new BarrierChecker(quorums, trace),
-                watermarks,
+                new WatermarkChecker(ranges, quorums, decisions, trace),
                 new NoticeChecker(ranges, quorums, memberVotes, decisions, trace),
                 new RowChecker(ranges, decisions, trace));
     }

@@ -15,7 +15,6 @@ import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenDependencies;
-import io.rondo.protocol.txn.TxnRef;
 import io.rondo.simulator.check.ProtocolChecker;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Trace;
@@ -73,15 +72,6 @@ final class WatermarkChecker implements ClaimChecker {
             throw trace.createViolation(
                     Invariant.WATERMARKS, sender, "sends", message, "beyond what is complete or committed");
         }
-    }
-
-    /** Whether a majority has reported completeness beyond {@code ref}, and {@code nodeId} has not. */
-    boolean isBehindMajority(int nodeId, TxnRef ref) {
-        int range = ranges.getRange(ref.token());
-        Predicate<Bound> isBeyond =
-                complete -> complete.getMicros(ref.token()) > ref.id().micros();
-        return !isBeyond.test(reportedCompleteness.getOrDefault(new NodeRange(nodeId, range), Bound.ZERO))
-                && isMajorityComplete(range, isBeyond);
     }
 
     private boolean hasValidFrontiers(List<TokenDependencies> parts) {

@@ -37,7 +37,6 @@ final class WitnessChecker implements ClaimChecker {
     private final Ranges ranges;
     private final Quorums quorums;
     private final ReceivedRequests requests;
-    private final WatermarkChecker watermarks;
     private final ProtocolChecker decisions;
     private final Trace trace;
 
@@ -46,17 +45,10 @@ final class WitnessChecker implements ClaimChecker {
 
     private final Map<List<Object>, Long> proposedMicrosByBallot = new HashMap<>();
 
-    WitnessChecker(
-            Ranges ranges,
-            Quorums quorums,
-            ReceivedRequests requests,
-            WatermarkChecker watermarks,
-            ProtocolChecker decisions,
-            Trace trace) {
+    WitnessChecker(Ranges ranges, Quorums quorums, ReceivedRequests requests, ProtocolChecker decisions, Trace trace) {
         this.ranges = ranges;
         this.quorums = quorums;
         this.requests = requests;
-        this.watermarks = watermarks;
         this.decisions = decisions;
         this.trace = trace;
     }
@@ -99,11 +91,7 @@ final class WitnessChecker implements ClaimChecker {
         if (!acknowledged.containsKey(vote.id()) && !requests.mayHaveVotedEarlier(sender, vote.id())) {
             acknowledged.forEach((id, micros) -> {
                 Timestamp committed = decisions.findTimestamp(id);
-                // A replica that the watermark has passed evicts what it has not applied. Every quorum also has a
-                // member of the complete majority, whose vote is checked.
-                if (micros >= part.micros()
-                        && (committed == null || committed.micros() >= part.micros())
-                        && !watermarks.isBehindMajority(sender.getNodeId(), new TxnRef(id, part.token()))) {
+                if (micros >= part.micros() && (committed == null || committed.micros() >= part.micros())) {
                     reportOmission(sender, vote, new TxnRef(id, part.token()));
                 }
             });
@@ -186,8 +174,8 @@ final class WitnessChecker implements ClaimChecker {
         getTokens(sender).forEach((token, acknowledged) -> {
             if (ranges.getRange(token) == report.range()) {
                 acknowledged
-                        .keySet()
-                        .removeIf(id -> id.micros() < report.watermark().getMicros(token));
+                        .values()
+                        .removeIf(micros -> micros < report.watermark().getMicros(token));
             }
         });
     }

@@ -1,0 +1,47 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.involving;
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentBy;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Progress;
+import org.junit.jupiter.api.Test;
+
+class EvictionScenarioTest {
+    private final Scenario scenario = Scenario.withThreeReplicas(6);
+
+    @Test
+    void laggingReplicaCastsNoVoteBelowEvictedAcceptance() {
+        // Node 1 alone witnesses a high timestamp, so nodes 1 and 2 accept the next write far above its proposal.
+        scenario.getMachine(4).setClockOffsetMicros(20 * SECOND);
+        scenario.block(sentBy(4).and(sentTo(2, 3)));
+        scenario.append(4, TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        scenario.crash(4);
+        scenario.block(sentTo(2).and(sentBy(1, 3)).and(ofType(Progress.class).negate()));
+        scenario.block(sentTo(2)
+                .and(sentBy(5))
+                .and(ofType(PreAccept.class, Accept.class).negate()));
+        Interception delay = scenario.block(sentBy(5).and(sentTo(3)));
+        scenario.append(5, TOKEN_A);
+        scenario.runFor(40 * MILLISECOND);
+        delay.remove();
+        assertThat(scenario.getEngine(2).getTransactionCount()).isOne();
+        scenario.runUntil(() -> scenario.getEngine(2).getTransactionCount() == 0);
+
+        scenario.block(involving(1).or(involving(3)));
+        long fencedCount = scenario.getEventCount(Event.VOTE_FENCED);
+        scenario.append(6, TOKEN_A);
+        scenario.runFor(5 * MILLISECOND);
+        assertThat(scenario.getEventCount(Event.VOTE_FENCED)).isGreaterThan(fencedCount);
+        scenario.finish();
+    }
+}
