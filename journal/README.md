@@ -26,6 +26,7 @@ versions are measured against it.
 - [Large writes](large-writes.md)
 - [The load generator](load-generator.md)
 - [Measurements](measurements.md)
+- [The figures of release 0.4.0](figures-of-0.4.0.md)
 - [Where the engine departs from the model-checked protocol](protocol-changes.md)
 - [Proposals below the watermark](proposals-below-the-watermark.md)
 - [Assigning ranges to nodes, and telling drivers](range-assignment.md)

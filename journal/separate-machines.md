@@ -3,7 +3,7 @@
 ## Problem
 
 One machine shares a clock, a page cache and a disk between its nodes. It cannot show power loss, a data set that exceeds memory, or a
-ring of 300 nodes. [Performance](../docs/performance.md#separate-machines) has the figures of these runs. This entry has what they
+ring of 300 nodes. [Another entry](figures-of-0.4.0.md#separate-machines) has the figures of these runs. This entry has what they
 changed and what they left unexplained.
 
 ## Findings that changed the code
@@ -130,7 +130,7 @@ Unexplained or left:
 
 ## The campaigns
 
-[Testing](../docs/testing.md#results) has the totals. 
+[Another entry](figures-of-0.4.0.md#campaigns-and-fault-runs) has the totals. 
 
 **Seeds 38713 and 737544** (`PROGRESS` with wrong clocks). A coordinator that holds no replica commits. The replicas execute and apply the write themselves, and its
 `ReadRows` and `Fetch` requests then get no rows and no outcome until the request times out. In both, timestamps are far from the clocks, so the likely cause is that a

@@ -1,4 +1,6 @@
-# Performance
+# The figures of release 0.4.0
+
+Every run as it was reported with that release. [Performance](../docs/performance.md) has the current figures.
 
 On three nodes of 4 cores, the main job peaks at about 240,000 operations per second, 12 to 14 times durable Cassandra 5.0.9.
 At 7,000 operations per second CAS p99 is 2.5 to 4 ms. A killed node serves again 2 to 4 s after its start. **The targets for throughput,
@@ -9,7 +11,7 @@ CPU cost and the tail at 70% of peak are missed.** No run had a wrong answer.
 - A 32-vCPU AMD EPYC virtual machine, loopback, one disk for all nodes. The mean sync time was 0.3 to 0.9 ms, and up to 1.6 ms
   with steal time. No delay is injected unless a round-trip time is stated.
 - Three nodes, each pinned to 4 cores with 10 GiB of storage memory and the cache of `bin/train`. The generator has other cores. No TLS.
-- The main job is [`bench --workload diorama`](benchmarking.md) over **100,000 players** unless stated, after 20 to 40 s of warm-up.
+- The main job is [`bench --workload diorama`](../docs/benchmarking.md) over **100,000 players** unless stated, after 20 to 40 s of warm-up.
 - Peak is a closed loop with 4,096 requests in flight. A stated rate is an open loop, timed from the due time.
 - Each figure is **one run of 6 to 8 s**; semicolons separate runs. The code is `e94e8e4`, or `3aee96d` just before it, unless a commit is named.
 - **The host's speed varies twofold within minutes**, even without steal time: the same build peaked at 146,000 and 254,000.
@@ -29,7 +31,7 @@ Keep the nodes and the generator off the CPU that serves the disk's interrupts (
 ## Against Cassandra
 
 One system at a time, within 25 minutes. Rondo's first run had no steal time. **All other runs had up to 28%**, which slowed both
-systems. Ratios are of medians. Cassandra has reached 17,600 ops/s [without steal time](../journal/measurements.md), a fourteenth of Rondo's first run.
+systems. Ratios are of medians. Cassandra has reached 17,600 ops/s [without steal time](measurements.md), a fourteenth of Rondo's first run.
 
 | Measure | Experiment | Rondo | Cassandra | Target |
 |---|---|---|---|---|
@@ -41,7 +43,7 @@ systems. Ratios are of medians. Cassandra has reached 17,600 ops/s [without stea
 | CAS p99 at 7,000 ops/s (ms) | `--rates 7000 rates` | 2.5; 4.0; 3.3 | 501; 150; 143 | lower: met |
 
 Rondo had no error. Cassandra had 1,700 to 2,500 write timeouts in each peak run, and 127 to 393 at 7,000 ops/s.
-[The journal](../journal/hot-path.md#where-the-rest-goes) has the profile behind each miss.
+[The journal](hot-path.md#where-the-rest-goes) has the profile behind each miss.
 
 ## Against `baseline`
 
@@ -65,7 +67,7 @@ Both clusters at the same time (`--checkout`), each with 4 cores for its generat
 | 1 → 2 → 8 cores per node, with 4 to 13% steal time | `--cores N load` | 57 → 105 → 399 with 8,192 in flight, which is 87% of linear | 80%: met |
 | 1,000,000 players◊ | `--players 1000000 load peak` | 151,000; 156,000; 132,000 at 69; 66; 83 µs | |
 | Goodput when offered twice the peak | `overload` | 293,000, 119% of peak, with 15,200 `Overloaded` and 5,200 `ReadTimeout` errors | 80%: met |
-| The same past the limit for refusals, from 288 connections to 3 nodes of one event loop, commit `b68ac7b` | [method](../journal/overload.md#refusing-at-once) | 81% and 67% of peak with 40% writes, 85% with only writes; 2 GB heaps sufficed | 80%: **missed** in one of three runs |
+| The same past the limit for refusals, from 288 connections to 3 nodes of one event loop, commit `b68ac7b` | [method](overload.md#refusing-at-once) | 81% and 67% of peak with 40% writes, 85% with only writes; 2 GB heaps sufficed | 80%: **missed** in one of three runs |
 
 In `overload` the generator keeps 64,000 requests in flight, which makes larger batches, and queues the rest. With 6 cores for those
 64 sessions◊, goodput was a third of peak and the generator then lost a connection. With 12 cores, and 2 for each node, it was 153%.
@@ -150,12 +152,12 @@ unless another is named. The 12 nodes have **one core each** (`--nodes 12 --core
 | The same: p99 of 2,000 trades a second | `skew` | 7.3 → 7.2, 5.6 | 17 → 11, 8.5 | 1.2x: met |
 | The same: the fast-path share | `skew` | 99.7% → 99.6%, 99.7% | 99.2% → 99.4%, 99.5% | 2 points: met |
 
-The 12 nodes were still getting faster during `skew`, which could hide a small effect. [The protocol](protocol.md#limits) names the
+The 12 nodes were still getting faster during `skew`, which could hide a small effect. [The protocol](../docs/protocol.md#limits) names the
 two cases in which a buyer's lost majority does block the hot row.
 
 In `drop-impact` the main job runs beside the drop, at 6,700 ops/s for each node. A quarter of its rows share the hot row's event
 loop. Neither job had an error. The target, a p99 within 2x, is **missed**: a closed loop takes the processor time that is free, and the event
-loops then wait for a CPU ([journal](../journal/hot-tokens.md)).
+loops then wait for a CPU ([journal](hot-tokens.md)).
 
 | Drop | 3 nodes: main job's p99 | Sales a second | 12 nodes: main job's p99 | Sales a second |
 |---|---|---|---|---|
@@ -165,7 +167,7 @@ loops then wait for a CPU ([journal](../journal/hot-tokens.md)).
 
 On 12 single cores the main job alone was 95% of the peak measured just before it, so those columns show saturation.
 
-Larger clock errors were measured by [`verify`](guarantees.md) at about 600 requests a second, on shared CPUs. No answer was wrong and
+Larger clock errors were measured by [`verify`](../docs/guarantees.md) at about 600 requests a second, on shared CPUs. No answer was wrong and
 no request went unserved.
 
 | Scenario | While the clock is wrong, p50 / p99 | After the correction |
@@ -234,7 +236,7 @@ The slowest trade during a backup took 120 ms for the nodes' first backup, 60 ms
 ## Ring changes
 
 All nodes run on one machine, beside other work, at commits up to `7e1455a` unless stated. Nodes are added with `cluster add` and loaded with `bench --rate`.
-[Separate machines](#separate-machines) has the runs with 10 GB, and [membership](membership.md#registers-and-gossip) the simulation of 1,000 nodes.
+[Separate machines](#separate-machines) has the runs with 10 GB, and [membership](../docs/membership.md#registers-and-gossip) the simulation of 1,000 nodes.
 
 | Case | Result | Target |
 |---|---|---|
@@ -247,18 +249,18 @@ All nodes run on one machine, beside other work, at commits up to `7e1455a` unle
 | 300 + 30 of them on 29 cores, the generator on 3 others, 3,000 ops/s for 110 s, commit `bf96fbf` | no wrong answer and no error; CAS p50 91 ms, p99 493 ms, maximum 930 ms | met |
 | The same on 21 cores, of which 19 were busy | no wrong answer, but 85 refusals and 331 timeouts in 330,000 requests; CAS p99 2.5 s | **missed** |
 
-[The journal](../journal/streaming-rate.md) has the profiles.
+[The journal](streaming-rate.md) has the profiles.
 
 ## Separate machines
 
-Virtual machines in three zones, each with its own disk and clock. Every row is one run. [The journal](../journal/separate-machines.md) has the history.
+Virtual machines in three zones, each with its own disk and clock. Every row is one run. [The journal](separate-machines.md) has the history.
 
 **These machines are slow and uneven.** Their traffic passes through tunnels that take as much CPU as Rondo does, processors differ
 by a factor of two, and the hypervisor takes up to half of some nodes' time. An operation costs about 160 µs of server CPU at the steady rate, and 55 µs at peak.
 
 ### Size
 
-Commit `7277977`, on nodes of 4 cores and 16 GB with two event loops, and one generator of 4 cores for every three nodes ([commands](benchmarking.md#several-generators)).
+Commit `7277977`, on nodes of 4 cores and 16 GB with two event loops, and one generator of 4 cores for every three nodes ([commands](../docs/benchmarking.md#several-generators)).
 Ten of the 100 generators had 8 cores. The steady load has uniform players, and 100 hot rows that take 1% and have their own generator. A quarter of it goes through `rondo-client`,
 and the rest through the driver with `ReplicaFirstPolicy`. The players are divided in two ways:
 
@@ -332,7 +334,7 @@ Nodes of 4 cores, and the main job with Zipf keys unless stated. The first two r
 | 3 → 6 nodes, the joiners with 2 cores, 40,000 uniform ops/s, four runs | No error. The worst 10 s had a CAS p99 of 124 to 338 ms, against 26 to 44 before | 2x: **missed** |
 | Unthrottled streaming of 5.9 GB in 2,048 ranges, three nodes to one, no load | 178 MB/s. One TCP connection carried 66 MB/s, and the disk wrote 442 MB/s | half of that link: met; of the disk: **missed** |
 
-During a join the JIT compilers of old and new nodes compete with the event loops ([journal](../journal/slow-start.md)).
+During a join the JIT compilers of old and new nodes compete with the event loops ([journal](slow-start.md)).
 
 On one machine, in 21 minutes at 40,000 ops/s, the journal levelled off at 503 MB and a node's resident memory at 3.8 GB.
 
@@ -340,3 +342,20 @@ On one machine, in 21 minutes at 40,000 ops/s, the journal levelled off at 503 M
 
 - 1,000,000 players on Cassandra.
 - 8 cores per node, and the comparison with Cassandra, on the current code without steal time.
+
+## Campaigns and fault runs
+
+Commit `bf96fbf`, one campaign each. `verify` ran with `--parallel 2` on machines of 8 cores. No run had a wrong answer or lost data.
+
+| Check | Result |
+|---|---|
+| `simulate`, 800,000 seeds without and 200,000 with `--ring-changes` | no violation |
+| `verify --scenario all --seeds 11`, `--scenario ring,ring-outage,resize --seed 101 --seeds 36`, and `--scenario zone,all-down --seed 22` | 330 of 330 pass; the worst run left 0.7% unserved, against a limit of 1% |
+| The same with the cache of `bin/train`, whose training includes these workloads | 330 of 330 pass; at worst 0.13% |
+| `verify --hosts` and `bench` on three machines, with power loss on one, two and all three | no acknowledged write lost |
+| `rondo-simulator/mutations/run` | all 59 planted bugs are detected |
+
+**With two clusters on only 4 CPUs, 6 of 20 runs of the hardest seeds fail `AVAILABILITY`**, with up to 11% unserved. Newly started JVMs are slow there,
+and contended transactions wait for them.
+
+[The journal](separate-machines.md#the-campaigns) has the details, and [history checking](history-checking.md) has other failed runs.
