@@ -39,13 +39,17 @@ The campaigns of CI passed after every step. Larger ones then found these:
 |---|---|---|
 | 145,000 | A replayed deletion of damaged rows erased an ingested file | The file waits for that deletion's flush |
 | | The scrub reported a false difference; barriers with digests never ended; barriers of a quiet range came too late | Fixed in `9fe18cb`; the first has no scenario |
-| 250,000 | 7 seeds with a memory limit of 30 KB refused writes, because a range counted as stalled within less than one request timeout | The threshold is at least four request timeouts, which changes nothing under default settings |
-| | 2 seeds had a vote below an acknowledged transaction | The fence rises before the eviction, see below |
+| 250,000 | 7 seeds with a memory limit of 30 KB refused writes, because a range counted as stalled within less than one request timeout | The threshold also follows the retry timeout, which changes nothing under default settings. Following the request timeout broke the memory bound. |
+| | 2 seeds had a vote below an acknowledged transaction | Such a transaction stays in memory, see below |
 
 A replica that the watermark had passed evicted what it had accepted and not applied, and could then vote below it. We first judged that harmless, because every quorum also has a member of the complete majority,
 and relaxed the checker in `d5419cb`. An independent review by a model refuted that: this member may have voted before it witnessed the transaction, and the two votes then commit a write below an applied one.
 That schedule was derived, and `EvictionScenarioTest` runs it only up to the wrong vote. The checker is now stricter than before: it had forgotten such a transaction at the replica's next progress report.
 The model checker evicts only at complete replicas, so it could not find this.
+
+The first fix raised the fence above the evicted timestamps. A second review showed that later votes still omitted the transaction from their dependencies, because a merged frontier hides the watermark: a lost update.
+The replica now keeps the entry. A third review found that a replay brought back every evicted vote of such a replica, so it journals those decisions. Without its two exemptions, the checker finds the
+old eviction in 5 of 376 seeds. Release 0.4.0 evicts in the old way.
 
 ## Wrong guesses
 

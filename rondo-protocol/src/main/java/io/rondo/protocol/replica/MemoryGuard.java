@@ -21,8 +21,11 @@ import io.rondo.protocol.state.ReplicaState;
  * may still vote. Such a range is full at a third of the limit, which leaves the rest to the others. See journal/catch-up.md.
  */
 public final class MemoryGuard {
-    /** A transaction is normally evicted within one barrier interval and one maximum lag, but may run for a request timeout. */
+    /** A transaction is normally evicted within one barrier interval and one maximum lag. */
     private static final int STALL_IN_EVICTION_PERIODS = 4;
+
+    /** Barriers are also several retry timeouts apart, however short their interval is. */
+    private static final int MIN_EVICTION_PERIOD_IN_RETRIES = 32;
 
     private final Identity self;
     private final Ring ring;
@@ -38,7 +41,9 @@ public final class MemoryGuard {
         this.state = state;
         this.maxBytes = settings.maxStateBytes();
         this.stallMicros = STALL_IN_EVICTION_PERIODS
-                * Math.max(settings.barrierIntervalMicros() + settings.maxLagMicros(), settings.requestTimeoutMicros());
+                * Math.max(
+                        settings.barrierIntervalMicros() + settings.maxLagMicros(),
+                        MIN_EVICTION_PERIOD_IN_RETRIES * settings.minRetryMicros());
     }
 
     /** Whether this engine must not vote on a new transaction on {@code token}. */

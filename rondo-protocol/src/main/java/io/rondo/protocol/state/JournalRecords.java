@@ -78,6 +78,19 @@ final class JournalRecords {
         indexes.setFirstPosition(txn, Math.min(txn.firstPosition, appendRecordBuffer()));
     }
 
+    /** Journals the learned decisions that let {@code watermark} evict unapplied entries, so that a replay evicts them too. */
+    void appendEvictedDecisions(RangeState range, Bound watermark) {
+        for (TokenEntry entry : range.getEntries()) {
+            long token = entry.token.token;
+            if (!entry.isApplied
+                    && entry.txn.firstPosition != ReplicaState.NO_POSITION
+                    && !range.isSettled(entry.txn.id, token)
+                    && entry.isEvictable(watermark.getMicros(token))) {
+                appendTransaction(entry.txn);
+            }
+        }
+    }
+
     private static void writeTransaction(ByteWriter buffer, TxnState txn, @Nullable Definition definition) {
         Commit commit = txn.commit;
         TxnCodec.writeId(buffer, txn.id);
@@ -260,7 +273,7 @@ final class JournalRecords {
         RangeState range = indexes.getOrCreateRange(buffer.readInt());
         range.fenceMicros = buffer.readLong();
         range.fenceEpoch = buffer.readInt();
-        range.setComplete(Bound.of(buffer.readLong()));
+        Bound complete = Bound.of(buffer.readLong());
         range.drainedEpoch = buffer.readInt();
         range.hasRows = buffer.readBoolean();
         range.appliedBoundMicros = Math.max(range.appliedBoundMicros, buffer.readLong());
@@ -270,10 +283,10 @@ final class JournalRecords {
         buffer.readList(TxnCodec::readNotice).forEach(notice -> indexes.putNotice(range, notice));
         if (buffer.isReadable()) {
             range.exceptedMicros = buffer.readLong();
-            range.setComplete(
-                    TxnCodec.readExceptions(buffer, range.getComplete().micros()));
+            complete = TxnCodec.readExceptions(buffer, complete.micros());
             watermark = TxnCodec.readExceptions(buffer, watermark.micros());
         }
+        indexes.setComplete(range, complete);
         indexes.evictBelow(range, watermark);
     }
 

@@ -146,23 +146,6 @@ public final class RangeState {
         return fenceMicros + watermarkMicros + (lastEntry == null ? 0 : 1);
     }
 
-    /**
-     * Raises the fence above the timestamps of the unapplied transactions that {@code newWatermark} evicts. A later vote below one of
-     * them could form a quorum with the earlier vote of a replica that had not yet witnessed it.
-     */
-    void raiseFenceAboveUnapplied(Bound newWatermark) {
-        for (TokenEntry entry : getEntries()) {
-            TxnState txn = entry.txn;
-            long token = entry.token.token;
-            if (txn.id.micros() < newWatermark.getMicros(token)
-                    && !entry.isApplied
-                    && !txn.isInvalid()
-                    && !isSettled(txn.id, token)) {
-                fenceMicros = Math.max(fenceMicros, txn.witnessedMicros + 1);
-            }
-        }
-    }
-
     void addEntry(TokenEntry entry) {
         entry.previousInRange = lastEntry;
         if (lastEntry != null) {

@@ -193,11 +193,11 @@ final class ReplicaIndexes {
 
     /**
      * Marks {@code part} as applied by a replay or a copy, in both of which an unreplicated outcome comes with its parts. A
-     * transaction below the watermark leaves no entry.
+     * transaction below the watermark gets no new entry.
      */
     void markApplied(RangeState range, TokenOutcome part, long position) {
         range.appliedBoundMicros = Math.max(range.appliedBoundMicros, part.micros() + 1);
-        if (part.micros() < range.getWatermarkMicros(part.token())) {
+        if (part.micros() < range.getWatermarkMicros(part.token()) && findEntry(part.id(), part.token()) == null) {
             return;
         }
         TokenEntry entry = getOrCreateEntry(range, part.id(), part.token());
@@ -275,9 +275,18 @@ final class ReplicaIndexes {
         removeBelow(range, range.getWatermark());
     }
 
+    /** Evicts the entries that {@code range} has kept below its watermark until {@code complete} settled them. */
+    void setComplete(RangeState range, Bound complete) {
+        boolean wasBehind = !range.getComplete().covers(range.getWatermark());
+        range.setComplete(complete);
+        if (wasBehind) {
+            removeBelow(range, range.getWatermark());
+        }
+    }
+
     void dropRange(RangeState range) {
-        removeBelow(range, Bound.of(Long.MAX_VALUE));
         range.isDropped = true;
+        removeBelow(range, Bound.of(Long.MAX_VALUE));
         rangesByIndex[range.index] = null;
         heldRanges.remove(range);
     }
@@ -305,8 +314,7 @@ final class ReplicaIndexes {
 
     private void removeBelow(RangeState range, Bound bound) {
         for (TokenEntry entry : range.getEntries()) {
-            long micros = entry.isApplied ? entry.txn.decidedMicros : entry.txn.id.micros();
-            if (micros < bound.getMicros(entry.token.token)) {
+            if (range.isDropped || entry.isEvictable(bound.getMicros(entry.token.token))) {
                 entry.token.removePending(entry);
                 removeEntry(entry);
             }

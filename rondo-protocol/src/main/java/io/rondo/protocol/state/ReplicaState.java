@@ -491,7 +491,7 @@ public final class ReplicaState {
     public void markComplete(RangeState range, Bound bound, int drainedEpoch) {
         boolean hasStatusChanged = !range.isCurrent() || drainedEpoch > range.drainedEpoch;
         range.hasRows = true;
-        range.setComplete(Bound.max(range.getComplete(), bound));
+        indexes.setComplete(range, Bound.max(range.getComplete(), bound));
         if (range.getComplete().hasExceptions()) {
             range.exceptedMicros = range.getComplete().micros();
         }
@@ -512,7 +512,7 @@ public final class ReplicaState {
             range.history.raiseFloor(
                     isCurrent ? Math.min(neededMicros, watermark.getLowestMicros()) : watermark.getHighestMicros());
             if (!isCurrent) {
-                range.raiseFenceAboveUnapplied(watermark);
+                records.appendEvictedDecisions(range, watermark);
             }
             indexes.evictBelow(range, watermark);
             range.lastEvictionMicros = scheduler.getNowMicros();

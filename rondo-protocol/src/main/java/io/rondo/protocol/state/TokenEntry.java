@@ -62,4 +62,15 @@ public final class TokenEntry {
     public @Nullable TokenEntry getNextPending() {
         return nextPending;
     }
+
+    /**
+     * Whether a frontier of {@code watermarkMicros} covers this transaction, or it never commits. One that may commit above the watermark
+     * must stay in this replica's votes and dependencies, because the other voters may have answered before they witnessed it.
+     */
+    boolean isEvictable(long watermarkMicros) {
+        if (!isApplied && (txn.isInvalid() || token.range.isSettled(txn.id, token.token))) {
+            return txn.id.micros() < watermarkMicros;
+        }
+        return txn.isCommitted() && txn.decidedMicros < watermarkMicros;
+    }
 }

@@ -7,7 +7,6 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.Probe;
 import io.rondo.protocol.message.ProbeReply;
-import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.txn.Acceptance;
@@ -81,7 +80,6 @@ final class WitnessChecker implements ClaimChecker {
                         reply.watermark(),
                         reply.witnessed(),
                         id -> id.getNodeId() == receiverNodeId && id.getIncarnation() < reply.incarnation());
-            case Progress report -> forgetEvicted(sender, report);
             default -> {}
         }
     }
@@ -155,9 +153,7 @@ final class WitnessChecker implements ClaimChecker {
         for (TxnId id : getAcknowledged(sender, token).keySet()) {
             if (scope.test(id) && !listed.contains(id)) {
                 Timestamp timestamp = decisions.findTimestamp(id);
-                // Below the watermark, the receiver must be complete, and then has every such transaction.
-                boolean isEvicted = id.micros() < dependencies.frontier().micros() && decisions.isSettled(id, token);
-                if (!isEvicted && (timestamp == null || timestamp.isAfter(dependencies.frontier()))) {
+                if (timestamp == null || timestamp.isAfter(dependencies.frontier())) {
                     reportOmission(sender, reply, new TxnRef(id, token));
                 }
             }
@@ -168,16 +164,6 @@ final class WitnessChecker implements ClaimChecker {
         if (!decisions.isRuledOut(omitted.id()) && !quorums.mayHaveDropped(sender.getNodeId(), omitted)) {
             throw trace.createViolation(Invariant.WITNESSES, sender, "has acknowledged", omitted, "but sends", reply);
         }
-    }
-
-    private void forgetEvicted(Replica sender, Progress report) {
-        getTokens(sender).forEach((token, acknowledged) -> {
-            if (ranges.getRange(token) == report.range()) {
-                acknowledged
-                        .values()
-                        .removeIf(micros -> micros < report.watermark().getMicros(token));
-            }
-        });
     }
 
     private NavigableMap<Long, Map<TxnId, Long>> getTokens(Replica replica) {

@@ -9,17 +9,18 @@ import static io.rondo.simulator.scenario.Scenario.SECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Progress;
+import io.rondo.protocol.message.Vote;
 import org.junit.jupiter.api.Test;
 
 class EvictionScenarioTest {
     private final Scenario scenario = Scenario.withThreeReplicas(6);
 
     @Test
-    void laggingReplicaCastsNoVoteBelowEvictedAcceptance() {
+    void laggingReplicaKeepsWhatMayCommitAboveTheWatermark() {
         // Node 1 alone witnesses a high timestamp, so nodes 1 and 2 accept the next write far above its proposal.
         scenario.getMachine(4).setClockOffsetMicros(20 * SECOND);
         scenario.block(sentBy(4).and(sentTo(2, 3)));
@@ -35,13 +36,34 @@ class EvictionScenarioTest {
         scenario.runFor(40 * MILLISECOND);
         delay.remove();
         assertThat(scenario.getEngine(2).getTransactionCount()).isOne();
-        scenario.runUntil(() -> scenario.getEngine(2).getTransactionCount() == 0);
+        Interception requests = scenario.observe(sentBy(2).and(ofType(CatchUpRequest.class)));
+        scenario.runUntil(requests::hasPackets);
 
         scenario.block(involving(1).or(involving(3)));
-        long fencedCount = scenario.getEventCount(Event.VOTE_FENCED);
+        Interception votes = scenario.observe(sentBy(2).and(sentTo(6)).and(ofType(Vote.class)));
         scenario.append(6, TOKEN_A);
-        scenario.runFor(5 * MILLISECOND);
-        assertThat(scenario.getEventCount(Event.VOTE_FENCED)).isGreaterThan(fencedCount);
+        scenario.runUntil(votes::hasPackets);
+        assertThat(scenario.getEngine(2).getTransactionCount()).isEqualTo(2);
+        scenario.finish();
+    }
+
+    @Test
+    void replayOfLaggingReplicaEvictsWhatWasDecided() {
+        scenario.crash(3);
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.runFor(3 * SECOND);
+        scenario.block(ofType(CatchUpRequest.class));
+        scenario.restart(3);
+        scenario.runFor(SECOND);
+        for (int index = 0; index < 10; index++) {
+            scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        }
+        scenario.runFor(5 * SECOND);
+        assertThat(scenario.getEngine(3).getTransactionCount()).isZero();
+
+        scenario.block(involving(3));
+        scenario.restart(3);
+        assertThat(scenario.getEngine(3).getTransactionCount()).isZero();
         scenario.finish();
     }
 }
