@@ -230,9 +230,6 @@ One run each, with TLS and the data directories on tmpfs, on 14 CPUs that other 
 | Backup under 2,000 trades a second, with one of three nodes down and `history_bytes` at 128 MiB | 61 s, in one attempt and without a client error. A node wrote 249 MB of journal meanwhile. |
 | Restore into 4 nodes with 1,024 ranges and replication factor 2 | 118 s. The coins and items of all 20,000 traders are conserved. |
 
-The slowest trade during a backup took 120 ms for the nodes' first backup, 60 ms for the second, and 57 ms with a node down. That is one run of
-[`backup-stall`](../journal/scripts/backup-stall): three nodes without TLS, 4,096 ranges and 1,000 trades a second, on 12 CPUs of a shared machine.
-
 ## Ring changes
 
 All nodes run on one machine, beside other work, at commits up to `7e1455a` unless stated. Nodes are added with `cluster add` and loaded with `bench --rate`.
