@@ -65,6 +65,16 @@ Six small nodes shared one CPU under `bench --workload trade --players 20000 --r
 
 The servers of the last row also limit conflicting queues. On them, the old client had 9,994 unknown outcomes and 315 successes.
 In a second run with the new client the cluster collapsed, and the generator was still waiting for outcomes when we ended it after 6 minutes. Node 1 then had no
-transaction in memory, so the last queries may have been in their backoff of up to a minute. A lost query in the client was not ruled out.
+transaction in memory, so the last queries may have been in their backoff of up to a minute.
+
+[`status-overload`](scripts/status-overload) reproduces a collapse, with a load that ends after about 80 s. The queries were not lost. About 1,600 of 7,000 were being repeated at any time, and
+kept the nodes saturated; with the client stopped, their backlog was gone in 52 s. A client now repeats at most 16 at a time. Two runs each:
+
+| Concurrent retries | Unfinished status requests after about 270 s | End |
+|---|---|---|
+| Unlimited | 6,661 and 7,158 | We ended the runs, with over 20,000 transactions in a node's memory. |
+| **16** | 12 and 27 | Every outcome was known by 300 s, and the audits were clean. |
+
+The nodes still need about two minutes to recover, on their one CPU.
 
 The confirmation was first a sentence in the error, but the Java driver discards the text of `Unavailable`. It is now its count of live replicas.
