@@ -93,3 +93,13 @@ Idle gossip grew from 945 to 963 bytes per node and second at 100 nodes (`Gossip
 
 The simulator's `CLUSTER_TIME` check finds both patches at seed 2. [`upgrade-after-wrong-clocks`](scripts/upgrade-after-wrong-clocks) left a range of a real 0.4.0 cluster a year ahead: it refused a new
 request ID, and a TTL of 5 s did not expire. After a rolling upgrade both worked, a backup succeeded, and a row with a TTL of a day in another range was still there. Before rebasing, a batch over both ranges expired that row; now it does not.
+
+## Open defect: two groups confirm different times
+
+Two groups of nodes can each confirm a cluster time, of which only one counts an outage. When they meet, the later time wins, and cells that the other group has written lose up to the length of that outage.
+
+- A partition that divides zones, with one side powered off for 600 s, made cluster time jump by 600 s with one, two, three and four zones.
+- `simulate --ring-changes --cql --seed 45902` at `4f3a9d4` fails `EXPIRY`, as the only one of 12,000 seeds. Three nodes had resumed without counting 7 s. Six more then started together, and cluster time jumped by those 7 s.
+  By the code, they had heard from three zones among themselves, and so resumed by their own evidence.
+
+Waiting longer for running peers would narrow only the second case. A cluster-wide quorum would stop ranges that have a majority. A time for each range, agreed by its replicas, would fix both, and needs a protocol change.
