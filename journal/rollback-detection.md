@@ -69,3 +69,11 @@ coordinator reboots on a copy from just before its vote, every disk and memory i
 
 `simulate --ring-changes` found each of those patches alone within 30 seeds. `rollback-stops-waiting` once survived 400, until the fault also kept the peers down for up to 10 s; it then failed 5 of 239. A fourth, which let the journal release a peer's last observation, survived 600 seeds, so a unit
 test covers it. The simulator injects a reboot only if another replica has synced a record after a later message, which it works out without the production code.
+
+## A replacement that dropped its own messages
+
+`verify --scenario disk --seed 4` and `--scenario ring-outage --seed 6` failed `AVAILABILITY` in 19 of 29 runs, and 0.4.0 in none of 30 with its own fault schedules. Two runs also stalled at their last move.
+We had blamed slow machines and cold JVMs, but the machines were half idle. The second guess was that copies waited too long for a barrier; [starting one at once](patches/urgent-barrier-for-copies.patch) left 16 of 16 runs failing, and was not kept.
+
+A trace of the barriers showed that the replacement never received its own results. It had connected to its predecessor's address, and so to itself. The handshake then made it reject the
+"earlier runs" of its own ID, and local messages carry no incarnation. The cluster hid that while both other replicas were up. A node now refuses its own handshake. The simulator has no addresses, so it could not find this.

@@ -115,3 +115,8 @@ They found no violation in the engine, in 13,000 seeds without and 5,500 with ri
 
 A bug whose faulty step is itself rare still needs its scenario: `commit-quorum-path-after-promise` and `catch-up-mixes-sessions` survived 300 seeds. The checkers take the quorum sizes
 from the production `Ring` and `Shards`, so a bug there shows only through its consequences.
+
+## Campaigns of 0.5.0
+
+At `4f3a9d4`, 104,000 seeds without and 24,000 with ring changes had no violation. One of 12,000 with `--ring-changes --cql` has [an open defect](cluster-time.md#open-defect-two-groups-confirm-different-times).
+Of the 92 planted bugs, 91 are detected. `restart-drops-relocated-outcome` is not, although it was at `d5419cb`; it needs a scenario of its own.

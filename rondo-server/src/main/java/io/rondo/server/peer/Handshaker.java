@@ -83,7 +83,8 @@ public final class Handshaker {
             return Status.REMOVED;
         } else if (local == null) {
             return Status.NOT_READY;
-        } else if (received.destinationNodeId() != local.nodeId()) {
+        } else if (received.destinationNodeId() != local.nodeId() || received.nodeId() == local.nodeId()) {
+            // A node reaches itself at the address of the node that it replaces.
             return Status.WRONG_NODE;
         } else if (!received.observed().isCoveredBy(local.identity().runs())) {
             failureHandler.accept(new InvalidDiskException(

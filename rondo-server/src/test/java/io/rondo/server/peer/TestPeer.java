@@ -70,6 +70,10 @@ final class TestPeer implements EngineTransport.Receiver {
         address = new Address(bound.getAddress().getHostAddress(), bound.getPort());
     }
 
+    Handshaker getHandshaker() {
+        return handshaker;
+    }
+
     Address getAddress() {
         return address;
     }

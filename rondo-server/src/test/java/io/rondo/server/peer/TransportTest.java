@@ -66,6 +66,14 @@ class TransportTest {
     }
 
     @Test
+    void nodeRefusesItsOwnHandshake() {
+        joinBoth();
+        Handshaker handshaker = first.getHandshaker();
+        Handshake ownHandshake = handshaker.create(Handshake.Status.READY, 1, 0);
+        assertThat(handshaker.validateHandshake(ownHandshake)).isEqualTo(Handshake.Status.WRONG_NODE);
+    }
+
+    @Test
     void eachLoopReachesItsCounterpartInBothDirections() {
         joinBoth();
         for (int loop = 0; loop < 3; loop++) {
