@@ -72,7 +72,7 @@ test covers it. The simulator injects a reboot only if another replica has synce
 
 ## A replacement that dropped its own messages
 
-`verify --scenario disk --seed 4` and `--scenario ring-outage --seed 6` failed `AVAILABILITY` in 19 of 29 runs, and 0.4.0 in none of 30 with its own fault schedules. Two runs also stalled at their last move.
+`verify --scenario disk --seed 4` and `--scenario ring-outage --seed 6` failed `AVAILABILITY` in 18 of 29 runs, and 0.4.0 in none of 30 with its own fault schedules. Two runs also stalled at their last move.
 We had blamed slow machines and cold JVMs, but the machines were half idle. The second guess was that copies waited too long for a barrier; [starting one at once](patches/urgent-barrier-for-copies.patch) left 16 of 16 runs failing, and was not kept.
 
 A trace of the barriers showed that the replacement never received its own results. It had connected to its predecessor's address, and so to itself. The handshake then made it reject the
