@@ -93,11 +93,14 @@ import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.BackoffSource;
 import io.rondo.protocol.runtime.CachedClock;
 import io.rondo.protocol.runtime.CongestionQueues;
+import io.rondo.protocol.runtime.FailureDetector;
+import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.HealthCheck;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.ResumeGuard;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.scrub.Scrubber;
 import io.rondo.protocol.state.CachePrefetcher;
@@ -172,36 +175,43 @@ public final class Engine implements Database {
         clock = new CachedClock(host.clock());
         ring = new Ring(topology);
         scheduler = new Scheduler(clock);
-        peers = new Peers(self.getAddress(), self.getIncarnation(), clock, host.network(), settings);
-        outbox = new Outbox(host, self, settings, ring, scheduler, peers, this::dispatch);
-        resumeGuard = new ResumeGuard(self, ring, scheduler, peers, settings.requestTimeoutMicros());
-        healthCheck = new HealthCheck(self, settings, ring, peers, outbox);
+        peers = new Peers(self.getAddress(), settings, scheduler, host.network(), ring::isMember);
+        FailureDetector failureDetector = new FailureDetector(self, settings, scheduler, peers);
+        RoundTrips roundTrips = new RoundTrips(self, settings, scheduler, peers, failureDetector);
+        FlowControl flowControl = new FlowControl(self, scheduler, peers);
+        outbox = new Outbox(host, self, settings, ring, scheduler, peers, flowControl, this::dispatch);
+        resumeGuard = new ResumeGuard(self, ring, scheduler, failureDetector, settings.requestTimeoutMicros());
+        healthCheck = new HealthCheck(self, settings, ring, failureDetector, roundTrips, outbox);
         backoffSource = new BackoffSource(settings, scheduler, outbox);
-        CongestionQueues congestionQueues = new CongestionQueues(settings, scheduler, peers);
+        CongestionQueues congestionQueues =
+                new CongestionQueues(settings, scheduler, failureDetector, roundTrips, flowControl);
         StreamingBudget streamingBudget = host.streamingBudget();
 
         state = new ReplicaState(self, settings, ring, scheduler, outbox, observer, clock, journal, rowStore);
         prefetcher = state.createPrefetcher();
         voteHold = new VoteHold(ring, scheduler, outbox, state, this::dispatchParked);
-        watermarks = new Watermarks(self, settings, ring, scheduler, peers, outbox, observer, state);
-        handshake = new RestartHandshake(self, ring, scheduler, peers, outbox, observer, state, watermarks);
+        watermarks = new Watermarks(self, settings, ring, scheduler, failureDetector, outbox, observer, state);
+        handshake = new RestartHandshake(
+                self, ring, scheduler, failureDetector, roundTrips, outbox, observer, state, watermarks);
         decisions = new DecisionSource(ring, outbox, state);
-        replicator = new OutcomeReplicator(ring, scheduler, peers, outbox, observer);
+        replicator = new OutcomeReplicator(ring, scheduler, roundTrips, outbox, observer);
         resolver = new Resolver(
                 self,
                 settings,
                 ring,
                 scheduler,
-                peers,
+                failureDetector,
+                roundTrips,
+                flowControl,
                 outbox,
                 observer,
                 random,
                 state,
                 replicator,
                 this::executeForCoordinator);
-        frontierFetcher = new FrontierFetcher(ring, scheduler, peers, state, decisions, watermarks, resolver);
-        DependencyWaits waits = new DependencyWaits(settings, ring, scheduler, peers, state, frontierFetcher);
-        StallDetector stalls = new StallDetector(settings, ring, scheduler, peers, waits);
+        frontierFetcher = new FrontierFetcher(ring, scheduler, roundTrips, state, decisions, watermarks, resolver);
+        DependencyWaits waits = new DependencyWaits(settings, ring, scheduler, roundTrips, state, frontierFetcher);
+        StallDetector stalls = new StallDetector(settings, ring, scheduler, roundTrips, waits);
         acceptor = new Acceptor(
                 self, settings, ring, scheduler, outbox, observer, schemaFence, state, handshake, decisions, stalls);
         rowSource = new RowSource(self, settings, ring, scheduler, outbox, commandDecoder, state, waits, decisions);
@@ -210,7 +220,9 @@ public final class Engine implements Database {
                 settings,
                 ring,
                 scheduler,
-                peers,
+                failureDetector,
+                roundTrips,
+                flowControl,
                 outbox,
                 observer,
                 backoffSource,
@@ -220,7 +232,18 @@ public final class Engine implements Database {
                 waits,
                 watermarks);
         rowRepair = new RowRepair(
-                self, settings, ring, scheduler, peers, outbox, observer, rowStore, state, watermarks, waits);
+                self,
+                settings,
+                ring,
+                scheduler,
+                failureDetector,
+                roundTrips,
+                outbox,
+                observer,
+                rowStore,
+                state,
+                watermarks,
+                waits);
         scrubber = new Scrubber(self, settings, ring, scheduler, outbox, observer, state, rowRepair);
         learner = new Learner(self, ring, outbox, observer, state, waits, effect -> {
             rowSource.onApplied(effect);
@@ -228,16 +251,42 @@ public final class Engine implements Database {
             scrubber.onApplied(effect);
         });
         executor = new Executor(
-                self, settings, ring, scheduler, peers, outbox, observer, commandDecoder, state, rowSource, replicator);
+                self,
+                settings,
+                ring,
+                scheduler,
+                failureDetector,
+                roundTrips,
+                outbox,
+                observer,
+                commandDecoder,
+                state,
+                rowSource,
+                replicator);
         outcomeSearch = new OutcomeSearch(settings, ring, scheduler, outbox, state, decisions, executor::dropCommands);
         coordinator = new Coordinator(
-                self, settings, ring, scheduler, peers, outbox, observer, state, handshake, stalls, executor, resolver);
+                self,
+                settings,
+                ring,
+                scheduler,
+                failureDetector,
+                roundTrips,
+                flowControl,
+                outbox,
+                observer,
+                state,
+                handshake,
+                stalls,
+                executor,
+                resolver);
         batcher = new Batcher(
                 self,
                 settings,
                 ring,
                 scheduler,
-                peers,
+                failureDetector,
+                roundTrips,
+                flowControl,
                 observer,
                 journal,
                 rowStore,
@@ -255,7 +304,8 @@ public final class Engine implements Database {
                 settings,
                 ring,
                 scheduler,
-                peers,
+                failureDetector,
+                roundTrips,
                 outbox,
                 observer,
                 random,
@@ -269,7 +319,8 @@ public final class Engine implements Database {
                 settings,
                 ring,
                 scheduler,
-                peers,
+                failureDetector,
+                roundTrips,
                 outbox,
                 observer,
                 rowStore,

@@ -38,6 +38,11 @@ public record Settings(
         return 4 * requestTimeoutMicros;
     }
 
+    /** The upper bound of every adaptive timeout. */
+    public long getMaxTimeoutMicros() {
+        return Math.max(minRetryMicros, requestTimeoutMicros / 3);
+    }
+
     /** Production values. The deadline is below the drivers' default of 2 s. */
     public static Settings createDefault() {
         return new Settings(

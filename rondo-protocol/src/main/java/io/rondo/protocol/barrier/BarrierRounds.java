@@ -12,9 +12,10 @@ import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -75,7 +76,8 @@ public final class BarrierRounds {
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final FailureDetector failureDetector;
+    private final RoundTrips roundTrips;
     private final Outbox outbox;
     private final Observer observer;
     private final RandomGenerator random;
@@ -90,7 +92,8 @@ public final class BarrierRounds {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FailureDetector failureDetector,
+            RoundTrips roundTrips,
             Outbox outbox,
             Observer observer,
             RandomGenerator random,
@@ -102,7 +105,8 @@ public final class BarrierRounds {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.roundTrips = roundTrips;
         this.outbox = outbox;
         this.observer = observer;
         this.random = random;
@@ -234,7 +238,7 @@ public final class BarrierRounds {
         double staggeredMicros = intervals * settings.barrierIntervalMicros() * (0.75 * (1 + rank) + jitter);
         // A round must have time to finish. The rank does not multiply that, since an idle engine's timeouts can be
         // outdated.
-        return (long) Math.max(staggeredMicros, 4 * (1 + jitter) * peers.getTimeoutMicros(shards));
+        return (long) Math.max(staggeredMicros, 4 * (1 + jitter) * roundTrips.getTimeoutMicros(shards));
     }
 
     private void startRound(RangeState range, Schedule schedule) {
@@ -245,7 +249,7 @@ public final class BarrierRounds {
         // follows them.
         long micros = schedule.previousHighestMicros > clusterMicros + intervalMicros
                 ? schedule.previousHighestMicros + 1
-                : clusterMicros - Math.max(intervalMicros / 4, 4 * peers.getTimeoutMicros(shards));
+                : clusterMicros - Math.max(intervalMicros / 4, 4 * roundTrips.getTimeoutMicros(shards));
         micros = Math.max(micros, Math.max(range.getFenceMicros(), schedule.highestFenceMicros));
         schedule.previousHighestMicros = range.getHighestMicros();
         AppliedDigest digest = schedule.needsList ? null : createDigest(range, shards, micros);
@@ -253,6 +257,6 @@ public final class BarrierRounds {
         Barrier barrier = new Barrier(
                 new BarrierScope(range.getIndex(), ring.getPlacementEpoch(range.getIndex()), digest), micros);
         schedule.round = new Round(barrier, shards, range.getFenceMicros());
-        outbox.sendToVoters(shards, peers.getLiveMask(shards), barrier);
+        outbox.sendToVoters(shards, failureDetector.getLiveMask(shards), barrier);
     }
 }

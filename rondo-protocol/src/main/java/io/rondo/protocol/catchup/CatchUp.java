@@ -12,9 +12,10 @@ import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -32,7 +33,8 @@ public final class CatchUp {
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final FailureDetector failureDetector;
+    private final RoundTrips roundTrips;
     private final Outbox outbox;
     private final Observer observer;
     private final RowStore rowStore;
@@ -52,7 +54,8 @@ public final class CatchUp {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FailureDetector failureDetector,
+            RoundTrips roundTrips,
             Outbox outbox,
             Observer observer,
             RowStore rowStore,
@@ -65,7 +68,8 @@ public final class CatchUp {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.roundTrips = roundTrips;
         this.outbox = outbox;
         this.observer = observer;
         this.rowStore = rowStore;
@@ -129,7 +133,7 @@ public final class CatchUp {
         session.stop();
         sessions.remove(session.getId());
         session.copy.nextAttemptMicros = scheduler.getNowMicros()
-                + peers.getBackoffMicros(session.getTimeoutMicros(), session.copy.attemptCount);
+                + roundTrips.getBackoffMicros(session.getTimeoutMicros(), session.copy.attemptCount);
     }
 
     void finishSession(CopySession session, CatchUpChunk lastChunk) {
@@ -173,7 +177,8 @@ public final class CatchUp {
                     settings,
                     ring,
                     scheduler,
-                    peers,
+                    failureDetector,
+                    roundTrips,
                     outbox,
                     observer,
                     rowStore,
@@ -192,7 +197,7 @@ public final class CatchUp {
         if (nodeId == self.getNodeId()) {
             return false;
         }
-        peers.check(nodeId);
-        return !peers.isSuspected(nodeId) && outbox.getMessageVersion(nodeId) != Network.UNKNOWN_VERSION;
+        failureDetector.probeNode(nodeId);
+        return !failureDetector.isSuspected(nodeId) && outbox.getMessageVersion(nodeId) != Network.UNKNOWN_VERSION;
     }
 }

@@ -12,9 +12,10 @@ import io.rondo.protocol.message.RowDigests;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,8 @@ final class CopySession {
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final FailureDetector failureDetector;
+    private final RoundTrips roundTrips;
     private final Outbox outbox;
     private final Observer observer;
     private final RowStore rowStore;
@@ -52,7 +54,8 @@ final class CopySession {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FailureDetector failureDetector,
+            RoundTrips roundTrips,
             Outbox outbox,
             Observer observer,
             RowStore rowStore,
@@ -65,7 +68,8 @@ final class CopySession {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.roundTrips = roundTrips;
         this.outbox = outbox;
         this.observer = observer;
         this.rowStore = rowStore;
@@ -138,7 +142,7 @@ final class CopySession {
     }
 
     long getTimeoutMicros() {
-        return peers.getTimeoutMicros(ring.getBarrierShards(copy.range.getIndex()));
+        return roundTrips.getTimeoutMicros(ring.getBarrierShards(copy.range.getIndex()));
     }
 
     private void reserveRate(CatchUpChunk chunk, RowCursor.Changes changes) {
@@ -156,7 +160,7 @@ final class CopySession {
 
     private CopyPriority getPriority() {
         Shards shards = ring.getShards(copy.range.getIndex());
-        int otherLiveMask = peers.getLiveMask(shards) & ~shards.getBit(self.getNodeId());
+        int otherLiveMask = failureDetector.getLiveMask(shards) & ~shards.getBit(self.getNodeId());
         if (otherLiveMask == shards.getFullMask()) {
             return CopyPriority.MOVE;
         }
@@ -188,13 +192,14 @@ final class CopySession {
             return;
         }
         outbox.send(sourceNodeId, request);
-        ring.getShards(request.range()).voters().stream().forEach(peers::check);
-        timer = scheduler.schedule(peers.getBackoffMicros(getTimeoutMicros(), 10), this::onTimeout);
+        ring.getShards(request.range()).voters().stream().forEach(failureDetector::probeNode);
+        timer = scheduler.schedule(roundTrips.getBackoffMicros(getTimeoutMicros(), 10), this::onTimeout);
     }
 
     /** A source that cannot resume gets the whole request timeout, because the next one would start over. */
     private void onTimeout() {
-        if (scheduler.getNowMicros() >= deadlineMicros || (canSourceCompare && peers.isSuspected(sourceNodeId))) {
+        if (scheduler.getNowMicros() >= deadlineMicros
+                || (canSourceCompare && failureDetector.isSuspected(sourceNodeId))) {
             owner.abortSession(this);
         } else {
             repeatRequest();

@@ -17,9 +17,10 @@ import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -50,7 +51,8 @@ public final class RowRepair {
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final FailureDetector failureDetector;
+    private final RoundTrips roundTrips;
     private final Outbox outbox;
     private final Observer observer;
     private final RowStore rowStore;
@@ -67,7 +69,8 @@ public final class RowRepair {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FailureDetector failureDetector,
+            RoundTrips roundTrips,
             Outbox outbox,
             Observer observer,
             RowStore rowStore,
@@ -78,7 +81,8 @@ public final class RowRepair {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.roundTrips = roundTrips;
         this.outbox = outbox;
         this.observer = observer;
         this.rowStore = rowStore;
@@ -197,12 +201,12 @@ public final class RowRepair {
         }
 
         void askNextPeer() {
-            int mask = peers.getLiveMask(shards) & ~askedMask;
+            int mask = failureDetector.getLiveMask(shards) & ~askedMask;
             if (mask == 0 || !isValid()) {
                 scheduler.defer(this::finish);
                 return;
             }
-            int nodeId = peers.selectNearest(shards, mask);
+            int nodeId = roundTrips.selectNearest(shards, mask);
             askedMask |= shards.getBit(nodeId);
             requestId = self.createRequestId();
             laterWrites.clear();
@@ -211,7 +215,7 @@ public final class RowRepair {
                     nodeId,
                     new RepairRequest(
                             range.getIndex(), epoch, requestId, span, FrontierSync.getFrontiers(state, range, span)));
-            peers.check(nodeId);
+            failureDetector.probeNode(nodeId);
             timeout = scheduler.schedule(settings.requestTimeoutMicros(), this::askNextPeer);
         }
 

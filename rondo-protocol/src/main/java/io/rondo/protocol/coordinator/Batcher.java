@@ -14,10 +14,12 @@ import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.BackoffSource;
 import io.rondo.protocol.runtime.CongestionQueues;
+import io.rondo.protocol.runtime.FailureDetector;
+import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.LoadShedder;
-import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.ResumeGuard;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenState;
@@ -36,7 +38,9 @@ public final class Batcher {
     final Settings settings;
     private final Ring ring;
     final Scheduler scheduler;
-    final Peers peers;
+    final FailureDetector failureDetector;
+    final RoundTrips roundTrips;
+    final FlowControl flowControl;
     final Observer observer;
     private final Journal journal;
     private final RowStore rowStore;
@@ -61,7 +65,9 @@ public final class Batcher {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FailureDetector failureDetector,
+            RoundTrips roundTrips,
+            FlowControl flowControl,
             Observer observer,
             Journal journal,
             RowStore rowStore,
@@ -75,7 +81,9 @@ public final class Batcher {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.roundTrips = roundTrips;
+        this.flowControl = flowControl;
         this.observer = observer;
         this.journal = journal;
         this.rowStore = rowStore;
@@ -85,7 +93,7 @@ public final class Batcher {
         this.congestionQueues = congestionQueues;
         this.state = state;
         this.coordinator = coordinator;
-        this.shedder = new LoadShedder(self, settings, ring, scheduler, peers, backoffSource);
+        this.shedder = new LoadShedder(self, settings, ring, scheduler, failureDetector, flowControl, backoffSource);
         this.memoryGuard = new MemoryGuard(self, settings, ring, scheduler, state);
         this.byteWindow = new ByteWindow(settings, scheduler);
     }
@@ -193,7 +201,7 @@ public final class Batcher {
     Shards findSuspectedShards(Command command) {
         for (long token : command.getTokens()) {
             Shards shards = getShards(token);
-            if (!shards.hasMajority(peers.getLiveMask(shards))) {
+            if (!shards.hasMajority(failureDetector.getLiveMask(shards))) {
                 return shards;
             }
         }

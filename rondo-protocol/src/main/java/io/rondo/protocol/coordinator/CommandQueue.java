@@ -220,7 +220,7 @@ final class CommandQueue implements Proposal.Listener {
         if (waiting.size() == 1) {
             return MIN_BATCH_MICROS;
         }
-        long roundTripMicros = batcher.peers.getMinRoundTripMicros(batcher.getShards(token));
+        long roundTripMicros = batcher.roundTrips.getMinRoundTripMicros(batcher.getShards(token));
         return Math.max(Math.max(MIN_BATCH_MICROS, roundTripMicros), lastWaitMicros / WAIT_PER_BATCH_TIME);
     }
 
@@ -248,7 +248,8 @@ final class CommandQueue implements Proposal.Listener {
                         && !batcher.hasStalledToken(request.command)
                         && batcher.byteWindow.tryAcquire(request, this)) {
                     batch.add(request);
-                } else if (suspected != null && batcher.peers.isMajorityLost(suspected, request.arrivalMicros)) {
+                } else if (suspected != null
+                        && batcher.failureDetector.isMajorityLost(suspected, request.arrivalMicros)) {
                     batcher.fail(request, Failure.UNAVAILABLE);
                 } else {
                     held.add(request);

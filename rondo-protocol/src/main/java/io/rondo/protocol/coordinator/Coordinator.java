@@ -17,9 +17,11 @@ import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.StallDetector;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.FailureDetector;
+import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -44,7 +46,9 @@ public final class Coordinator {
     final Settings settings;
     final Ring ring;
     final Scheduler scheduler;
-    final Peers peers;
+    final FailureDetector failureDetector;
+    final RoundTrips roundTrips;
+    final FlowControl flowControl;
     final Outbox outbox;
     final Observer observer;
     final ReplicaState state;
@@ -66,7 +70,9 @@ public final class Coordinator {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FailureDetector failureDetector,
+            RoundTrips roundTrips,
+            FlowControl flowControl,
             Outbox outbox,
             Observer observer,
             ReplicaState state,
@@ -78,7 +84,9 @@ public final class Coordinator {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.roundTrips = roundTrips;
+        this.flowControl = flowControl;
         this.outbox = outbox;
         this.observer = observer;
         this.state = state;

@@ -327,7 +327,7 @@ final class Proposal {
         if (hasTimedOut
                 && (coordinator.scheduler.getNowMicros() >= deadlineMicros
                         || !votes.holdsOnEveryToken(
-                                index -> !coordinator.peers.isMajorityLost(shards[index], startMicros)))) {
+                                index -> !coordinator.failureDetector.isMajorityLost(shards[index], startMicros)))) {
             finish();
             listener.onEndAfterTimeout(batch);
             return;
@@ -342,8 +342,8 @@ final class Proposal {
             return;
         }
         if (hasLiveMajority
-                && !votes.holdsOnEveryToken(index ->
-                        !coordinator.peers.isCongested(shards[index], definition.tokens()[index]))) {
+                && !votes.holdsOnEveryToken(index -> !coordinator.flowControl.isCongested(
+                        shards[index], definition.tokens()[index]))) {
             choosePath();
             return;
         }
@@ -361,7 +361,8 @@ final class Proposal {
     }
 
     private void scheduleTimeout() {
-        long delayMicros = coordinator.peers.getBackoffMicros(coordinator.peers.getTimeoutMicros(shards), timeoutCount);
+        long delayMicros =
+                coordinator.roundTrips.getBackoffMicros(coordinator.roundTrips.getTimeoutMicros(shards), timeoutCount);
         timer = coordinator.scheduler.schedule(
                 Math.min(delayMicros, deadlineMicros - coordinator.scheduler.getNowMicros()), this::onTimeout);
     }
@@ -409,11 +410,11 @@ final class Proposal {
     }
 
     private int getPromptMask(int index) {
-        return coordinator.peers.getPromptMask(shards[index], coordinator.outbox.getExpectedSyncMicros());
+        return coordinator.roundTrips.getPromptMask(shards[index], coordinator.outbox.getExpectedSyncMicros());
     }
 
     private int getLiveMask(int index) {
-        return coordinator.peers.getLiveMask(shards[index]);
+        return coordinator.failureDetector.getLiveMask(shards[index]);
     }
 
     private void advanceTo(Phase next) {

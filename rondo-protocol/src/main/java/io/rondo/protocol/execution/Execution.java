@@ -241,9 +241,9 @@ final class Execution {
             retry = executor.scheduler.schedule(executor.settings.requestTimeoutMicros(), this::cancelUnlessReading);
         } else if (!isFinished) {
             long timeoutMicros =
-                    executor.peers.getTimeoutMicros(executor.ring.getShards(program.getTokens(), id.getEpoch()));
+                    executor.roundTrips.getTimeoutMicros(executor.ring.getShards(program.getTokens(), id.getEpoch()));
             retry = executor.scheduler.schedule(
-                    executor.peers.getBackoffMicros(timeoutMicros, retryCount / 2), this::requestMissingRows);
+                    executor.roundTrips.getBackoffMicros(timeoutMicros, retryCount / 2), this::requestMissingRows);
         }
         retryCount++;
     }
@@ -316,8 +316,8 @@ final class Execution {
     private int selectReader(long token, Shards shards, int triedMask) {
         boolean isOwnLoop = executor.self.ownsRange(executor.ring.getRange(token));
         int untried = shards.getFullMask() & ~triedMask & ~(isOwnLoop ? shards.getBit(executor.self.getNodeId()) : 0);
-        int live = untried & executor.peers.getLiveMask(shards);
-        return live == 0 ? 0 : executor.peers.selectNearest(shards, live);
+        int live = untried & executor.failureDetector.getLiveMask(shards);
+        return live == 0 ? 0 : executor.roundTrips.selectNearest(shards, live);
     }
 
     private void evaluate(Commit decision) {

@@ -11,9 +11,10 @@ import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TxnState;
@@ -39,7 +40,8 @@ public final class Executor {
     final Settings settings;
     final Ring ring;
     final Scheduler scheduler;
-    final Peers peers;
+    final FailureDetector failureDetector;
+    final RoundTrips roundTrips;
     final Outbox outbox;
     final Observer observer;
     private final CommandDecoder commandDecoder;
@@ -53,7 +55,8 @@ public final class Executor {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FailureDetector failureDetector,
+            RoundTrips roundTrips,
             Outbox outbox,
             Observer observer,
             CommandDecoder commandDecoder,
@@ -64,7 +67,8 @@ public final class Executor {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.roundTrips = roundTrips;
         this.outbox = outbox;
         this.observer = observer;
         this.commandDecoder = commandDecoder;
@@ -159,7 +163,7 @@ public final class Executor {
             return true;
         }
         Shards shards = ring.getShards(ring.getRange(commit.tokens()[0]));
-        long hopMicros = Math.max(MIN_HOP_MICROS, peers.getMinRoundTripMicros(shards) / 2);
+        long hopMicros = Math.max(MIN_HOP_MICROS, roundTrips.getMinRoundTripMicros(shards) / 2);
         return commit.definition().commands().size() * REPLICA_MICROS_PER_COMMAND <= hopMicros;
     }
 

@@ -9,7 +9,7 @@ import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.txn.TxnId;
 import java.util.HashMap;
@@ -24,15 +24,15 @@ public final class OutcomeReplicator {
 
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final RoundTrips roundTrips;
     private final Outbox outbox;
     private final Observer observer;
     private final Map<TxnId, Replication> replications = new HashMap<>();
 
-    public OutcomeReplicator(Ring ring, Scheduler scheduler, Peers peers, Outbox outbox, Observer observer) {
+    public OutcomeReplicator(Ring ring, Scheduler scheduler, RoundTrips roundTrips, Outbox outbox, Observer observer) {
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.roundTrips = roundTrips;
         this.outbox = outbox;
         this.observer = observer;
     }
@@ -42,7 +42,7 @@ public final class OutcomeReplicator {
         TxnId id = outcome.id();
         if (!replications.containsKey(id)) {
             Shards[] shards = ring.getShards(outcome.tokens(), id.getEpoch());
-            long lifetimeMicros = peers.getBackoffMicros(peers.getTimeoutMicros(shards), 10) * 2;
+            long lifetimeMicros = roundTrips.getBackoffMicros(roundTrips.getTimeoutMicros(shards), 10) * 2;
             Scheduler.Timer expiry = scheduler.schedule(lifetimeMicros, () -> replications.remove(id));
             replications.put(id, new Replication(outcome, new Tally(outcome.tokens(), shards), expiry));
             outbox.deliverLocally(outcome);

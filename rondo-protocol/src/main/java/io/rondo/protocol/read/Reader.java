@@ -25,10 +25,12 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.BackoffSource;
 import io.rondo.protocol.runtime.CongestionQueues;
+import io.rondo.protocol.runtime.FailureDetector;
+import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.LoadShedder;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -51,7 +53,9 @@ public final class Reader {
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final FailureDetector failureDetector;
+    private final RoundTrips roundTrips;
+    private final FlowControl flowControl;
     private final Outbox outbox;
     private final Observer observer;
     private final CongestionQueues congestionQueues;
@@ -67,7 +71,9 @@ public final class Reader {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FailureDetector failureDetector,
+            RoundTrips roundTrips,
+            FlowControl flowControl,
             Outbox outbox,
             Observer observer,
             BackoffSource backoffSource,
@@ -80,7 +86,9 @@ public final class Reader {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.roundTrips = roundTrips;
+        this.flowControl = flowControl;
         this.outbox = outbox;
         this.observer = observer;
         this.congestionQueues = congestionQueues;
@@ -88,7 +96,7 @@ public final class Reader {
         this.handshake = handshake;
         this.waits = waits;
         this.watermarks = watermarks;
-        this.shedder = new LoadShedder(self, settings, ring, scheduler, peers, backoffSource);
+        this.shedder = new LoadShedder(self, settings, ring, scheduler, failureDetector, flowControl, backoffSource);
     }
 
     public void read(List<Span> spans, Callback<ReadResult> callback) {
@@ -272,7 +280,7 @@ public final class Reader {
         }
 
         void onRefusal() {
-            if (!peers.isCongested(shards, probe.firstToken())) {
+            if (!flowControl.isCongested(shards, probe.firstToken())) {
                 askAnotherReplica();
             }
         }
@@ -280,7 +288,7 @@ public final class Reader {
         void askAnotherReplica() {
             int candidates = shards.getFullMask() & ~askedMask;
             if (candidates != 0) {
-                int nodeId = peers.selectNearest(shards, candidates);
+                int nodeId = roundTrips.selectNearest(shards, candidates);
                 askedMask |= shards.getBit(nodeId);
                 outbox.send(nodeId, createRequest());
             }
@@ -302,7 +310,8 @@ public final class Reader {
 
         void scheduleTimeout() {
             timer = scheduler.schedule(
-                    peers.getBackoffMicros(peers.getTimeoutMicros(shards), timeoutCount / 2), this::onTimeout);
+                    roundTrips.getBackoffMicros(roundTrips.getTimeoutMicros(shards), timeoutCount / 2),
+                    this::onTimeout);
         }
 
         /** Continues under a new ID, so that no reply to this attempt is counted. */
@@ -315,7 +324,7 @@ public final class Reader {
         }
 
         private boolean failIfExpired() {
-            boolean isMajorityLost = !hasQuorum() && peers.isMajorityLost(shards, startMicros);
+            boolean isMajorityLost = !hasQuorum() && failureDetector.isMajorityLost(shards, startMicros);
             if (isMajorityLost || scheduler.getNowMicros() - startMicros >= settings.requestTimeoutMicros()) {
                 isCancelled = true;
                 finish();
@@ -334,7 +343,8 @@ public final class Reader {
                 return;
             }
             scheduleTimeout();
-            if (!hasQuorum() && !peers.isCongested(shards, probe.firstToken())) {
+            if (!hasQuorum() && !flowControl.isCongested(shards, probe.firstToken())) {
+                flowControl.requestAcknowledgements(shards, requestMicros);
                 repeatRequests();
             }
         }
@@ -396,8 +406,9 @@ public final class Reader {
         @Override
         void repeatRequests() {
             long nowMicros = scheduler.getNowMicros();
-            int mask =
-                    shards.getFullMask() & ~repliedMask & (~askedMask | peers.getProcessedMask(shards, requestMicros));
+            int mask = shards.getFullMask()
+                    & ~repliedMask
+                    & (~askedMask | flowControl.getProcessedMask(shards, requestMicros));
             if (mask != 0) {
                 observer.countEvent(Event.READ_HEDGED);
                 askedMask |= mask;
@@ -494,7 +505,7 @@ public final class Reader {
         @Override
         void repeatRequests() {
             if (askedMask == shards.getFullMask()) {
-                askedMask &= getOwnMask() | ~peers.getProcessedMask(shards, requestMicros);
+                askedMask &= getOwnMask() | ~flowControl.getProcessedMask(shards, requestMicros);
             }
             if (askedMask != shards.getFullMask()) {
                 requestMicros = scheduler.getNowMicros();

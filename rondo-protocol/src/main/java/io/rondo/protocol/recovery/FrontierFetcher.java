@@ -7,7 +7,7 @@ import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -26,7 +26,7 @@ import java.util.Map;
 public final class FrontierFetcher implements DependencyWaits.Unblocker {
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final RoundTrips roundTrips;
     private final ReplicaState state;
     private final DecisionSource decisions;
     private final Watermarks watermarks;
@@ -36,14 +36,14 @@ public final class FrontierFetcher implements DependencyWaits.Unblocker {
     public FrontierFetcher(
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            RoundTrips roundTrips,
             ReplicaState state,
             DecisionSource decisions,
             Watermarks watermarks,
             Resolver resolver) {
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.roundTrips = roundTrips;
         this.state = state;
         this.decisions = decisions;
         this.watermarks = watermarks;
@@ -68,7 +68,8 @@ public final class FrontierFetcher implements DependencyWaits.Unblocker {
         }
         recentlyFetchedFrontiers.put(token, frontier);
         Shards shards = ring.getBarrierShards(range.getIndex());
-        scheduler.schedule(peers.getTimeoutMicros(shards) / 2, () -> recentlyFetchedFrontiers.remove(token, frontier));
+        scheduler.schedule(
+                roundTrips.getTimeoutMicros(shards) / 2, () -> recentlyFetchedFrontiers.remove(token, frontier));
         resolver.sendFetch(shards, new Fetch(token, List.of(), state.getFrontier(range, token), frontier));
         // The peers that applied the missing transactions may have crashed before anything was synced.
         List<TxnId> candidates = new ArrayList<>();

@@ -12,8 +12,8 @@ import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
+import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Ballot;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Recovery {
     private final Settings settings;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final FlowControl flowControl;
     private final Outbox outbox;
     private final Observer observer;
     private final Recover request;
@@ -47,7 +47,7 @@ final class Recovery {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FlowControl flowControl,
             Outbox outbox,
             Observer observer,
             Recover request,
@@ -56,7 +56,7 @@ final class Recovery {
         this.isAbandoned = isAbandoned;
         this.settings = settings;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.flowControl = flowControl;
         this.outbox = outbox;
         this.observer = observer;
         this.request = request;
@@ -80,9 +80,13 @@ final class Recovery {
             return false;
         }
         long processedCount = Stream.of(shards)
-                .filter(element -> element.hasMajority(peers.getProcessedMask(element, sentMicros)))
+                .filter(element -> element.hasMajority(flowControl.getProcessedMask(element, sentMicros)))
                 .count();
         return processedCount < (isAbandoned || hasSeenNoRecord ? 1 : shards.length);
+    }
+
+    void requestAcknowledgements() {
+        Stream.of(shards).forEach(element -> flowControl.requestAcknowledgements(element, sentMicros));
     }
 
     Ballot getBallot() {

@@ -19,9 +19,11 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.FailureDetector;
+import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenEntry;
@@ -107,7 +109,9 @@ public final class Resolver {
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final FailureDetector failureDetector;
+    private final RoundTrips roundTrips;
+    private final FlowControl flowControl;
     private final Outbox outbox;
     private final Observer observer;
     private final RandomGenerator random;
@@ -123,7 +127,9 @@ public final class Resolver {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FailureDetector failureDetector,
+            RoundTrips roundTrips,
+            FlowControl flowControl,
             Outbox outbox,
             Observer observer,
             RandomGenerator random,
@@ -135,7 +141,9 @@ public final class Resolver {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.roundTrips = roundTrips;
+        this.flowControl = flowControl;
         this.outbox = outbox;
         this.observer = observer;
         this.random = random;
@@ -267,8 +275,8 @@ public final class Resolver {
     /** A substitute for such a coordinator would repeat its messages, and be no faster. */
     private boolean isCoordinatorExecuting(TxnId id, long token) {
         Shards shards = ring.getShards(ring.getRange(token));
-        return !peers.isCoordinatorUnreachable(id)
-                && !peers.isLagging(id.getNodeId(), shards)
+        return !failureDetector.isCoordinatorUnreachable(id)
+                && !roundTrips.isLagging(id.getNodeId(), shards)
                 && scheduler.getClusterMicros() - Timestamp.toClusterMicros(id.micros())
                         < settings.getProposalLifetimeMicros();
     }
@@ -288,7 +296,7 @@ public final class Resolver {
             resolution = new Resolution(id, token);
             resolutions.put(id, resolution);
             scheduleExpiry(resolution);
-            peers.check(id.getNodeId());
+            failureDetector.probeNode(id.getNodeId());
         }
         resolution.token = token;
         resolution.lastCallMicros = scheduler.getNowMicros();
@@ -370,31 +378,33 @@ public final class Resolver {
         } else if ((txn == null || !txn.isDecided()) && isRecoveryDue(resolution)) {
             recoverTransaction(resolution, txn);
         }
-        return peers.getTimeoutMicros(shards);
+        return roundTrips.getTimeoutMicros(shards);
     }
 
     private void postponeFetch(Resolution resolution) {
-        long timeoutMicros = peers.getTimeoutMicros(resolution.getShards());
+        long timeoutMicros = roundTrips.getTimeoutMicros(resolution.getShards());
         resolution.nextFetchMicros =
-                scheduler.getNowMicros() + peers.getBackoffMicros(timeoutMicros, resolution.fetchCount++);
+                scheduler.getNowMicros() + roundTrips.getBackoffMicros(timeoutMicros, resolution.fetchCount++);
     }
 
     void sendFetch(Shards shards, Fetch fetch) {
         observer.countEvent(Event.FETCH_SENT);
         boolean isOwnLoop = self.ownsRange(ring.getRange(fetch.token()));
         outbox.sendToVoters(
-                shards, peers.getLiveMask(shards) & ~(isOwnLoop ? shards.getBit(self.getNodeId()) : 0), fetch);
+                shards,
+                failureDetector.getLiveMask(shards) & ~(isOwnLoop ? shards.getBit(self.getNodeId()) : 0),
+                fetch);
     }
 
     private long getRecoveryDelayMicros(TxnId id, Shards shards) {
-        long timeoutMicros = peers.getTimeoutMicros(shards);
+        long timeoutMicros = roundTrips.getTimeoutMicros(shards);
         // A lagging coordinator's transaction is often old before anything waits for it, so its age counts.
         long ageMicros = scheduler.getClusterMicros() - Timestamp.toClusterMicros(id.micros());
-        boolean isOverdue = peers.isCoordinatorUnreachable(id)
+        boolean isOverdue = failureDetector.isCoordinatorUnreachable(id)
                 || ageMicros >= settings.requestTimeoutMicros()
-                || (peers.isLagging(id.getNodeId(), shards)
+                || (roundTrips.isLagging(id.getNodeId(), shards)
                         && ageMicros >= TIMEOUTS_BEFORE_PREEMPTING_LAGGING * timeoutMicros);
-        int candidates = peers.getLiveMask(shards) & ~shards.getBit(id.getNodeId());
+        int candidates = failureDetector.getLiveMask(shards) & ~shards.getBit(id.getNodeId());
         int rank = Integer.bitCount(candidates & (shards.getBit(self.getNodeId()) - 1));
         return timeoutMicros * (rank + (isOverdue ? 0 : TIMEOUTS_BEFORE_PREEMPTING));
     }
@@ -406,6 +416,7 @@ public final class Resolver {
             return;
         }
         if (resolution.recovery != null && resolution.recovery.isAwaitingAnswers(resolution.hasSeenNoRecord)) {
+            resolution.recovery.requestAcknowledgements();
             return;
         }
         if (txn != null) {
@@ -425,8 +436,9 @@ public final class Resolver {
         if (tokens.length == 0) {
             return;
         }
-        long timeoutMicros = peers.getTimeoutMicros(ring.getShards(tokens, id.getEpoch()));
-        long backoffMicros = peers.getBackoffMicros(TIMEOUTS_PER_RECOVERY * timeoutMicros, resolution.recoveryCount++);
+        long timeoutMicros = roundTrips.getTimeoutMicros(ring.getShards(tokens, id.getEpoch()));
+        long backoffMicros =
+                roundTrips.getBackoffMicros(TIMEOUTS_PER_RECOVERY * timeoutMicros, resolution.recoveryCount++);
         resolution.nextRecoveryMicros = scheduler.getNowMicros() + backoffMicros + random.nextLong(backoffMicros);
         long origin = TxnId.createOrigin(self.getNodeId(), self.getIncarnation(), 0);
         Ballot ballot = new Ballot(++resolution.highestRound, origin, self.createSequence());
@@ -434,7 +446,7 @@ public final class Resolver {
                 settings,
                 ring,
                 scheduler,
-                peers,
+                flowControl,
                 outbox,
                 observer,
                 new Recover(id, tokens, ballot, resolution.definition),

@@ -2,7 +2,7 @@ package io.rondo.protocol.replica;
 
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.ring.Ring;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -39,17 +39,22 @@ public final class DependencyWaits {
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final RoundTrips roundTrips;
     private final ReplicaState state;
     private final Unblocker unblocker;
     private final Long2ObjectMap<TokenWaits> waitsByToken = new Long2ObjectOpenHashMap<>();
 
     public DependencyWaits(
-            Settings settings, Ring ring, Scheduler scheduler, Peers peers, ReplicaState state, Unblocker unblocker) {
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            RoundTrips roundTrips,
+            ReplicaState state,
+            Unblocker unblocker) {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.roundTrips = roundTrips;
         this.state = state;
         this.unblocker = unblocker;
     }
@@ -189,7 +194,7 @@ public final class DependencyWaits {
             boolean isAdvancing = isAdvancing(token);
             long delayMicros = isAdvancing
                     ? group.advancingUntilMicros - scheduler.getNowMicros()
-                    : peers.getBackoffMicros(getTimeoutMicros(), timeoutCount++ / 4);
+                    : roundTrips.getBackoffMicros(getTimeoutMicros(), timeoutCount++ / 4);
             timer = scheduler.schedule(delayMicros, this::onTimeout);
             if (dependencies.pending().size() < LARGE_DEPENDENCY_COUNT) {
                 resolveBlockers(isAdvancing);
@@ -212,7 +217,7 @@ public final class DependencyWaits {
         }
 
         long getTimeoutMicros() {
-            return peers.getTimeoutMicros(ring.getShards(range.getIndex()));
+            return roundTrips.getTimeoutMicros(ring.getShards(range.getIndex()));
         }
 
         long getOldestBlockerMicros() {

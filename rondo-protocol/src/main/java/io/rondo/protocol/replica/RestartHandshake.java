@@ -11,9 +11,10 @@ import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.AppliedTxn;
 import io.rondo.protocol.state.RangeState;
@@ -48,7 +49,8 @@ public final class RestartHandshake {
     private final Identity self;
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final FailureDetector failureDetector;
+    private final RoundTrips roundTrips;
     private final Outbox outbox;
     private final Observer observer;
     private final ReplicaState state;
@@ -64,7 +66,8 @@ public final class RestartHandshake {
             Identity self,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FailureDetector failureDetector,
+            RoundTrips roundTrips,
             Outbox outbox,
             Observer observer,
             ReplicaState state,
@@ -73,7 +76,8 @@ public final class RestartHandshake {
         this.self = self;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.roundTrips = roundTrips;
         this.outbox = outbox;
         this.observer = observer;
         this.state = state;
@@ -184,13 +188,13 @@ public final class RestartHandshake {
             if (!isReady(range, shards)) {
                 Handshake handshake = requireNonNull(handshakes[range.getIndex()]);
                 int epoch = ring.getPlacementEpoch(range.getIndex());
-                int missing = peers.getLiveMask(shards) & ~shards.getMask(handshake.holders);
+                int missing = failureDetector.getLiveMask(shards) & ~shards.getMask(handshake.holders);
                 outbox.sendToVoters(shards, missing, new RestartNotice(range.getIndex(), epoch, handshake.notice));
-                timeoutMicros = Math.max(timeoutMicros, peers.getTimeoutMicros(shards));
+                timeoutMicros = Math.max(timeoutMicros, roundTrips.getTimeoutMicros(shards));
             }
         }
         if (timeoutMicros > 0) {
-            retry = scheduler.schedule(peers.getBackoffMicros(timeoutMicros, attemptCount++), this::sendNotices);
+            retry = scheduler.schedule(roundTrips.getBackoffMicros(timeoutMicros, attemptCount++), this::sendNotices);
         }
     }
 }

@@ -2,7 +2,7 @@ package io.rondo.protocol.replica;
 
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.ring.Ring;
-import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TokenState;
@@ -27,14 +27,15 @@ public final class StallDetector {
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final RoundTrips roundTrips;
     private final DependencyWaits waits;
 
-    public StallDetector(Settings settings, Ring ring, Scheduler scheduler, Peers peers, DependencyWaits waits) {
+    public StallDetector(
+            Settings settings, Ring ring, Scheduler scheduler, RoundTrips roundTrips, DependencyWaits waits) {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.roundTrips = roundTrips;
         this.waits = waits;
     }
 
@@ -65,7 +66,7 @@ public final class StallDetector {
 
     /** The time after which a stall on {@code token} is worth examining again. */
     long getTimeoutMicros(TokenState token) {
-        return peers.getTimeoutMicros(ring.getShards(token.getRange().getIndex()));
+        return roundTrips.getTimeoutMicros(ring.getShards(token.getRange().getIndex()));
     }
 
     private static @Nullable TxnId findOldestMultiTokenTxn(TokenState token) {

@@ -9,9 +9,9 @@ import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -71,7 +71,7 @@ public final class Watermarks {
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final FailureDetector failureDetector;
     private final Outbox outbox;
     private final Observer observer;
     private final ReplicaState state;
@@ -82,7 +82,7 @@ public final class Watermarks {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FailureDetector failureDetector,
             Outbox outbox,
             Observer observer,
             ReplicaState state) {
@@ -90,7 +90,7 @@ public final class Watermarks {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
         this.outbox = outbox;
         this.observer = observer;
         this.state = state;
@@ -152,7 +152,7 @@ public final class Watermarks {
         Shards shards = ring.getShards(range.getIndex());
         int behindMask = reports.getMask(shards, report -> !report.complete().covers(range.getWatermark()));
         if (behindMask != 0) {
-            outbox.sendToVoters(shards, behindMask & peers.getLiveMask(shards), createProgress(range, true));
+            outbox.sendToVoters(shards, behindMask & failureDetector.getLiveMask(shards), createProgress(range, true));
         }
     }
 

@@ -2,6 +2,7 @@ package io.rondo.protocol.ring;
 
 import io.rondo.protocol.txn.TxnId;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -15,6 +16,7 @@ public final class Ring {
     private final Map<Shards, Shards> distinctShards = new HashMap<>();
 
     private final int[] placementEpochs;
+    private final BitSet holderIds = new BitSet();
     private Topology topology;
     /** Whether any range is in its cleanup phase. Saves each transaction the cache miss on its placement. */
     private boolean hasCleanup;
@@ -32,7 +34,18 @@ public final class Ring {
         Arrays.setAll(placementEpochs, range -> topology.getPlacement(range).epoch());
         Arrays.fill(currentShards, null);
         distinctShards.clear();
+        holderIds.clear();
         hasCleanup = topology.placements().stream().anyMatch(placement -> placement.phase() == Placement.Phase.CLEANUP);
+    }
+
+    /** Whether {@code nodeId} holds a range. */
+    public boolean isMember(int nodeId) {
+        if (holderIds.isEmpty()) {
+            for (Placement placement : topology.placements()) {
+                placement.source().union(placement.target()).stream().forEach(holderIds::set);
+            }
+        }
+        return holderIds.get(nodeId);
     }
 
     public int getEpoch() {

@@ -15,20 +15,29 @@ public final class CongestionQueues {
 
     private final Settings settings;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final FailureDetector failureDetector;
+    private final RoundTrips roundTrips;
+    private final FlowControl flowControl;
     private final IdentityHashMap<Shards, ArrayDeque<Scheduler.Timer>> waitersByShards = new IdentityHashMap<>();
 
-    public CongestionQueues(Settings settings, Scheduler scheduler, Peers peers) {
+    public CongestionQueues(
+            Settings settings,
+            Scheduler scheduler,
+            FailureDetector failureDetector,
+            RoundTrips roundTrips,
+            FlowControl flowControl) {
         this.settings = settings;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.roundTrips = roundTrips;
+        this.flowControl = flowControl;
     }
 
     /** Schedules the next examination of a request on {@code shards} that has been held since {@code arrivalMicros}. */
     public Scheduler.Timer scheduleRetry(Shards shards, long arrivalMicros, Runnable task) {
-        return peers.isCongested(shards) && !peers.isMajorityLost(shards, 0)
+        return flowControl.isCongested(shards) && !failureDetector.isMajorityLost(shards, 0)
                 ? awaitRoom(shards, task)
-                : scheduler.schedule(peers.getPollMicros(scheduler.getNowMicros() - arrivalMicros), task);
+                : scheduler.schedule(roundTrips.getPollMicros(scheduler.getNowMicros() - arrivalMicros), task);
     }
 
     /** Runs {@code task} when {@code shards} have room and earlier waiters have run, or when its next check is due. */
@@ -50,7 +59,7 @@ public final class CongestionQueues {
         }
         if (waiters.isEmpty()) {
             waitersByShards.remove(shards);
-        } else if (peers.isCongested(shards)) {
+        } else if (flowControl.isCongested(shards)) {
             scheduleRelease(shards, waiters);
         } else {
             waiters.remove().runNow();
@@ -60,6 +69,6 @@ public final class CongestionQueues {
     }
 
     private void scheduleRelease(Shards shards, ArrayDeque<Scheduler.Timer> waiters) {
-        scheduler.schedule(peers.getPollMicros(0), () -> releaseNext(shards, waiters));
+        scheduler.schedule(roundTrips.getPollMicros(0), () -> releaseNext(shards, waiters));
     }
 }

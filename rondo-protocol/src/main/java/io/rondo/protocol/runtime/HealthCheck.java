@@ -22,7 +22,8 @@ public final class HealthCheck {
 
     private final Identity self;
     private final Ring ring;
-    private final Peers peers;
+    private final FailureDetector failureDetector;
+    private final RoundTrips roundTrips;
     private final Outbox outbox;
     private final long minOutlierMicros;
     private final long maxSilenceMicros;
@@ -36,10 +37,17 @@ public final class HealthCheck {
     private NodeSet otherReplicas = NodeSet.EMPTY;
     private int epoch;
 
-    public HealthCheck(Identity self, Settings settings, Ring ring, Peers peers, Outbox outbox) {
+    public HealthCheck(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            FailureDetector failureDetector,
+            RoundTrips roundTrips,
+            Outbox outbox) {
         this.self = self;
         this.ring = ring;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.roundTrips = roundTrips;
         this.outbox = outbox;
         this.minOutlierMicros = settings.requestTimeoutMicros() / 30;
         this.maxSilenceMicros = settings.requestTimeoutMicros() / 3;
@@ -48,15 +56,15 @@ public final class HealthCheck {
     /** Call before the pong is sent. */
     public void reportIfOutlier(Address sender, Ping ping) {
         int nodeId = sender.nodeId();
-        long latencyMicros = peers.getLatencyMicros(nodeId);
+        long latencyMicros = roundTrips.getLatencyMicros(nodeId);
         // A node that has always been distant is not impaired, and may have clients nearby.
-        if (latencyMicros < Math.max(minOutlierMicros, OUTLIER_FACTOR * peers.getLowestLatencyMicros(nodeId))
-                || !peers.hasRecentPing(nodeId)
+        if (latencyMicros < Math.max(minOutlierMicros, OUTLIER_FACTOR * roundTrips.getLowestLatencyMicros(nodeId))
+                || !roundTrips.hasRecentPing(nodeId)
                 || !getOtherReplicas().contains(nodeId)) {
             return;
         }
         if (getOtherReplicas().stream()
-                .mapToLong(peers::getLatencyMicros)
+                .mapToLong(roundTrips::getLatencyMicros)
                 .anyMatch(micros -> micros > 0 && OUTLIER_FACTOR * micros < latencyMicros)) {
             reportedNodeIds.add(nodeId);
             outbox.send(sender, new Outlier(ping.sentMicros()));
@@ -75,7 +83,7 @@ public final class HealthCheck {
 
     /** Pings the other replicas while there is any doubt, so that a later call has current reports. */
     public Health checkHealth() {
-        reportedNodeIds.intStream().forEach(peers::check);
+        reportedNodeIds.intStream().forEach(failureDetector::probeNode);
         reportedNodeIds.clear();
         NodeSet others = getOtherReplicas();
         int silentCount = 0;
@@ -83,15 +91,15 @@ public final class HealthCheck {
         long slowestMicros = 0;
         for (int index = 0; index < others.size(); index++) {
             int nodeId = others.get(index);
-            if (peers.getSilenceMicros(nodeId) > maxSilenceMicros) {
+            if (failureDetector.getSilenceMicros(nodeId) > maxSilenceMicros) {
                 silentCount++;
             } else if (reportMicrosByNodeId.containsKey(nodeId)) {
                 reportCount++;
-                slowestMicros = Math.max(slowestMicros, peers.getLatencyMicros(nodeId));
+                slowestMicros = Math.max(slowestMicros, roundTrips.getLatencyMicros(nodeId));
             }
         }
         if (reportCount > 0 || silentCount == others.size()) {
-            others.stream().forEach(peers::check);
+            others.stream().forEach(failureDetector::probeNode);
         }
         if (silentCount == others.size()) {
             return silentCount == 0 ? Health.UNKNOWN : Health.ISOLATED;

@@ -21,7 +21,8 @@ public final class LoadShedder {
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final FailureDetector failureDetector;
+    private final FlowControl flowControl;
     private final BackoffSource backoffSource;
     /** A window opens with each pong, so its state when a request arrives says little. Empty without a queue. */
     private final IdentityHashMap<Shards, Long> lastCongestedMicros = new IdentityHashMap<>();
@@ -33,19 +34,21 @@ public final class LoadShedder {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
-            Peers peers,
+            FailureDetector failureDetector,
+            FlowControl flowControl,
             BackoffSource backoffSource) {
         this.self = self;
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.flowControl = flowControl;
         this.backoffSource = backoffSource;
     }
 
     /** Whether a request must wait for room at the {@code shards} of {@code token}. */
     public boolean shouldHold(long token, Shards shards) {
-        boolean isCongested = peers.isCongested(shards, token);
+        boolean isCongested = flowControl.isCongested(shards, token);
         if (isCongested && queuedSinceMicros != NEVER) {
             lastCongestedMicros.put(shards, scheduler.getNowMicros());
             if (isReplica(shards)) {
@@ -75,7 +78,7 @@ public final class LoadShedder {
         // A range without a majority is unavailable, not overloaded.
         Shards shards = ring.getShards(ring.getRange(token));
         boolean isOverloaded = lastCongestedMicros.getOrDefault(shards, Long.MIN_VALUE) > thresholdMicros
-                && !peers.isMajorityLost(shards, 0);
+                && !failureDetector.isMajorityLost(shards, 0);
         if (isOverloaded && isReplica(shards)) {
             backoffSource.recordRefusal();
         }

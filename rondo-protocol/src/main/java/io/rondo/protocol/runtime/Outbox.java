@@ -28,6 +28,7 @@ public final class Outbox {
     private final Journal journal;
     private final Scheduler scheduler;
     private final Peers peers;
+    private final FlowControl flowControl;
     private final long lazySyncMicros;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private Scheduler.Timer lazySync = Scheduler.Timer.NONE;
@@ -43,6 +44,7 @@ public final class Outbox {
             Ring ring,
             Scheduler scheduler,
             Peers peers,
+            FlowControl flowControl,
             BiConsumer<Address, Message> inbox) {
         this.self = self;
         this.ring = ring;
@@ -53,6 +55,7 @@ public final class Outbox {
         this.journal = host.journal();
         this.scheduler = scheduler;
         this.peers = peers;
+        this.flowControl = flowControl;
         this.lazySyncMicros = settings.minRetryMicros();
     }
 
@@ -80,9 +83,10 @@ public final class Outbox {
         }
     }
 
-    /** Repeats a request of {@code sentMicros} to the nodes that {@link Peers#hasProcessed} it, and returns whether any has. */
+    /** Repeats a request of {@code sentMicros} to the nodes that {@link FlowControl#hasProcessed} it, and returns whether any has. */
     public boolean resendToEach(IntSet nodeIds, Message message, long sentMicros) {
-        nodeIds.removeIf(nodeId -> !peers.hasProcessed(nodeId, sentMicros));
+        nodeIds.forEach(nodeId -> flowControl.requestAcknowledgement(nodeId, sentMicros));
+        nodeIds.removeIf(nodeId -> !flowControl.hasProcessed(nodeId, sentMicros));
         sendToEach(nodeIds, message);
         return !nodeIds.isEmpty();
     }
@@ -188,7 +192,7 @@ public final class Outbox {
         }
         network.send(nodeId, loopIndex, message);
         if (message instanceof Message.Request) {
-            peers.expectReply(nodeId);
+            peers.onRequest(nodeId);
         }
     }
 }

@@ -76,8 +76,12 @@ final class RequestWindow {
         return pings.isEmpty() ? 0 : nowMicros - pings.element().sentMicros();
     }
 
-    boolean mayPing(long nowMicros) {
-        return nowMicros >= earliestPingMicros;
+    boolean hasPendingPing() {
+        return !pings.isEmpty();
+    }
+
+    long getEarliestPingMicros() {
+        return earliestPingMicros;
     }
 
     /** Replicas of the range are few and the cheapest coordinators, so their window neither shrinks nor closes. */

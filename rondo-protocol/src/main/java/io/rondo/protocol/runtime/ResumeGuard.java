@@ -15,7 +15,7 @@ public final class ResumeGuard {
     private final Identity self;
     private final Ring ring;
     private final Scheduler scheduler;
-    private final Peers peers;
+    private final FailureDetector failureDetector;
     private final long minPauseMicros;
     private final long maxHoldMicros;
     private final IntSet confirmedNodeIds = new IntOpenHashSet();
@@ -23,11 +23,12 @@ public final class ResumeGuard {
     private long resumedMicros = Long.MIN_VALUE / 2;
     private boolean isActive;
 
-    public ResumeGuard(Identity self, Ring ring, Scheduler scheduler, Peers peers, long requestTimeoutMicros) {
+    public ResumeGuard(
+            Identity self, Ring ring, Scheduler scheduler, FailureDetector failureDetector, long requestTimeoutMicros) {
         this.self = self;
         this.ring = ring;
         this.scheduler = scheduler;
-        this.peers = peers;
+        this.failureDetector = failureDetector;
         this.minPauseMicros = requestTimeoutMicros / 6;
         this.maxHoldMicros = requestTimeoutMicros / 3;
     }
@@ -64,7 +65,7 @@ public final class ResumeGuard {
             if (nodeId == self.getNodeId() || confirmedNodeIds.contains(nodeId)) {
                 mask |= 1 << index;
             } else {
-                peers.check(nodeId);
+                failureDetector.probeNode(nodeId);
             }
         }
         return !shards.hasMajority(mask);

@@ -11,12 +11,16 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
 import org.junit.jupiter.api.Test;
 
-class PeersTest {
+class RoundTripsTest {
     private static final Settings SETTINGS = Settings.createDefault();
     private static final Shards SHARDS = Shards.of(NodeSet.of(1, 2, 3), NodeSet.of(1, 2, 3));
 
     private final ManualClock clock = new ManualClock(10_000_000);
-    private final Peers peers = new Peers(new Address(1, 0), 1, clock, new DiscardingNetwork(), SETTINGS);
+    private final Identity self = new Identity(new Address(1, 0), 1, 1);
+    private final Scheduler scheduler = new Scheduler(clock);
+    private final Peers peers = new Peers(self.getAddress(), SETTINGS, scheduler, new DiscardingNetwork(), _ -> true);
+    private final RoundTrips roundTrips =
+            new RoundTrips(self, SETTINGS, scheduler, peers, new FailureDetector(self, SETTINGS, scheduler, peers));
 
     private static final class DiscardingNetwork implements Network {
         @Override
@@ -35,9 +39,9 @@ class PeersTest {
 
         receivePongs(3, 5_000_000, 250);
 
-        assertThat(peers.getTimeoutMicros(SHARDS)).isEqualTo(SETTINGS.minRetryMicros());
-        assertThat(peers.isLagging(3, SHARDS)).isTrue();
-        assertThat(peers.selectNearest(SHARDS, SHARDS.getBit(2) | SHARDS.getBit(3)))
+        assertThat(roundTrips.getTimeoutMicros(SHARDS)).isEqualTo(SETTINGS.minRetryMicros());
+        assertThat(roundTrips.isLagging(3, SHARDS)).isTrue();
+        assertThat(roundTrips.selectNearest(SHARDS, SHARDS.getBit(2) | SHARDS.getBit(3)))
                 .isEqualTo(2);
     }
 
@@ -51,8 +55,8 @@ class PeersTest {
             clock.nowMicros += 320_000;
         }
 
-        assertThat(peers.getTimeoutMicros(SHARDS)).isGreaterThan(80_000);
-        assertThat(peers.isLagging(3, SHARDS)).isFalse();
+        assertThat(roundTrips.getTimeoutMicros(SHARDS)).isGreaterThan(80_000);
+        assertThat(roundTrips.isLagging(3, SHARDS)).isFalse();
     }
 
     @Test
@@ -63,8 +67,8 @@ class PeersTest {
         receivePongs(2, 100_000, 10);
         receivePongs(3, 100_000, 10);
 
-        assertThat(peers.getTimeoutMicros(SHARDS)).isGreaterThan(100_000);
-        assertThat(peers.isLagging(3, SHARDS)).isFalse();
+        assertThat(roundTrips.getTimeoutMicros(SHARDS)).isGreaterThan(100_000);
+        assertThat(roundTrips.isLagging(3, SHARDS)).isFalse();
     }
 
     @Test
@@ -73,10 +77,10 @@ class PeersTest {
         receivePongs(3, 1000, 50);
         receivePongs(3, 100_000, 10);
 
-        peers.expectReply(2);
+        peers.onRequest(2);
         clock.nowMicros += SETTINGS.requestTimeoutMicros();
 
-        assertThat(peers.getTimeoutMicros(SHARDS)).isGreaterThan(100_000);
+        assertThat(roundTrips.getTimeoutMicros(SHARDS)).isGreaterThan(100_000);
     }
 
     private void receivePongs(int nodeId, long roundTripMicros, int count) {

@@ -1,0 +1,82 @@
+package io.rondo.protocol.runtime;
+
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.txn.TxnId;
+
+/** Suspects the peers that owe a response for longer than their timeout. No safety rule depends on it. */
+public final class FailureDetector {
+    private final Identity self;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final long maxTimeoutMicros;
+
+    public FailureDetector(Identity self, Settings settings, Scheduler scheduler, Peers peers) {
+        this.self = self;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.maxTimeoutMicros = settings.getMaxTimeoutMicros();
+    }
+
+    /** Starts to find out whether {@code nodeId} is alive. A node that has been sent nothing is never suspected. */
+    public void probeNode(int nodeId) {
+        peers.pingIfDue(nodeId);
+    }
+
+    /** Whether {@code nodeId} has been silent for longer than its timeout. */
+    public boolean isSuspected(int nodeId) {
+        return isSilent(nodeId, 0);
+    }
+
+    /** The voters that are not suspected. */
+    public int getLiveMask(Shards shards) {
+        return getResponsiveMask(shards, 0);
+    }
+
+    /**
+     * Whether a majority has been silent for so long that a pause is an unlikely cause, and has also had the time to
+     * answer a ping since {@code sinceMicros}.
+     */
+    public boolean isMajorityLost(Shards shards, long sinceMicros) {
+        long confirmationMicros = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            confirmationMicros = Math.max(
+                    confirmationMicros,
+                    (Peers.PING_INTERVAL_IN_TIMEOUTS + 2)
+                            * peers.getPeer(shards.voters().get(index))
+                                    .roundTrip
+                                    .getTimeoutMicros());
+        }
+        return !shards.hasMajority(getResponsiveMask(shards, maxTimeoutMicros))
+                && scheduler.getNowMicros() - sinceMicros >= Math.min(confirmationMicros, 3 * maxTimeoutMicros / 2);
+    }
+
+    /** Whether the coordinator of {@code id} is suspected, or is known to have restarted since. */
+    public boolean isCoordinatorUnreachable(TxnId id) {
+        int incarnation =
+                id.getNodeId() == self.getNodeId() ? self.getIncarnation() : peers.getPeer(id.getNodeId()).incarnation;
+        return incarnation > id.getIncarnation() || isSuspected(id.getNodeId());
+    }
+
+    /** How long {@code nodeId} has owed a response. */
+    long getSilenceMicros(int nodeId) {
+        long sinceMicros = peers.getPeer(nodeId).unansweredSinceMicros;
+        return sinceMicros == Peer.NEVER ? 0 : scheduler.getNowMicros() - sinceMicros;
+    }
+
+    int getResponsiveMask(Shards shards, long minSilenceMicros) {
+        int mask = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            mask |= isSilent(shards.voters().get(index), minSilenceMicros) ? 0 : 1 << index;
+        }
+        return mask;
+    }
+
+    private boolean isSilent(int nodeId, long minSilenceMicros) {
+        Peer peer = peers.findPeer(nodeId);
+        return peer != null
+                && peer.unansweredSinceMicros != Peer.NEVER
+                && scheduler.getNowMicros() - peer.unansweredSinceMicros
+                        > Math.max(peer.roundTrip.getTimeoutMicros(), minSilenceMicros);
+    }
+}

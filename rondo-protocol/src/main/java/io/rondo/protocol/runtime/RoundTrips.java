@@ -1,0 +1,181 @@
+package io.rondo.protocol.runtime;
+
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.ring.Shards;
+
+/** Derives timeouts from the measured round trips, and compares the voters of a shard by them. */
+public final class RoundTrips {
+    private static final int OUTLIER_FACTOR = 2;
+
+    /** The slow path takes two round trips to a majority. The third is a margin for noise. */
+    private static final int MAX_AWAITED_ROUND_TRIPS = 3;
+
+    private final Identity self;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final FailureDetector failureDetector;
+    private final long minTimeoutMicros;
+    private final long maxTimeoutMicros;
+
+    public RoundTrips(
+            Identity self, Settings settings, Scheduler scheduler, Peers peers, FailureDetector failureDetector) {
+        this.self = self;
+        this.scheduler = scheduler;
+        this.peers = peers;
+        this.failureDetector = failureDetector;
+        this.minTimeoutMicros = settings.minRetryMicros();
+        this.maxTimeoutMicros = settings.getMaxTimeoutMicros();
+    }
+
+    /**
+     * The time in which every voter should answer a request. A voter that is much slower than a majority counts only
+     * with its network distance, so that requests do not wait for one that is processing a backlog.
+     */
+    public long getTimeoutMicros(Shards shards) {
+        long timeoutMicros = minTimeoutMicros;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            int nodeId = shards.voters().get(index);
+            if (nodeId != self.getNodeId() && !failureDetector.isSuspected(nodeId)) {
+                Peer peer = peers.getPeer(nodeId);
+                timeoutMicros = Math.max(
+                        timeoutMicros,
+                        hasMajorityWithin(shards, peer.roundTrip.getTimeoutMicros() / OUTLIER_FACTOR)
+                                ? Math.min(peer.roundTrip.getTimeoutMicros(), 2 * peer.roundTrip.getBaseMicros())
+                                : peer.roundTrip.getTimeoutMicros());
+            }
+        }
+        return timeoutMicros;
+    }
+
+    public long getTimeoutMicros(Shards[] shards) {
+        long timeoutMicros = 0;
+        for (Shards element : shards) {
+            timeoutMicros = Math.max(timeoutMicros, getTimeoutMicros(element));
+        }
+        return timeoutMicros;
+    }
+
+    /** {@code timeoutMicros}, doubled for each earlier attempt up to a limit. */
+    public long getBackoffMicros(long timeoutMicros, int attemptCount) {
+        return Math.max(timeoutMicros, Math.min(timeoutMicros << Math.min(attemptCount, 10), maxTimeoutMicros / 2));
+    }
+
+    /** How long a request that has been held for {@code waitedMicros} waits before it is examined again. */
+    public long getPollMicros(long waitedMicros) {
+        return Math.max(minTimeoutMicros / 2, waitedMicros / 8);
+    }
+
+    /** Whether {@code nodeId} answers much later than both a majority of {@code shards} and its distance explain. */
+    public boolean isLagging(int nodeId, Shards shards) {
+        Peer peer = peers.findPeer(nodeId);
+        return peer != null
+                && peer.roundTrip.getMeanMicros() > OUTLIER_FACTOR * peer.roundTrip.getBaseMicros()
+                && hasMajorityWithin(shards, peer.roundTrip.getTimeoutMicros() / OUTLIER_FACTOR);
+    }
+
+    /** The lowest recent round trip to any other voter of {@code shards}, or 0 if none is measured. */
+    public long getMinRoundTripMicros(Shards shards) {
+        long roundTripMicros = Long.MAX_VALUE;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            Peer peer = peers.findPeer(shards.voters().get(index));
+            if (peer != null && peer.roundTrip.getMinimumMicros() > 0) {
+                roundTripMicros = Math.min(roundTripMicros, peer.roundTrip.getMinimumMicros());
+            }
+        }
+        return roundTripMicros == Long.MAX_VALUE ? 0 : roundTripMicros;
+    }
+
+    /**
+     * The unsuspected voters whose vote is worth waiting for, because no majority would finish the slow path much sooner. This
+     * node's own vote takes {@code syncMicros}.
+     */
+    public int getPromptMask(Shards shards, long syncMicros) {
+        int liveMask = failureDetector.getLiveMask(shards);
+        int mask = liveMask;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            long excessMicros = getVoteMicros(shards.voters().get(index), syncMicros) - minTimeoutMicros / 2;
+            if (excessMicros > 0
+                    && shards.hasMajority(
+                            liveMask & getMaskWithin(shards, excessMicros / MAX_AWAITED_ROUND_TRIPS, syncMicros))) {
+                mask &= ~(1 << index);
+            }
+        }
+        return mask;
+    }
+
+    /** The nearest of the voters in the non-empty {@code mask}, unsuspected and with room if possible. */
+    public int selectNearest(Shards shards, int mask) {
+        int nearestNodeId = 0;
+        long lowestCost = Long.MAX_VALUE;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            if ((mask & 1 << index) != 0) {
+                int nodeId = shards.voters().get(index);
+                long cost = getSelectionCost(shards, nodeId);
+                if (cost < lowestCost) {
+                    lowestCost = cost;
+                    nearestNodeId = nodeId;
+                }
+            }
+        }
+        return nearestNodeId;
+    }
+
+    /** The last round trip to {@code nodeId}, or the age of an unanswered ping if that is longer; 0 before the first ping. */
+    long getLatencyMicros(int nodeId) {
+        Peer peer = peers.getPeer(nodeId);
+        return Math.max(peer.roundTrip.getLatestMicros(), peer.window.getPingAgeMicros(scheduler.getNowMicros()));
+    }
+
+    /** Whether {@code nodeId} was pinged within the last request timeout, so that its latency is current. */
+    boolean hasRecentPing(int nodeId) {
+        return scheduler.getNowMicros() - peers.getPeer(nodeId).lastPingMicros < 3 * maxTimeoutMicros;
+    }
+
+    long getLowestLatencyMicros(int nodeId) {
+        return peers.getPeer(nodeId).roundTrip.getLowestMicros();
+    }
+
+    private int getMaskWithin(Shards shards, long limitMicros, long syncMicros) {
+        int mask = 0;
+        for (int index = 0; index < shards.voters().size(); index++) {
+            mask |= getVoteMicros(shards.voters().get(index), syncMicros) <= limitMicros ? 1 << index : 0;
+        }
+        return mask;
+    }
+
+    /** A peer with a frozen disk still responds to probes, so only its unanswered pings show the fault. */
+    private long getVoteMicros(int nodeId, long syncMicros) {
+        if (nodeId == self.getNodeId()) {
+            return syncMicros;
+        }
+        Peer peer = peers.getPeer(nodeId);
+        return Math.max(peer.roundTrip.getExpectedMicros(), peer.window.getPingAgeMicros(scheduler.getNowMicros()));
+    }
+
+    private long getSelectionCost(Shards shards, int nodeId) {
+        if (nodeId == self.getNodeId()) {
+            return -1;
+        } else if (failureDetector.isSuspected(nodeId)) {
+            return Long.MAX_VALUE - 1;
+        }
+        Peer peer = peers.getPeer(nodeId);
+        return peer.window.isFull(scheduler.getNowMicros(), shards.getBit(self.getNodeId()) != 0)
+                ? Long.MAX_VALUE - 2
+                : peer.roundTrip.getExpectedMicros();
+    }
+
+    /** Whether a majority has a timeout of at most {@code limitMicros}. One late reply does not exclude a voter. */
+    private boolean hasMajorityWithin(Shards shards, long limitMicros) {
+        if (limitMicros < minTimeoutMicros) {
+            return false;
+        }
+        int mask = failureDetector.getResponsiveMask(shards, maxTimeoutMicros / 2);
+        for (int index = 0; index < shards.voters().size(); index++) {
+            int nodeId = shards.voters().get(index);
+            if (nodeId != self.getNodeId() && peers.getPeer(nodeId).roundTrip.getTimeoutMicros() > limitMicros) {
+                mask &= ~(1 << index);
+            }
+        }
+        return shards.hasMajority(mask);
+    }
+}
