@@ -14,4 +14,14 @@ public record RequestFrame(
         int streamId, int byteCount, byte @Nullable [] requestId, byte @Nullable [] requestToken, Message message) {
     public static final String REQUEST_ID_KEY = "request-id";
     public static final String REQUEST_TOKEN_KEY = "request-token";
+
+    /** The ID of a prepared statement that the request executes, or null if it has none. */
+    public byte @Nullable [] findPreparedId() {
+        return switch (message) {
+            case StatementMessage statement -> statement.id;
+            case BatchMessage batch
+            when !batch.entries.isEmpty() -> batch.entries.getFirst().id();
+            default -> null;
+        };
+    }
 }

@@ -17,7 +17,6 @@ import io.rondo.cql.request.RequestFrame;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.request.RowsMessage;
 import io.rondo.cql.request.Session;
-import io.rondo.protocol.api.Failure;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
@@ -62,12 +61,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final ScheduledFuture<?> handshakeTimer;
     private final AnnouncementDelay announcementDelay;
     private @Nullable ByteBuf output;
-    private @Nullable HeldRefusals heldRefusals;
+    private @Nullable ConnectionDrain drain;
     private int outputCapacity = MIN_OUTPUT_CAPACITY;
     private int loginResponseCount;
     private boolean isFlushScheduled;
     private boolean isPaused;
-    private boolean isDraining;
 
     ClientConnection(
             Channel channel,
@@ -121,16 +119,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     public void onFrame(int streamId, ByteBuf bytes) {
         try {
             RequestFrame frame = Frames.decode(bytes, handshake.usesCompression(), getMaxBodyLength());
-            if (heldRefusals != null) {
-                heldRefusals.add(streamId);
-                return;
-            } else if (isDraining) {
-                throw CqlException.ofWriteFailure(Failure.UNAVAILABLE);
-            }
             Message response = handshake.answer(frame.message());
             if (response == null) {
                 pendingRequests.add(streamId, frame.byteCount());
-                processor.process(session, frame);
+                if (drain == null) {
+                    processor.process(session, frame);
+                } else {
+                    drain.refuseRequest(frame);
+                }
             } else {
                 write(streamId, response, List.of());
             }
@@ -180,33 +176,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         });
     }
 
-    /** Refuses new requests with Unavailable, which drivers resend elsewhere, and closes once the others are answered. */
+    /** Refuses new requests, which drivers then send elsewhere, and closes once all are answered. */
     void drain() {
         loop.execute(() -> {
-            if (!isDraining && handshake.isJavaDriver() && !isControlConnection()) {
-                heldRefusals = new HeldRefusals();
-                scheduleRefusals(heldRefusals);
+            if (drain == null) {
+                drain = new ConnectionDrain(
+                        (streamId, error) -> respond(streamId, processor.toError(error), List.of()));
+                if (handshake.isJavaDriver() && !isControlConnection()) {
+                    drain.holdRefusals(channel.eventLoop(), this::scheduleFlush);
+                }
             }
-            isDraining = true;
             scheduleFlush();
         });
-    }
-
-    private void scheduleRefusals(HeldRefusals refusals) {
-        var _ = channel.eventLoop()
-                .schedule(() -> sendRefusalsIfDue(refusals), HeldRefusals.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    }
-
-    private void sendRefusalsIfDue(HeldRefusals refusals) {
-        if (!refusals.pollIsDue(pendingRequests.getCount())) {
-            scheduleRefusals(refusals);
-            return;
-        }
-        heldRefusals = null;
-        for (int streamId : refusals.getStreamIds()) {
-            onRefusedFrame(streamId, CqlException.ofWriteFailure(Failure.UNAVAILABLE));
-        }
-        scheduleFlush();
     }
 
     private boolean isControlConnection() {
@@ -340,7 +321,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private void flush() {
         isFlushScheduled = false;
         writeOutput();
-        if (isDraining && pendingRequests.getCount() == 0 && !isPaused) {
+        if (drain != null && !drain.isHolding() && pendingRequests.getCount() == 0 && !isPaused) {
             var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         } else {
             channel.flush();

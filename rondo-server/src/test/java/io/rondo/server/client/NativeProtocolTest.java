@@ -24,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -253,9 +254,10 @@ class NativeProtocolTest {
     }
 
     @Test
-    void drainRefusesTheHeldRequestsOfTheJavaDriver() throws Exception {
+    void drainRefusesTheHeldRequestsOfTheJavaDriverBeforeItCloses() throws Exception {
         try (RawClient driver = new RawClient(node.address)) {
             driver.call(new Startup(Map.of("DRIVER_NAME", "Apache Cassandra Java Driver")));
+            byte[] id = ((Prepared) driver.call(new Prepare(SELECT))).preparedQueryId;
             BlockingQueue<Runnable> delayed = new LinkedBlockingQueue<>();
             cluster.interceptor = (operation, _) -> delayed.add(operation);
             driver.send(RawClient.encode(2, new Query(SELECT)));
@@ -263,9 +265,21 @@ class NativeProtocolTest {
             node.initializer.drainOpenConnections();
             CompletableFuture.runAsync(() -> {}, node.loop).get();
 
-            assertError(driver.query(SELECT), ErrorCode.UNAVAILABLE, "nothing was applied");
-            started.run();
-            assertThat(driver.receive().message).isInstanceOf(Rows.class);
+            driver.send(RawClient.encode(3, new Query(SELECT)));
+            driver.send(RawClient.encode(4, new Execute(id, QueryOptions.DEFAULT)));
+            driver.send(RawClient.encode(5, Options.INSTANCE));
+            Map<Integer, Message> responses = new HashMap<>();
+            while (responses.size() < 4) {
+                Frame response = driver.receive();
+                responses.put(response.streamId, response.message);
+                if (response.streamId == 5) {
+                    started.run();
+                }
+            }
+
+            assertThat(responses.get(2)).isInstanceOf(Rows.class);
+            assertError(responses.get(3), ErrorCode.UNAVAILABLE, "nothing was applied");
+            assertError(responses.get(4), ErrorCode.UNPREPARED, "no prepared statement");
             assertThat(driver.isClosedByServer()).isTrue();
             assertThat(delayed).isEmpty();
         }
