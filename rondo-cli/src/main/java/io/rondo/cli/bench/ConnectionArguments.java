@@ -51,6 +51,11 @@ final class ConnectionArguments {
     @Option(names = "--rondo-client", description = "Send through rondo-client: request IDs, hedging, no timeouts.")
     private boolean rondoClient;
 
+    @Option(
+            names = "--direct",
+            description = "Bypass the driver's request handling, for less CPU time in the generator.")
+    private boolean usesDirectConnections;
+
     @Option(names = "--timeout-ms", paramLabel = "MS", description = "The driver's request timeout.")
     private int timeoutMillis = 2000;
 
@@ -73,6 +78,7 @@ final class ConnectionArguments {
                 Set.copyOf(coordinators),
                 nonReplicaRouting,
                 rondoClient ? ClientMode.RONDO_CLIENT : driverMode,
+                usesDirectConnections,
                 Duration.ofMillis(timeoutMillis),
                 serverPids,
                 login.createConfigurer());

@@ -66,6 +66,9 @@ class BenchIT {
                 "drop --shape purchase --players 200 --stock 100 --rondo-client",
                 "unprepared --size 100",
                 "batch",
+                "diorama --players 200 --direct",
+                "trade --players 200 --direct --request-ids",
+                "paged --size 1100 --direct",
                 "large-value --size 20000",
                 "large-partition --size 2000",
                 "paged --size 1100",
@@ -161,6 +164,7 @@ class BenchIT {
             value = {
                 "diorama | DELETE FROM damaged.inventory WHERE player = 0 AND item = 3 | expected 20",
                 "diorama | UPDATE damaged.inventory SET payload = 0x00 WHERE player = 1 AND item = 3 | not written for",
+                "diorama --direct | UPDATE damaged.inventory SET payload = 0x00 WHERE player = 1 AND item = 3 | not written for",
                 "trade | UPDATE damaged.trade_wallets SET coins = 1 WHERE player = 0 | Player 0 has 1 items and 1 coins",
                 "trade | INSERT INTO damaged.trade_inventory (player, item, version) VALUES (0, 1, 0) | in 2 inventories"
             })
@@ -170,7 +174,7 @@ class BenchIT {
         session.execute(damage);
 
         CommandResult output =
-                runBench(options + " --skip-preload" + (workload.equals("diorama") ? " --mix slice" : ""));
+                runBench(options + " --skip-preload" + (workload.startsWith("diorama") ? " --mix slice" : ""));
 
         assertThat(output.exitCode()).isOne();
         assertThat(output.out()).contains(expectedViolation);
@@ -187,6 +191,7 @@ class BenchIT {
                 "--players 2 --token-shard 0/1000 | player count of the shard",
                 "--workload trade --mix cas | does not take --mix",
                 "--keyspace absent --skip-preload --players 2 | absent",
+                "--direct --rondo-client | which rondo-client needs",
                 "--players 2 --non-replica | not a replica"
             })
     void invalidOptionsGetAMessage(String options, String expectedMessage) {

@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +33,15 @@ public final class Connection implements AutoCloseable {
     private final ConnectionOptions options;
     private final RequestIds requestIds = new RequestIds(System::currentTimeMillis);
     private final @Nullable RondoClient client;
+    private final @Nullable DirectClient directClient;
 
     Connection(CqlSession session, ConnectionOptions options) {
         this.session = session;
         this.options = options;
         this.client = options.clientMode() == ClientMode.RONDO_CLIENT ? RondoClient.create(session) : null;
+        this.directClient = options.usesDirectConnections()
+                ? DirectClient.connect(session, getEventLoop(), options.requestTimeout())
+                : null;
     }
 
     /** Opens a session with the driver's default routing, retry, pooling and coalescing settings. */
@@ -100,9 +105,23 @@ public final class Connection implements AutoCloseable {
                     : client.writeAsync(client.newWrite(statement))
                             .thenApply(result -> new Response(result.applied(), result.rows(), null));
         }
-        if (!isRead && options.clientMode() == ClientMode.REQUEST_IDS) {
-            statement = RequestIds.attachId(statement, requestIds.generateId());
+        boolean needsRequestId = !isRead && options.clientMode() == ClientMode.REQUEST_IDS;
+        return sendStatement(
+                operation, needsRequestId ? RequestIds.attachId(statement, requestIds.generateId()) : statement);
+    }
+
+    private CompletionStage<Response> sendStatement(Operation operation, Statement<?> statement) {
+        DirectChannel channel = directClient == null ? null : directClient.selectChannel(statement);
+        if (channel == null) {
+            return sendThroughDriver(operation.type(), statement);
         }
+        return channel.send(operation, statement)
+                .exceptionallyCompose(error -> error instanceof DirectCodec.NotExecutedException
+                        ? sendThroughDriver(operation.type(), statement)
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletionStage<Response> sendThroughDriver(OperationType type, Statement<?> statement) {
         return session.executeAsync(statement).thenApply(result -> Response.from(type, result));
     }
 

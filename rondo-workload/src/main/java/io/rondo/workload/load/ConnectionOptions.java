@@ -13,6 +13,8 @@ import java.util.function.UnaryOperator;
  *
  * @param coordinators the only nodes that receive requests; empty for all nodes
  * @param nonReplicaRouting whether each request goes to a node that is not a replica of its partition
+ * @param usesDirectConnections whether requests bypass the driver, which saves the generator more than half of its CPU time. Off by
+ *     default, because applications use the driver; turn it on when the generator is the limit. See journal/load-generator.md.
  * @param requestTimeout the driver's timeout for one request
  * @param serverPids local server processes whose CPU time is read; empty to read the nodes' metrics instead
  * @param sessionConfigurer adds settings such as TLS and login to each session
@@ -23,6 +25,7 @@ public record ConnectionOptions(
         Set<InetAddress> coordinators,
         boolean nonReplicaRouting,
         ClientMode clientMode,
+        boolean usesDirectConnections,
         Duration requestTimeout,
         List<Long> serverPids,
         UnaryOperator<CqlSessionBuilder> sessionConfigurer) {
@@ -44,6 +47,9 @@ public record ConnectionOptions(
                 throw new IllegalArgumentException("Cannot resolve host '" + contactPoint.getHostString() + "'");
             }
         }
+        if (usesDirectConnections && clientMode == ClientMode.RONDO_CLIENT) {
+            throw new IllegalArgumentException("Direct connections bypass the driver, which rondo-client needs");
+        }
         if (contactPoints.isEmpty() || !requestTimeout.isPositive()) {
             throw new IllegalArgumentException("Expected at least one host and a positive timeout, but hosts are "
                     + contactPoints + " and the timeout is " + requestTimeout);
@@ -60,6 +66,7 @@ public record ConnectionOptions(
                 Set.of(),
                 false,
                 ClientMode.DRIVER,
+                false,
                 Duration.ofSeconds(2),
                 List.of(),
                 UnaryOperator.identity());
@@ -72,6 +79,7 @@ public record ConnectionOptions(
                 coordinators,
                 nonReplicaRouting,
                 mode,
+                usesDirectConnections,
                 requestTimeout,
                 serverPids,
                 sessionConfigurer);
