@@ -60,12 +60,11 @@ enum Profile {
                         "-XX:MaxTenuringThreshold=15",
                         "-XX:-UseTransparentHugePages",
                         "-XX:-AlwaysPreTouch",
+                        "-XX:MaxHeapFreeRatio=70",
                         "-XX:+UseSerialGC",
                         "-XX:TieredStopAtLevel=1",
                         "-XX:ActiveProcessorCount=1",
-                        "-XX:ReservedCodeCacheSize=32m",
-                        // By default, each 15% of growth of the code cache causes a full collection.
-                        "-XX:SweeperThreshold=100");
+                        "-XX:ReservedCodeCacheSize=32m");
         };
     }
 
