@@ -1,7 +1,7 @@
 package io.rondo.server;
 
 import io.rondo.server.loop.EventLoop;
-import io.rondo.storage.Committer;
+import io.rondo.storage.Storage;
 import io.rondo.storage.StorageHost;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,8 +29,10 @@ final class LoopGroup implements StorageHost {
         return engineLoops;
     }
 
-    void start(Committer committer) {
-        engineLoops.forEach(loop -> loop.start(committer));
+    void start(Storage storage) {
+        for (int index = 0; index < engineLoops.size(); index++) {
+            engineLoops.get(index).start(storage.getCommitter(), storage.getDirectReader(index));
+        }
         controlLoop.start();
     }
 

@@ -161,7 +161,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         NodeDescriptor descriptor = config.getDescriptor();
         NodeMetrics metrics = new NodeMetrics(loopMetrics, storage, membership);
         AdminApi api = new AdminApi(membership, controlLoop, this, metrics, faults);
-        loops.start(storage.getCommitter());
+        loops.start(storage);
         listenOnControlLoop(descriptor.address().port(), acceptor);
         controlLoop.execute(() -> controlLoop.setPoller(membership::poll));
         listenOnControlLoop(descriptor.adminPort(), new HttpInitializer(api, tls == null ? null : tls.adminServer()));

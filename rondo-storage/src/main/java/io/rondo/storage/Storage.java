@@ -12,6 +12,7 @@ import io.rondo.storage.rows.ReadSource;
 import io.rondo.storage.rows.RowStoreHost;
 import io.rondo.storage.rows.RowWriter;
 import io.rondo.storage.rows.SharedRowStore;
+import io.rondo.storage.table.DirectReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -177,6 +178,11 @@ public final class Storage implements Closeable {
     /** With it, the event loops can write the journal themselves. Otherwise a thread does. */
     public Committer getCommitter() {
         return committer;
+    }
+
+    /** With it, an event loop can read its rows from the disk itself. Otherwise threads do. */
+    public DirectReader getDirectReader(int loopIndex) {
+        return rows.getRowStore(loopIndex).getDirectReader();
     }
 
     public DiskDelay getDiskDelay() {

@@ -9,7 +9,7 @@ public enum StorageMetric {
     JOURNAL_DISK_BYTES(false, "Size of the journal's segments, spare ones included."),
     ROW_CACHE_READS(true, "Spans read from the row cache."),
     ROW_MEMORY_READS(true, "Spans read on an event loop from write buffers or Bloom filters."),
-    ROW_FILE_READS(true, "Spans passed to a reader thread."),
+    ROW_FILE_READS(true, "Spans read from the table files."),
     ROW_BACKLOG_BYTES(false, "Size of the buffered writes whose flush has not begun."),
     ROW_INDEX_BYTES(false, "Memory of the table files' indexes and filters, which the row cache gives up."),
     ROW_DISK_BYTES(false, "Size of the row store's table files."),

@@ -6,6 +6,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.rondo.storage.Committer;
 import io.rondo.storage.linux.AioContext;
 import io.rondo.storage.linux.SystemCall;
+import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public final class EventLoop implements Executor {
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
     private final List<EventLoop> pendingWakeups = new ArrayList<>();
     private @Nullable Committer committer;
+    private @Nullable DirectReader rowReader;
     private LongSupplier poller = () -> Long.MAX_VALUE;
 
     /** @param failureHandler stops the node; called on this loop */
@@ -85,9 +87,12 @@ public final class EventLoop implements Executor {
         thread.start();
     }
 
-    /** Starts a loop that takes part in the journal's commits, if it runs on epoll. */
-    public void start(Committer journalCommitter) {
-        committer = io.isCompatible(CompletionSignal.class) ? journalCommitter : null;
+    /** Starts a loop that takes part in the journal's commits and reads its own rows, if it runs on epoll. */
+    public void start(Committer journalCommitter, DirectReader directReader) {
+        if (io.isCompatible(CompletionSignal.class)) {
+            committer = journalCommitter;
+            rowReader = directReader;
+        }
         start();
     }
 
@@ -169,6 +174,9 @@ public final class EventLoop implements Executor {
             if (committer != null) {
                 committer.reapCommit();
             }
+            if (rowReader != null) {
+                rowReader.reapReads();
+            }
             long deadlineMicros = pollUntilIdle();
             wakeOtherLoops();
             while (!flushTasks.isEmpty()) {
@@ -177,6 +185,9 @@ public final class EventLoop implements Executor {
             wakeOtherLoops();
             if (committer != null) {
                 committer.submitCommit(signalDescriptor);
+            }
+            if (rowReader != null) {
+                rowReader.submitReads(signalDescriptor);
             }
             LockSupport.parkNanos(pacer.finishIteration(startNanos, System.nanoTime(), taskCount));
             long waitMicros = Math.min(deadlineMicros - getMonotonicMicros(), MAX_WAIT_MICROS);

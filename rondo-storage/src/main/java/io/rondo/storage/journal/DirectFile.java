@@ -1,5 +1,6 @@
 package io.rondo.storage.journal;
 
+import io.rondo.storage.linux.DirectIo;
 import io.rondo.storage.linux.SystemCall;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ final class DirectFile implements JournalFile {
     DirectFile(Path path, JournalFile bufferedFile, DirectWriter writer) {
         this.bufferedFile = bufferedFile;
         this.writer = writer;
-        descriptor = DirectWriter.openFile(path);
+        descriptor = DirectIo.openForWriting(path);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.rondo.storage.journal;
 
 import io.rondo.storage.linux.AioContext;
-import io.rondo.storage.linux.SystemCall;
+import io.rondo.storage.linux.DirectIo;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -9,7 +9,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectWriter implements AutoCloseable {
     private static final int BLOCK_BYTES = 4096;
-
-    /** Others refuse direct writes, or perform them inside the system call. */
-    private static final Set<String> FILE_SYSTEMS = Set.of("ext4", "xfs");
-
-    private static final int AT_FDCWD = -100;
-    private static final int O_WRONLY = 1;
-    private static final int O_DSYNC = 0x1000;
-    private static final int O_CLOEXEC = 0x80000;
-    private static final int O_DIRECT = SystemCall.IS_AARCH64 ? 0x10000 : 0x4000;
 
     private final AioContext context;
     private final Arena arena = Arena.ofShared();
@@ -41,11 +31,11 @@ public final class DirectWriter implements AutoCloseable {
 
     /** Throws, with the reason, if the kernel or the file system of {@code directory} has no such writes. */
     public DirectWriter(Path directory, int segmentBytes) throws IOException {
-        String fileSystem = Files.getFileStore(directory).type();
-        if (!FILE_SYSTEMS.contains(fileSystem)) {
-            throw new IOException("the file system is " + fileSystem + ", not ext4 or xfs");
+        if (!DirectIo.isSupported(directory)) {
+            throw new IOException(
+                    "the file system is " + Files.getFileStore(directory).type() + ", not ext4 or xfs");
         }
-        context = new AioContext();
+        context = new AioContext(1);
         image = arena.allocate(segmentBytes & -BLOCK_BYTES, BLOCK_BYTES);
     }
 
@@ -61,14 +51,6 @@ public final class DirectWriter implements AutoCloseable {
     /** Whether the sync of the write in flight would return at once. Any thread may call. */
     public boolean isWriteComplete() {
         return context.isComplete();
-    }
-
-    /** A descriptor for {@link #startAppend}. If it is negative, every append is declined. */
-    static int openFile(Path path) {
-        try (Arena nameArena = Arena.ofConfined()) {
-            long name = nameArena.allocateFrom(path.toString()).address();
-            return (int) SystemCall.OPENAT.call(AT_FDCWD, name, O_WRONLY | O_DSYNC | O_DIRECT | O_CLOEXEC, 0, 0);
-        }
     }
 
     /**

@@ -9,12 +9,15 @@ import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IndexShorteningMode;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 import org.rocksdb.TablePropertiesCollectorFactory;
@@ -34,6 +37,11 @@ final class DatabaseOptions implements AutoCloseable {
     /** A journal write waits at the disk for at most one of these. */
     private static final int BYTES_PER_SYNC = 256 << 10;
 
+    /** Lookups have their own indexes and filters. RocksDB caches only the indexes that scans are passing, level 0 included. */
+    private static final int FLUSH_BYTES_PER_CACHE_BYTE = 4;
+
+    private static final double INDEX_CACHE_RATIO = 0.9;
+
     private static final int MEMTABLE_BYTES = 1 << 20;
     private static final int MAX_MEMTABLE_RANGE_DELETIONS = 256;
     private static final int DELETION_WINDOW_KEYS = 8192;
@@ -45,20 +53,30 @@ final class DatabaseOptions implements AutoCloseable {
     private final AbstractEventListener listener;
     private final Options options = createBaseOptions();
     private final Options flushOptions;
+    private final Options databaseOptions;
+    private final LRUCache blockCache;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final EnvOptions fileOptions =
             new EnvOptions().setBytesPerSync(BYTES_PER_SYNC).setWritableFileMaxBufferSize(CompactionPacer.SLICE_BYTES);
 
-    /** {@code errorListener} runs on RocksDB's threads, and must not block. */
-    DatabaseOptions(RowStoreOptions storeOptions, Consumer<Status> errorListener) {
+    /** The listeners run on RocksDB's threads, and must not block. */
+    DatabaseOptions(RowStoreOptions storeOptions, Consumer<Status> errorListener, Runnable compactionListener) {
         long flushBytes = (long) storeOptions.writeBufferBytes() * storeOptions.loopCount();
         pacer = new CompactionPacer(storeOptions.loopCount());
-        listener = new AbstractEventListener(AbstractEventListener.EnabledEventCallback.ON_BACKGROUND_ERROR) {
-            @Override
-            public void onBackgroundError(BackgroundErrorReason reason, Status status) {
-                errorListener.accept(status);
-            }
-        };
+        listener =
+                new AbstractEventListener(
+                        AbstractEventListener.EnabledEventCallback.ON_BACKGROUND_ERROR,
+                        AbstractEventListener.EnabledEventCallback.ON_COMPACTION_COMPLETED) {
+                    @Override
+                    public void onCompactionCompleted(RocksDB database, CompactionJobInfo compaction) {
+                        compactionListener.run();
+                    }
+
+                    @Override
+                    public void onBackgroundError(BackgroundErrorReason reason, Status status) {
+                        errorListener.accept(status);
+                    }
+                };
         options.setCreateIfMissing(true)
                 // Checksums are still verified, but a damaged file neither prevents opening nor stops all writes.
                 .setParanoidChecks(false)
@@ -80,6 +98,12 @@ final class DatabaseOptions implements AutoCloseable {
                         createTableConfig(flushFilter).setIndexShortening(IndexShorteningMode.kNoShortening));
         options.setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setTableFormatConfig(createTableConfig(filter));
+        blockCache = new LRUCache(flushBytes / FLUSH_BYTES_PER_CACHE_BYTE, 0, false, INDEX_CACHE_RATIO);
+        databaseOptions = new Options(options)
+                .setTableFormatConfig(createTableConfig(filter)
+                        .setNoBlockCache(false)
+                        .setBlockCache(blockCache)
+                        .setCacheIndexAndFilterBlocks(true));
     }
 
     /** A file with an erased block has fewer records than it states. That option has no setter. */
@@ -117,7 +141,6 @@ final class DatabaseOptions implements AutoCloseable {
                                 DELETION_WINDOW_KEYS, MAX_DELETIONS_IN_WINDOW, 0)));
     }
 
-    /** The row cache and the page cache hold the data. Indexes and filters stay in memory, so a miss reads one block. */
     private static BlockBasedTableConfig createTableConfig(BloomFilter tableFilter) {
         return new BlockBasedTableConfig()
                 .setNoBlockCache(true)
@@ -125,6 +148,11 @@ final class DatabaseOptions implements AutoCloseable {
                 .setIndexBlockRestartInterval(INDEX_RESTART_INTERVAL);
     }
 
+    Options getDatabaseOptions() {
+        return databaseOptions;
+    }
+
+    /** For a single file. They have no block cache, so every read checks the file. */
     Options getOptions() {
         return options;
     }
@@ -146,6 +174,8 @@ final class DatabaseOptions implements AutoCloseable {
     public void close() {
         fileOptions.close();
         writeOptions.close();
+        databaseOptions.close();
+        blockCache.close();
         flushOptions.close();
         options.close();
         listener.close();

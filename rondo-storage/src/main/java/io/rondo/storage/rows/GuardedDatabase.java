@@ -6,6 +6,7 @@ import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Write;
+import io.rondo.storage.table.TableCatalog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,6 +46,7 @@ final class GuardedDatabase implements AutoCloseable {
     private final DatabaseDirectory directory;
     private final DatabaseOptions options;
     private final RowStoreHost host;
+    private final TableCatalog tables;
 
     /** Operations share it, and the removal of damage holds it alone. */
     private final ReadWriteLock lock = new StampedLock().asReadWriteLock();
@@ -60,7 +62,8 @@ final class GuardedDatabase implements AutoCloseable {
         this.directory = directory;
         this.host = host;
         metadata = StoreMetadata.createEmpty(storeOptions.loopCount());
-        options = new DatabaseOptions(storeOptions, this::onBackgroundError);
+        tables = new TableCatalog(host::executeImport);
+        options = new DatabaseOptions(storeOptions, this::onBackgroundError, this::refreshTablesLater);
     }
 
     /** Opens the database. Unless {@code isNew} is set, a missing database means that all rows are lost. */
@@ -69,6 +72,7 @@ final class GuardedDatabase implements AutoCloseable {
         GuardedDatabase database = new GuardedDatabase(directory, options, host);
         try {
             database.recover(isNew);
+            database.refreshTablesLater();
             return database;
         } catch (IOException e) {
             database.close();
@@ -99,7 +103,8 @@ final class GuardedDatabase implements AutoCloseable {
     }
 
     private void openDatabase() throws RocksDBException {
-        database = RocksDB.open(options.getOptions(), directory.getPath().toString());
+        database =
+                RocksDB.open(options.getDatabaseOptions(), directory.getPath().toString());
     }
 
     private RocksDB getDatabase() {
@@ -121,6 +126,24 @@ final class GuardedDatabase implements AutoCloseable {
                 .filter(file -> text.contains(file.fileName()))
                 .findAny()
                 .orElse(null);
+    }
+
+    private void refreshTablesLater() {
+        host.executeImport(() -> {
+            lock.readLock().lock();
+            try {
+                RocksDB openDatabase = database;
+                if (openDatabase != null) {
+                    tables.refresh(openDatabase);
+                }
+            } finally {
+                lock.readLock().unlock();
+            }
+        });
+    }
+
+    TableCatalog getTables() {
+        return tables;
     }
 
     DatabaseOptions getOptions() {
@@ -157,20 +180,6 @@ final class GuardedDatabase implements AutoCloseable {
             if (removalCount.get() == earlierRemovalCount) {
                 throw translateException(failure);
             }
-        }
-    }
-
-    /** Like {@link #execute}, but returns null in place of waiting or failing. */
-    <T> @Nullable T tryExecute(Operation<@Nullable T> operation) {
-        if (!lock.readLock().tryLock()) {
-            return null;
-        }
-        try {
-            return operation.execute(getDatabase());
-        } catch (RocksDBException e) {
-            return null;
-        } finally {
-            lock.readLock().unlock();
         }
     }
 
@@ -332,6 +341,7 @@ final class GuardedDatabase implements AutoCloseable {
             getDatabase().write(options.getWriteOptions(), batch);
         }
         flushMemtable(getDatabase());
+        tables.refresh(getDatabase());
         metadata = newMetadata;
         removalCount.incrementAndGet();
     }
@@ -365,6 +375,7 @@ final class GuardedDatabase implements AutoCloseable {
 
     private void closeDatabase() {
         if (database != null) {
+            tables.clear();
             getDatabase().close();
             database = null;
         }
@@ -373,7 +384,13 @@ final class GuardedDatabase implements AutoCloseable {
     /** No operation may be in progress. */
     @Override
     public synchronized void close() {
-        closeDatabase();
+        lock.writeLock().lock();
+        try {
+            closeDatabase();
+        } finally {
+            lock.writeLock().unlock();
+        }
+        tables.close();
         options.close();
     }
 }

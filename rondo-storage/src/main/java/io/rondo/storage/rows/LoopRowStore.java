@@ -10,6 +10,8 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.storage.index.FileIndex;
 import io.rondo.storage.index.GroupIndex;
+import io.rondo.storage.linux.DirectIo;
+import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -35,6 +37,7 @@ public final class LoopRowStore implements RowStore {
     private final long recoveredPosition;
     private final WriteBuffers buffers;
     private final RowCache cache;
+    private final DirectReader directReader;
     private final RowReader reader;
     private final GroupIndex groupIndex;
 
@@ -55,7 +58,9 @@ public final class LoopRowStore implements RowStore {
         recoveredPosition = watermark.journalPosition();
         buffers = new WriteBuffers(loopIndex, options.writeBufferBytes(), watermark.sequence(), host::executeLookup);
         cache = new RowCache(options.rowCacheBytes(), host::executeLookup);
-        reader = new RowReader(database, host, loopIndex, buffers, cache);
+        directReader = new DirectReader(
+                DirectIo.isSupported(options.directory()), task -> host.executeOnLoop(loopIndex, task));
+        reader = new RowReader(database, host, loopIndex, buffers, cache, directReader);
         byte[] indexPrefix = StoreMetadata.createIndexPrefix(loopIndex);
         groupIndex = new GroupIndex(indexPrefix, reader::read, task -> host.executeOnLoop(loopIndex, task));
         if (database.getRecoveredVersion() > 0) {
@@ -255,6 +260,10 @@ public final class LoopRowStore implements RowStore {
         return reader.getReadCount(source);
     }
 
+    public DirectReader getDirectReader() {
+        return directReader;
+    }
+
     RowCache getCache() {
         return cache;
     }
@@ -268,6 +277,7 @@ public final class LoopRowStore implements RowStore {
     }
 
     void close() {
+        directReader.close();
         cache.close();
         buffers.close();
     }

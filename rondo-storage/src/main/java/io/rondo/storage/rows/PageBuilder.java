@@ -37,6 +37,12 @@ final class PageBuilder {
         isFull = hasReachedLimit(span, rows.size(), byteCount);
     }
 
+    void addUntilFull(List<Row> nextRows) {
+        for (int index = 0; index < nextRows.size() && !isFull; index++) {
+            add(nextRows.get(index));
+        }
+    }
+
     boolean isFull() {
         return isFull;
     }

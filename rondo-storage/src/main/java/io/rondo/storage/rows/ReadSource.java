@@ -5,6 +5,6 @@ public enum ReadSource {
     ROW_CACHE,
     /** A write buffer or the Bloom filters, on the event loop. */
     MEMORY,
-    /** The database, on a reader thread. */
+    /** The table files. */
     FILES
 }

@@ -1,11 +1,12 @@
 package io.rondo.storage.rows;
 
 import io.rondo.protocol.row.KeyIntervals;
-import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import io.rondo.storage.table.TableCatalog;
+import io.rondo.storage.table.TableLookup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,9 +24,13 @@ import org.rocksdb.Status;
 
 /** The reads and writes of the RocksDB database. It has no write-ahead log: rows enter it as files. Thread-safe. */
 final class RowDatabase implements AutoCloseable {
+    /** The reads of a large token grow between these sizes. */
+    private static final int FIRST_READ_BYTES = 16 << 10;
+
+    private static final int MAX_READ_BYTES = 64 << 10;
+
     private final DatabaseDirectory directory;
     private final GuardedDatabase guarded;
-    private final ReadOptions readOptions = new ReadOptions();
     private final long recoveredFileNumber;
 
     /** Opens the database. Unless {@code isNew} is set, a missing database means that all rows are lost. */
@@ -56,18 +61,43 @@ final class RowDatabase implements AutoCloseable {
         return getMetadata().watermarks().get(loopIndex);
     }
 
-    /** Whether the cached Bloom filters prove that {@code key} has no row. Never blocks. */
-    boolean isCertainlyAbsent(byte[] key) {
-        return Boolean.FALSE.equals(guarded.tryExecute(database -> database.keyMayExist(readOptions, key, null)));
+    TableCatalog getTables() {
+        return guarded.getTables();
     }
 
     Page readPage(Span span) throws IOException {
-        return guarded.execute(database -> {
-            byte[] end = span.end();
-            if (end == null) {
-                return PageBuilder.createKeyPage(span, database.get(readOptions, span.start()));
+        Page page = tryLookUp(span, Integer.MAX_VALUE);
+        return page != null ? page : scanPage(span);
+    }
+
+    /** Null unless {@code span} lies within one token, and at most {@code maxLookupCount} lookups can read it. */
+    private @Nullable Page tryLookUp(Span span, int maxLookupCount) {
+        if (span.getFirstToken() != span.getLastToken()) {
+            return null;
+        }
+        PageBuilder page = new PageBuilder(span);
+        Span remainder = span;
+        int readBytes = FIRST_READ_BYTES;
+        for (int lookupCount = 0; remainder != null && !page.isFull(); lookupCount++) {
+            if (lookupCount == maxLookupCount) {
+                return null;
             }
-            try (Cursor cursor = new Cursor(database, span.start(), end, 0)) {
+            try (TableLookup lookup = getTables().startLookup(remainder, readBytes)) {
+                lookup.finishBlocking();
+                page.addUntilFull(lookup.getRows());
+                remainder = lookup.getRemainder();
+            } catch (IOException _) {
+                return null;
+            }
+            readBytes = Math.min(2 * readBytes, MAX_READ_BYTES);
+        }
+        return page.build();
+    }
+
+    /** Reads through RocksDB, which also finds damage. */
+    private Page scanPage(Span span) throws IOException {
+        return guarded.execute(database -> {
+            try (Cursor cursor = new Cursor(database, span.start(), SpanRead.getEnd(span), 0)) {
                 return cursor.readPage(span);
             }
         });
@@ -76,6 +106,12 @@ final class RowDatabase implements AutoCloseable {
     /** The keys of an interval, or null if it has more than {@code maxKeys} rows, or a run of as many tombstones. */
     @Nullable
     List<byte[]> listKeys(byte[] start, byte[] end, int maxKeys) throws IOException {
+        Page page = tryLookUp(Span.ofInterval(start, end), 1);
+        if (page != null) {
+            return page.rows().size() > maxKeys
+                    ? null
+                    : page.rows().stream().map(Row::key).toList();
+        }
         return guarded.<@Nullable List<byte[]>>execute(database -> {
             try (Cursor cursor = new Cursor(database, start, end, maxKeys)) {
                 return cursor.listKeys(maxKeys);
@@ -141,12 +177,13 @@ final class RowDatabase implements AutoCloseable {
         });
     }
 
-    private static void ingestFiles(RocksDB database, List<Path> files) throws RocksDBException {
+    private void ingestFiles(RocksDB database, List<Path> files) throws RocksDBException {
         try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
             database.ingestExternalFile(
                     files.stream().map(Path::toString).toList(),
                     ingestOptions.setMoveFiles(true).setSnapshotConsistency(false));
         }
+        getTables().refresh(database);
     }
 
     /** The highest file number at the time of opening. RocksDB itself accepts a manifest that has lost its end. */
@@ -183,7 +220,6 @@ final class RowDatabase implements AutoCloseable {
     @Override
     public void close() {
         guarded.close();
-        readOptions.close();
     }
 
     /** An iterator over one interval, with the native objects that must outlive it. */
@@ -201,13 +237,11 @@ final class RowDatabase implements AutoCloseable {
             this.end = end;
             lowerBound = new Slice(start);
             upperBound = new Slice(end);
-            // The prefix filters apply within a token.
-            boolean isSingleToken = Keys.getToken(start) == Keys.getToken(end);
+            // With total order, RocksDB loads no filter into its small cache.
             cursorOptions = new ReadOptions()
                     .setIterateLowerBound(lowerBound)
                     .setIterateUpperBound(upperBound)
-                    .setTotalOrderSeek(!isSingleToken)
-                    .setPrefixSameAsStart(isSingleToken)
+                    .setTotalOrderSeek(true)
                     .setMaxSkippableInternalKeys(maxSkippedKeys);
             iterator = database.newIterator(cursorOptions);
         }

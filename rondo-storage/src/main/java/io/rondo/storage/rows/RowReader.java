@@ -6,6 +6,7 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
+import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,15 +17,21 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of one event loop. What memory cannot answer goes to reader threads, and is merged with the write buffers when it
+ * The reads of one event loop. What memory cannot answer is read from the files, by the loop itself or by a thread, and is merged with the write buffers when it
  * returns. The instant of a read is therefore that of its callback, and it needs no database snapshot.
  */
 final class RowReader {
     /** The reads of a task share two thread wake-ups, but each waits for the disk reads of the others. */
     private static final int MAX_READS_PER_TASK = 8;
 
-    /** Probing the Bloom filters takes 3 µs, so a read of more keys than this leaves them to a reader thread. */
-    private static final int MAX_PROBES_ON_LOOP = 32;
+    /** Planning a lookup takes about 2 µs, so a read of more spans than this leaves them to a reader thread. */
+    private static final int MAX_PROBES_ON_LOOP = 64;
+
+    /** Tokens are slow after so many such reads in a row. Fewer may be misses of the page cache, or a preempted thread. */
+    private static final int MIN_SLOW_READ_COUNT = 4;
+
+    private static final long SLOW_READ_NANOS = 2_000_000;
+    private static final int SLOW_TOKEN_COUNT = 64;
 
     private static final int MAX_WHOLE_TOKEN_ROWS = 64;
     private static final int MAX_WHOLE_TOKEN_BYTES = 16 << 10;
@@ -40,8 +47,11 @@ final class RowReader {
     private final int loopIndex;
     private final WriteBuffers buffers;
     private final RowCache cache;
-    private final LookupPredictor predictor = new LookupPredictor();
-    private final SlowTokens slowTokens = new SlowTokens();
+    private final LoopLookups loopLookups;
+
+    /** Such as a queue with a long run of deleted rows. */
+    private final TokenCounts slowTokens = new TokenCounts(SLOW_TOKEN_COUNT, MIN_SLOW_READ_COUNT);
+
     private final AtomicLong undeliveredBytes = new AtomicLong();
     private final AtomicLongArray readCounts = new AtomicLongArray(ReadSource.values().length);
 
@@ -72,6 +82,8 @@ final class RowReader {
         /** The duration of the last load of an interval, until it is recorded. */
         long loadNanos;
 
+        int pendingLookupCount;
+        boolean needsThread;
         boolean isFinished;
 
         /** What runs once this read and all earlier ones have finished. */
@@ -94,14 +106,28 @@ final class RowReader {
                 spanReads.add(new SpanRead(span));
             }
         }
+
+        void addPage(SpanRead spanRead, Page page) {
+            loadedBytes += Row.countBytes(page.rows());
+            if (loadedBytes <= maxBytes) {
+                spanRead.addPage(page);
+            }
+        }
     }
 
-    RowReader(RowDatabase database, RowStoreHost host, int loopIndex, WriteBuffers buffers, RowCache cache) {
+    RowReader(
+            RowDatabase database,
+            RowStoreHost host,
+            int loopIndex,
+            WriteBuffers buffers,
+            RowCache cache,
+            DirectReader directReader) {
         this.database = database;
         this.host = host;
         this.loopIndex = loopIndex;
         this.buffers = buffers;
         this.cache = cache;
+        loopLookups = new LoopLookups(database.getTables(), directReader);
     }
 
     void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback) {
@@ -154,9 +180,8 @@ final class RowReader {
 
     private @Nullable Page readUncachedKey(Span span, boolean canProbeFilters) {
         Page page = SpanRead.readKey(span, buffers.listBuffersSince(buffers.getFlushCount()));
-        if (page == null && canProbeFilters && predictor.shouldAttempt(span.start())) {
-            page = database.isCertainlyAbsent(span.start()) ? Page.EMPTY : null;
-            predictor.recordAttempt(span.start(), page != null);
+        if (page == null && canProbeFilters && database.getTables().isCertainlyAbsent(span.start())) {
+            page = Page.EMPTY;
         }
         if (page != null) {
             countRead(ReadSource.MEMORY);
@@ -207,10 +232,7 @@ final class RowReader {
     }
 
     private void continueRead(PendingRead read) {
-        if (read.loadNanos > 0) {
-            slowTokens.recordRead(read.spans.getFirst().getFirstToken(), read.loadNanos);
-            read.loadNanos = 0;
-        }
+        recordLoadTime(read);
         if (read.cancellation.isCancelled()) {
             finishRead(read, null);
             return;
@@ -241,8 +263,42 @@ final class RowReader {
             countCopiedBytes(byteCount);
             fillCache(read, pages);
             finishRead(read, pages);
-        } else {
+        } else if (read.needsThread || read.incompleteReads.size() > MAX_PROBES_ON_LOOP) {
             scheduleRead(read);
+        } else {
+            lookUpOnLoop(read);
+        }
+    }
+
+    private void recordLoadTime(PendingRead read) {
+        if (read.loadNanos >= SLOW_READ_NANOS) {
+            slowTokens.increment(read.spans.getFirst().getFirstToken());
+        } else if (read.loadNanos > 0) {
+            slowTokens.reset(read.spans.getFirst().getFirstToken());
+        }
+        read.loadNanos = 0;
+    }
+
+    private void lookUpOnLoop(PendingRead read) {
+        // This call counts as one more, so that a lookup that ends at once does not continue the read during the
+        // iteration.
+        read.pendingLookupCount = read.incompleteReads.size() + 1;
+        for (SpanRead spanRead : read.incompleteReads) {
+            loopLookups.readPage(spanRead.createRequest(), read.cancellation, page -> {
+                if (page == null) {
+                    read.needsThread = true;
+                } else {
+                    read.addPage(spanRead, page);
+                }
+                finishLookup(read);
+            });
+        }
+        finishLookup(read);
+    }
+
+    private void finishLookup(PendingRead read) {
+        if (--read.pendingLookupCount == 0) {
+            continueRead(read);
         }
     }
 
@@ -299,7 +355,7 @@ final class RowReader {
     private void scheduleRead(PendingRead read) {
         Span span = read.incompleteReads.getFirst().getSpan();
         if (span.getFirstToken() != span.getLastToken()
-                || (span.end() != null && slowTokens.contains(span.getFirstToken()))
+                || (span.end() != null && slowTokens.isSaturated(span.getFirstToken()))
                 || (span.byteLimit() > MAX_LOOKUP_BYTE_LIMIT && span.byteLimit() != Span.UNLIMITED)) {
             host.executeScan(() -> readDatabase(List.of(read)));
             return;
@@ -349,11 +405,7 @@ final class RowReader {
         long earlierBytes = read.loadedBytes;
         for (int i = 0; i < read.incompleteReads.size() && read.loadedBytes <= read.maxBytes; i++) {
             SpanRead spanRead = read.incompleteReads.get(i);
-            Page page = database.readPage(spanRead.createRequest());
-            read.loadedBytes += Row.countBytes(page.rows());
-            if (read.loadedBytes <= read.maxBytes) {
-                spanRead.addPage(page);
-            }
+            read.addPage(spanRead, database.readPage(spanRead.createRequest()));
         }
         if (read.incompleteReads.getFirst().getSpan().end() != null) {
             read.loadNanos = System.nanoTime() - startNanos;

@@ -87,7 +87,9 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
     }
 
     public long getIndexBytes() throws IOException {
-        return database.getProperty("rocksdb.estimate-table-readers-mem");
+        return database.getTables().getMemoryBytes()
+                + database.getProperty("rocksdb.block-cache-usage")
+                + database.getProperty("rocksdb.estimate-table-readers-mem");
     }
 
     public long getDiskBytes() throws IOException {

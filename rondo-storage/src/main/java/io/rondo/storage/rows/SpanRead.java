@@ -78,7 +78,7 @@ final class SpanRead {
 
     /** The span to read from the database next. Its limits double each time, as the buffers may hide many rows. */
     Span createRequest() {
-        int shift = Math.min(requestCount++, Integer.SIZE);
+        int shift = Math.min(requestCount, Integer.SIZE);
         if (span.end() == null) {
             return span;
         }
@@ -96,6 +96,7 @@ final class SpanRead {
 
     /** Adds the result of the last request. */
     void addPage(Page page) {
+        requestCount++;
         baseRows.addAll(page.rows());
         baseTo = getLastBoundary(span, page);
     }

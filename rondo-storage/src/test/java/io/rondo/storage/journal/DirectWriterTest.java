@@ -3,6 +3,7 @@ package io.rondo.storage.journal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.storage.linux.DirectIo;
 import io.rondo.storage.linux.SystemCall;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,7 +40,7 @@ class DirectWriterTest {
     @Test
     void kernelReportsTheDescriptorAsSynchronous() throws IOException {
         createWriter().close();
-        int descriptor = DirectWriter.openFile(Files.createFile(directory.resolve("segment")));
+        int descriptor = DirectIo.openForWriting(Files.createFile(directory.resolve("segment")));
         String information = Files.readString(Path.of("/proc/self/fdinfo/" + descriptor));
         SystemCall.CLOSE.call(descriptor, 0);
 

@@ -2,6 +2,8 @@ package io.rondo.storage.rows;
 
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
+import io.rondo.storage.linux.AioContext;
+import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -20,6 +22,9 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
     int syncRequestCount;
     boolean isReplaying;
     SharedRowStore store;
+
+    /** Whether the loops make disk reads themselves, as on epoll. Set it before the first task runs. */
+    boolean hasDirectReads = true;
 
     private final RowStoreOptions options;
 
@@ -50,9 +55,23 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
     }
 
     void runTasks() {
-        while (!tasks.isEmpty()) {
-            tasks.remove(0).run();
+        while (pollDirectReads() || !tasks.isEmpty()) {
+            if (!tasks.isEmpty()) {
+                tasks.remove(0).run();
+            }
         }
+    }
+
+    /** Returns whether reads are still pending. */
+    boolean pollDirectReads() {
+        boolean hasPendingReads = false;
+        for (int loopIndex = 0; hasDirectReads && loopIndex < options.loopCount(); loopIndex++) {
+            DirectReader reader = store.getRowStore(loopIndex).getDirectReader();
+            reader.reapReads();
+            reader.submitReads(AioContext.NO_EVENT_DESCRIPTOR);
+            hasPendingReads |= reader.hasPendingReads();
+        }
+        return hasPendingReads;
     }
 
     /** Syncs the journal, and moves every write and file to the database. */

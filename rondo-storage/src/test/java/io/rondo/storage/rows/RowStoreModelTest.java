@@ -42,6 +42,7 @@ class RowStoreModelTest {
         createRanges(loopCount, random);
         try (RowStoreFixture openFixture = new RowStoreFixture(directory, loopCount, 1 << random.nextInt(14, 22))) {
             fixture = openFixture;
+            fixture.hasDirectReads = seed % 4 != 0;
             for (int step = 0; step < 8000; step++) {
                 TokenRange range = ranges.get(random.nextInt(ranges.size()));
                 int choice = random.nextInt(2000);
@@ -54,6 +55,7 @@ class RowStoreModelTest {
                 } else if (choice < 1800 && !fixture.tasks.isEmpty()) {
                     fixture.tasks.remove(random.nextInt(fixture.tasks.size())).run();
                 } else if (choice >= 1800 && choice < 1900) {
+                    fixture.pollDirectReads();
                     fixture.syncedPosition = Math.max(fixture.syncedPosition, position - random.nextInt(4));
                 } else if (choice >= 1900 && choice < 1990) {
                     if (fixture.store.getWriter().runStep() != RowWriter.Progress.IDLE && random.nextInt(40) == 0) {

@@ -1,0 +1,69 @@
+package io.rondo.storage.table;
+
+import static io.rondo.storage.table.ByteCursor.INT;
+import static io.rondo.storage.table.ByteCursor.LONG;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * The end of a table file, which tells how its blocks are verified.
+ *
+ * <pre>footer = checksumType:1 marker:4 checksum:4 checksumSalt:4 directoryLength:4 padding:24 version:4 magic:8</pre>
+ *
+ * @param directory the block that names the index, the filter, the properties and the range tombstones
+ */
+record Footer(byte checksumType, int checksumSalt, BlockHandle directory) {
+    static final int LENGTH = 53;
+
+    private static final int CHECKSUM_SALT_OFFSET = 9;
+    private static final int DIRECTORY_LENGTH_OFFSET = 13;
+    private static final int VERSION_OFFSET = 41;
+    private static final int MAGIC_OFFSET = 45;
+    private static final int VERSION = 7;
+    private static final long MAGIC = 0x88E241B785F4CFF7L;
+    private static final byte NO_COMPRESSION = 0;
+    private static final byte LZ4_COMPRESSION = 4;
+
+    static Footer decode(MemorySegment bytes, long footerOffset) throws UnreadableTableException {
+        int directoryLength = bytes.get(INT, DIRECTORY_LENGTH_OFFSET);
+        if (bytes.get(LONG, MAGIC_OFFSET) != MAGIC
+                || bytes.get(INT, VERSION_OFFSET) != VERSION
+                || directoryLength < 0) {
+            throw new UnreadableTableException("the footer is not one of table format " + VERSION);
+        }
+        return new Footer(
+                bytes.get(JAVA_BYTE, 0),
+                bytes.get(INT, CHECKSUM_SALT_OFFSET),
+                new BlockHandle(footerOffset - BlockHandle.TRAILER_BYTES - directoryLength, directoryLength));
+    }
+
+    /**
+     * Verifies the block with which {@code storedBytes} start, and returns its contents. If it is compressed, those are allocated in
+     * {@code arena}, and may have at most {@code maxLength} bytes.
+     */
+    MemorySegment unpackBlock(BlockHandle block, MemorySegment storedBytes, Arena arena, int maxLength)
+            throws UnreadableTableException {
+        long checksumOffset = block.length() + 1L;
+        int salt = checksumSalt ^ ((int) block.offset() + (int) (block.offset() >>> Integer.SIZE));
+        int checksum = RocksDbFunctions.computeChecksum(checksumType, storedBytes.asSlice(0, checksumOffset));
+        if (checksum + salt != storedBytes.get(INT, checksumOffset)) {
+            throw new UnreadableTableException("checksum mismatch in " + block);
+        }
+        MemorySegment contents = storedBytes.asSlice(0, block.length());
+        byte compressionType = storedBytes.get(JAVA_BYTE, block.length());
+        if (compressionType == NO_COMPRESSION) {
+            return contents;
+        }
+        ByteCursor cursor = new ByteCursor(contents);
+        long length = cursor.readVarint();
+        if (compressionType == LZ4_COMPRESSION && length <= maxLength) {
+            MemorySegment decompressed = arena.allocate(length);
+            if (RocksDbFunctions.decompressLz4(contents.asSlice(cursor.position), decompressed)) {
+                return decompressed;
+            }
+        }
+        throw new UnreadableTableException("cannot decompress " + block + " to at most " + maxLength + " bytes");
+    }
+}

@@ -1,0 +1,167 @@
+package io.rondo.storage.table;
+
+import io.rondo.protocol.row.Span;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDB;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the table files of a database. A lookup sees the rows as of the last {@link #refresh}, without the memtable. A
+ * compaction changes no row, so a refresh after it only frees the space of its inputs. Thread-safe.
+ */
+public final class TableCatalog implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TableCatalog.class);
+
+    private final Executor backgroundExecutor;
+    private final List<TableSet> sets = new ArrayList<>();
+    private volatile @Nullable TableSet currentSet;
+    private volatile long memoryBytes;
+
+    /** {@code backgroundExecutor} closes files, which blocks if they are deleted. */
+    public TableCatalog(Executor backgroundExecutor) {
+        this.backgroundExecutor = backgroundExecutor;
+    }
+
+    /**
+     * Starts to read {@code span}, which lies within one token. Never blocks. The caller must close the result.
+     *
+     * @param targetReadBytes a read of one file takes no further block once it has this length
+     * @throws IOException if RocksDB must read the span
+     */
+    public TableLookup startLookup(Span span, int targetReadBytes) throws IOException {
+        TableSet set = retainCurrentSet();
+        try {
+            return new TableLookup(set, span, targetReadBytes);
+        } catch (IOException e) {
+            set.release();
+            throw e;
+        }
+    }
+
+    /** Whether the Bloom filters prove that no file has {@code key}. Never blocks. */
+    public boolean isCertainlyAbsent(byte[] key) {
+        try {
+            TableSet set = retainCurrentSet();
+            try {
+                return !set.mayContain(key);
+            } finally {
+                set.release();
+            }
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private TableSet retainCurrentSet() throws IOException {
+        for (TableSet set = currentSet; set != null; set = currentSet) {
+            if (set.tryRetain()) {
+                return set;
+            }
+        }
+        throw new UnreadableTableException("the table files are not open yet");
+    }
+
+    /** RocksDB lists its files by level: in level 0 from the newest, and in the others in key order. */
+    public synchronized void refresh(RocksDB database) {
+        Map<String, @Nullable TableFile> openFiles = new HashMap<>();
+        TableSet previousSet = currentSet;
+        if (previousSet != null) {
+            previousSet.streamMembers().forEach(member -> openFiles.put(member.name(), member.file()));
+        }
+        List<List<TableSet.Member>> sortedRuns = new ArrayList<>();
+        int previousLevel = 0;
+        for (LiveFileMetaData description : database.getLiveFilesMetaData()) {
+            if (description.level() == 0 || description.level() != previousLevel) {
+                sortedRuns.add(new ArrayList<>());
+            }
+            previousLevel = description.level();
+            String name = description.path() + description.fileName();
+            TableFile file = openFiles.get(name);
+            sortedRuns
+                    .getLast()
+                    .add(new TableSet.Member(
+                            name,
+                            description.smallestKey(),
+                            description.largestKey(),
+                            file != null ? file : tryOpenFile(name)));
+        }
+        TableSet set = new TableSet(sortedRuns, () -> backgroundExecutor.execute(this::closeUnusedFiles));
+        sets.add(set);
+        replaceCurrentSet(set);
+    }
+
+    private static @Nullable TableFile tryOpenFile(String name) {
+        try {
+            return new TableFile(Path.of(name));
+        } catch (NoSuchFileException _) {
+            return null; // Most likely a compaction has just ended, and another refresh follows.
+        } catch (IOException e) {
+            LOGGER.warn("Only RocksDB can read {}, which is slower: {}", name, e.getMessage());
+            return null;
+        }
+    }
+
+    /** Forgets the files of a database that is being closed. Its successor may reuse their names. */
+    public synchronized void clear() {
+        replaceCurrentSet(null);
+    }
+
+    private void replaceCurrentSet(@Nullable TableSet set) {
+        TableSet previousSet = currentSet;
+        currentSet = set;
+        memoryBytes = set == null
+                ? 0
+                : set.streamFiles().mapToLong(TableFile::getMemoryBytes).sum();
+        if (previousSet != null) {
+            previousSet.release();
+        }
+    }
+
+    /** The size of the current files' indexes and filters. */
+    public long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    private void closeUnusedFiles() {
+        closeFiles(removeSets(TableSet::isUnused));
+    }
+
+    /** Returns the files that only the removed sets had. */
+    private synchronized Set<TableFile> removeSets(Predicate<TableSet> condition) {
+        List<TableSet> removedSets = sets.stream().filter(condition).toList();
+        sets.removeAll(removedSets);
+        Set<TableFile> files = new HashSet<>();
+        removedSets.stream().flatMap(TableSet::streamFiles).forEach(files::add);
+        sets.stream().flatMap(TableSet::streamFiles).forEach(files::remove);
+        return files;
+    }
+
+    private static void closeFiles(Set<TableFile> files) {
+        for (TableFile file : files) {
+            try {
+                file.close();
+            } catch (IOException e) {
+                LOGGER.warn("Cannot close a table file", e);
+            }
+        }
+    }
+
+    /** No lookup may continue afterwards. */
+    @Override
+    public void close() {
+        closeFiles(removeSets(_ -> true));
+    }
+}

@@ -1,0 +1,159 @@
+package io.rondo.storage.table;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.rondo.protocol.row.Keys;
+import io.rondo.storage.linux.DirectIo;
+import io.rondo.storage.linux.SystemCall;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** An open table file, with its index, its filter and its range tombstones in memory. Thread-safe. */
+final class TableFile implements AutoCloseable {
+    private static final String FILTER_BLOCK = "fullfilter.rocksdb.BuiltinBloomFilter";
+    private static final String TOMBSTONE_BLOCK = "rocksdb.range_del";
+    private static final Map<String, String> REQUIRED_PROPERTIES = Map.of(
+            "rocksdb.block.based.table.index.type", "\0\0\0\0",
+            "rocksdb.block.based.table.prefix.filtering", "1",
+            "rocksdb.block.based.table.whole.key.filtering", "1",
+            "rocksdb.index.key.is.user.key", "\1",
+            "rocksdb.index.value.is.delta.encoded", "\1",
+            "rocksdb.prefix.extractor.name", "rocksdb.FixedPrefix." + Keys.TOKEN_LENGTH);
+
+    private final FileChannel channel;
+    private final int directDescriptor;
+    private final Arena arena;
+    private final Footer footer;
+    private final MemorySegment index;
+    private final @Nullable KeyFilter filter;
+
+    /** For the start of each range tombstone, the highest end of those that start there or earlier. */
+    private final NavigableMap<byte[], byte[]> tombstoneEnds = new TreeMap<>(Keys.ORDER);
+
+    TableFile(Path path) throws IOException {
+        channel = FileChannel.open(path);
+        directDescriptor = DirectIo.openForReading(path);
+        arena = Arena.ofShared();
+        try (Arena temporaryArena = Arena.ofConfined()) {
+            long footerOffset = channel.size() - Footer.LENGTH;
+            footer = Footer.decode(readBytes(footerOffset, Footer.LENGTH, temporaryArena), footerOffset);
+            Map<String, byte[]> directory = decodeNames(readBlock(footer.directory(), temporaryArena));
+            checkProperties(decodeNames(readBlock(findBlock(directory, "rocksdb.properties"), temporaryArena)));
+            index = readBlock(findBlock(directory, "rocksdb.index"), arena);
+            filter = createIndexCursor().isEmpty()
+                    ? null
+                    : new KeyFilter(readBlock(findBlock(directory, FILTER_BLOCK), arena));
+            if (directory.containsKey(TOMBSTONE_BLOCK)) {
+                loadTombstones(readBlock(findBlock(directory, TOMBSTONE_BLOCK), temporaryArena));
+            }
+        } catch (IOException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private static Map<String, byte[]> decodeNames(MemorySegment block) throws IOException {
+        Map<String, byte[]> values = new HashMap<>();
+        for (DataCursor cursor = DataCursor.ofNames(block); cursor.advance(); ) {
+            values.put(new String(cursor.getKey(), ISO_8859_1), cursor.getValue());
+        }
+        return values;
+    }
+
+    private static BlockHandle findBlock(Map<String, byte[]> directory, String name) throws IOException {
+        byte[] handle = directory.get(name);
+        if (handle == null) {
+            throw new UnreadableTableException("the block " + name + " is missing");
+        }
+        return BlockHandle.decode(handle);
+    }
+
+    private static void checkProperties(Map<String, byte[]> properties) throws IOException {
+        for (Map.Entry<String, String> required : REQUIRED_PROPERTIES.entrySet()) {
+            if (!Arrays.equals(
+                    properties.get(required.getKey()), required.getValue().getBytes(ISO_8859_1))) {
+                throw new UnreadableTableException("unsupported value of the property " + required.getKey());
+            }
+        }
+    }
+
+    private void loadTombstones(MemorySegment block) throws IOException {
+        for (DataCursor cursor = DataCursor.ofRows(block); cursor.advance(); ) {
+            tombstoneEnds.merge(cursor.getKey(), cursor.getValue(), Keys::max);
+        }
+        byte[] highestEnd = {};
+        for (Map.Entry<byte[], byte[]> tombstone : tombstoneEnds.entrySet()) {
+            highestEnd = Keys.max(highestEnd, tombstone.getValue());
+            tombstone.setValue(highestEnd);
+        }
+    }
+
+    private MemorySegment readBlock(BlockHandle block, Arena blockArena) throws IOException {
+        MemorySegment storedBytes = readBytes(block.offset(), block.getEndOffset() - block.offset(), blockArena);
+        return footer.unpackBlock(block, storedBytes, blockArena, Integer.MAX_VALUE);
+    }
+
+    /** Blocks, and reads through the page cache. */
+    MemorySegment readBytes(long offset, long length, Arena resultArena) throws IOException {
+        if (offset < 0) {
+            throw new UnreadableTableException("negative file offset " + offset);
+        }
+        MemorySegment bytes = resultArena.allocate(length, KeyFilter.LINE_BYTES);
+        for (ByteBuffer buffer = bytes.asByteBuffer(); buffer.hasRemaining(); ) {
+            if (channel.read(buffer, offset + buffer.position()) < 0) {
+                throw new UnreadableTableException("the file ends before offset " + (offset + length));
+            }
+        }
+        return bytes;
+    }
+
+    /** A descriptor that bypasses the page cache, or a negative number if the file system has none. */
+    int getDirectDescriptor() {
+        return directDescriptor;
+    }
+
+    Footer getFooter() {
+        return footer;
+    }
+
+    IndexCursor createIndexCursor() throws IOException {
+        return new IndexCursor(index);
+    }
+
+    /** Whether the file may have an entry for the key or the token with this {@linkplain RocksDbFunctions#hashKey hash}. */
+    boolean mayContain(long hash) {
+        return filter != null && filter.mayContain(hash);
+    }
+
+    boolean hasRangeTombstones() {
+        return !tombstoneEnds.isEmpty();
+    }
+
+    boolean hasRangeTombstoneOver(byte[] key) {
+        Map.Entry<byte[], byte[]> tombstone = tombstoneEnds.floorEntry(key);
+        return tombstone != null && Keys.ORDER.compare(key, tombstone.getValue()) < 0;
+    }
+
+    long getMemoryBytes() {
+        return index.byteSize() + (filter == null ? 0 : filter.getSizeBytes());
+    }
+
+    @Override
+    public void close() throws IOException {
+        arena.close();
+        if (directDescriptor >= 0) {
+            SystemCall.CLOSE.call(directDescriptor, 0);
+        }
+        channel.close();
+    }
+}

@@ -1,0 +1,95 @@
+package io.rondo.storage.table;
+
+import io.rondo.protocol.row.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The table files of the database at one instant. They stay open while the set has references, even if they are deleted. */
+final class TableSet {
+    /** @param file null if it could not be opened */
+    record Member(
+            String name,
+            byte[] smallestKey,
+            byte[] largestKey,
+            @Nullable TableFile file) {}
+
+    /** From the newest: each file of level 0 alone, and then each other level in key order. */
+    private final List<List<Member>> sortedRuns;
+
+    private final Runnable onUnused;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    /** The caller holds the first reference. */
+    TableSet(List<List<Member>> sortedRuns, Runnable onUnused) {
+        this.sortedRuns = sortedRuns;
+        this.onUnused = onUnused;
+    }
+
+    /** The files whose bounds intersect the keys from {@code start} to the exclusive {@code end}, from the newest. */
+    List<TableFile> findFiles(byte[] start, byte[] end) throws UnreadableTableException {
+        List<TableFile> files = new ArrayList<>(sortedRuns.size());
+        for (List<Member> run : sortedRuns) {
+            for (int index = findFirstMember(run, start);
+                    index < run.size() && Keys.ORDER.compare(run.get(index).smallestKey(), end) < 0;
+                    index++) {
+                TableFile file = run.get(index).file();
+                if (file == null) {
+                    throw new UnreadableTableException(run.get(index).name() + " is not open");
+                }
+                files.add(file);
+            }
+        }
+        return files;
+    }
+
+    boolean mayContain(byte[] key) throws UnreadableTableException {
+        long hash = RocksDbFunctions.hashKey(key, key.length);
+        for (TableFile file : findFiles(key, Keys.getSuccessor(key))) {
+            if (file.mayContain(hash)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int findFirstMember(List<Member> run, byte[] start) {
+        int low = 0;
+        int high = run.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (Keys.ORDER.compare(run.get(middle).largestKey(), start) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    Stream<Member> streamMembers() {
+        return sortedRuns.stream().flatMap(List::stream);
+    }
+
+    Stream<TableFile> streamFiles() {
+        return streamMembers().map(Member::file).filter(Objects::nonNull);
+    }
+
+    /** Adds a reference, unless the last one has been released. */
+    boolean tryRetain() {
+        return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    }
+
+    void release() {
+        if (referenceCount.decrementAndGet() == 0) {
+            onUnused.run();
+        }
+    }
+
+    boolean isUnused() {
+        return referenceCount.get() == 0;
+    }
+}
