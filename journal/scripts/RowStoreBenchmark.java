@@ -30,6 +30,7 @@ public final class RowStoreBenchmark implements StorageHost {
     private static final int ROWS_PER_PLAYER = 21;
     private static final int VALUE_BYTES = 200;
     private static final int KEY_BYTES = 23;
+    private static final int OUTCOME_BYTES = 42;
     private static final int MAX_PENDING_READS = 256;
 
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
@@ -83,7 +84,7 @@ public final class RowStoreBenchmark implements StorageHost {
             long[] old = before.getOrDefault(name, new long[3]);
             System.out.printf(" %s=%.2fus", name, (counters[0] - old[0]) * 3e-3 / operationCount);
             if (name.startsWith("ro")) {
-                System.out.printf("/%.2fx", (double) (counters[1] - old[1]) / writeCount / (KEY_BYTES + VALUE_BYTES));
+                System.out.printf("/%.2fx", (double) (counters[1] - old[1]) / writeCount / (KEY_BYTES + VALUE_BYTES + OUTCOME_BYTES));
             } else if (name.startsWith("storage")) {
                 System.out.printf("/%.2freads", (counters[2] - old[2]) * 3.0 / operationCount);
             }
@@ -106,6 +107,8 @@ public final class RowStoreBenchmark implements StorageHost {
                 readRows(isSlice ? new Span(createKey(token, 1), createKey(token, 255), false, 20, 1 << 20) : Span.ofKey(createKey(token, row)));
             }
             if (kind >= 60) {
+                byte[] outcomeKey = ByteBuffer.wrap(Keys.allocate(token, 23)).put(8, Keys.WRITE_ONCE_KIND).putLong(9, index << 20).putLong(17, random.nextLong()).array();
+                rows.write(journal.append(buffer -> buffer.writeByte(1)), List.of(new Write.Put(outcomeKey, new byte[OUTCOME_BYTES - outcomeKey.length])));
                 writeRow(token, row);
             }
             if (index % 64 == 0) {
