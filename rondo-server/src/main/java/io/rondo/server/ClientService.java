@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.priority.LowPriorityScheduler;
 import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.membership.Membership;
@@ -42,6 +43,7 @@ final class ClientService {
     private final RequestProcessor processor;
     private final ClientInitializer initializer;
     private final Sweeper sweeper;
+    private final Executor handshakeExecutor;
     private final UnauthenticatedConnections unauthenticatedConnections = new UnauthenticatedConnections();
     private @Nullable Channel listener;
     private CompletableFuture<?> upgradeRecord = CompletableFuture.completedFuture(true);
@@ -61,12 +63,16 @@ final class ClientService {
         accessControl = sslContext == null
                 ? null
                 : new AccessControl(membership.getRegister(RegisterName.ROLES), executor, createExecutor("login-", 1));
+        LowPriorityScheduler scheduler =
+                new LowPriorityScheduler(loops.getEngineLoops().size(), System::nanoTime);
+        handshakeExecutor = scheduler.createExecutor();
         processor = new RequestProcessor(
                 database,
                 membership.getRegister(RegisterName.SCHEMA),
                 view,
                 membership.getClock(),
                 executor,
+                scheduler,
                 accessControl);
         initializer = new ClientInitializer(processor, limits, view::getJoinProgress);
         sweeper = new Sweeper(database, view.getRanges(), membership.getClock(), view::isSweeper, processor::getSchema);
@@ -84,7 +90,10 @@ final class ClientService {
             @Override
             protected void initChannel(Channel channel) {
                 if (sslContext != null) {
-                    channel.pipeline().addLast(sslContext.newHandler(channel.alloc()), unauthenticatedConnections);
+                    channel.pipeline()
+                            .addLast(
+                                    sslContext.newHandler(channel.alloc(), handshakeExecutor),
+                                    unauthenticatedConnections);
                 }
                 channel.pipeline().addLast(new DeferredFlushHandler(), initializer);
             }

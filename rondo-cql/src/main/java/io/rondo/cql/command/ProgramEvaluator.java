@@ -4,6 +4,7 @@ import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.ThreadCache;
+import io.rondo.cql.priority.Costs;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
@@ -20,17 +21,22 @@ final class ProgramEvaluator {
     private final List<StoredRow> initialRows = new ArrayList<>();
     private final StagedWrites staged = new StagedWrites(rowPool);
     private int stagedMutationCount;
+    private long storedRowNanos;
 
     private ProgramEvaluator() {}
 
     /** Returns an encoded {@link CommandResult}. On an error, nothing has been written. */
-    static byte[] run(WriteProgram program, Workspace workspace, long timestampMicros) {
+    static byte[] run(
+            WriteProgram program, Workspace workspace, long timestampMicros, @Nullable ResultCallback callback) {
         ProgramEvaluator evaluator = CACHE.take();
         try {
             return evaluator.evaluate(program, workspace, timestampMicros);
         } catch (CqlException e) {
             return CommandResult.encodeError(e);
         } finally {
+            if (callback != null) {
+                callback.setStoredRowNanos(evaluator.storedRowNanos);
+            }
             evaluator.clear();
             CACHE.release(evaluator);
         }
@@ -39,9 +45,10 @@ final class ProgramEvaluator {
     private byte[] evaluate(WriteProgram program, Workspace workspace, long timestampMicros) {
         for (int index = 0; index < program.rows().size(); index++) {
             RowTarget row = program.rows().get(index);
-            initialRows.add(rowPool.allocate()
-                    .load(workspace.get(row.key()), timestampMicros)
-                    .removeColumns(row.droppedColumnIds()));
+            byte[] encoded = workspace.get(row.key());
+            StoredRow initialRow = rowPool.allocate().load(encoded, timestampMicros);
+            storedRowNanos += encoded == null ? 0 : Costs.estimateRewrite(initialRow.getCellCount(), encoded.length);
+            initialRows.add(initialRow.removeColumns(row.droppedColumnIds()));
         }
         for (int index = 0; index < program.checks().size(); index++) {
             Check check = program.checks().get(index);
@@ -107,6 +114,7 @@ final class ProgramEvaluator {
 
     private void clear() {
         stagedMutationCount = 0;
+        storedRowNanos = 0;
         staged.clear();
         initialRows.clear();
         rowPool.clear();

@@ -3,16 +3,35 @@ package io.rondo.cql.command;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.priority.Costs;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import java.util.function.Function;
 
 /** Answers an {@link Execution} with the {@link CommandResult} of its command. */
-public record ResultCallback(
-        Execution execution, Function<Failure, CqlException> errorFactory, Function<CommandResult, Result> formatter)
-        implements Callback<byte[]> {
+public final class ResultCallback implements Callback<byte[]> {
+    private final Execution execution;
+    private final Function<Failure, CqlException> errorFactory;
+    private final Function<CommandResult, Result> formatter;
+    /** Set by the engine's thread before it passes the result. */
+    private long storedRowNanos;
+
+    public ResultCallback(
+            Execution execution,
+            Function<Failure, CqlException> errorFactory,
+            Function<CommandResult, Result> formatter) {
+        this.execution = execution;
+        this.errorFactory = errorFactory;
+        this.formatter = formatter;
+    }
+
+    void setStoredRowNanos(long costNanos) {
+        storedRowNanos = costNanos;
+    }
+
     @Override
     public void onSuccess(byte[] encoded) {
+        execution.addCost(storedRowNanos + Costs.estimateWrite(0, 0, encoded.length));
         Result result;
         try {
             result = formatter.apply(CommandResult.decode(encoded));

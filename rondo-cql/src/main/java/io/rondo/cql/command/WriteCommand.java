@@ -23,6 +23,7 @@ public final class WriteCommand implements Command {
     private final byte[] encoded;
 
     private final List<Span> reads;
+    private @Nullable ResultCallback callback;
 
     private WriteCommand(
             long[] tokens,
@@ -78,6 +79,12 @@ public final class WriteCommand implements Command {
         return new WriteCommand(tokens, guard, fingerprint, WriteProgram.read(reader), ANY_SCHEMA_VERSION, encoded);
     }
 
+    /** Makes an execution on this node tell {@code resultCallback} the cost of the stored rows. Returns this command. */
+    public WriteCommand reportCostTo(ResultCallback resultCallback) {
+        callback = resultCallback;
+        return this;
+    }
+
     @Override
     public long[] getTokens() {
         return guardedTokens;
@@ -101,9 +108,13 @@ public final class WriteCommand implements Command {
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
         return guard == null
-                ? program.run(workspace, timestampMicros)
+                ? program.run(workspace, timestampMicros, callback)
                 : guard.runOnce(
-                        workspace, timestampMicros, tokens, fingerprint, () -> program.run(workspace, timestampMicros));
+                        workspace,
+                        timestampMicros,
+                        tokens,
+                        fingerprint,
+                        () -> program.run(workspace, timestampMicros, callback));
     }
 
     @Override

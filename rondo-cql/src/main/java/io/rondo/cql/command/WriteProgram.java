@@ -4,6 +4,7 @@ import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a write, batch or transaction does: it reads rows, tests conditions on their initial state, and if all hold,
@@ -21,9 +22,14 @@ public record WriteProgram(
         boolean alwaysReturnsRows,
         ReadCommand selection) {
 
+    /** About the number of rows and slices that the program names. */
+    public int countRows() {
+        return Math.max(rows.size(), mutations.size()) + selection.spans().size();
+    }
+
     /** Returns an encoded {@link CommandResult}. On an error, nothing has been written. */
-    byte[] run(Workspace workspace, long timestampMicros) {
-        return ProgramEvaluator.run(this, workspace, timestampMicros);
+    byte[] run(Workspace workspace, long timestampMicros, @Nullable ResultCallback callback) {
+        return ProgramEvaluator.run(this, workspace, timestampMicros, callback);
     }
 
     void write(ByteWriter writer) {

@@ -49,6 +49,34 @@ public interface Execution {
         fetch.run();
     }
 
+    /** Whether this execution may keep {@code byteCount} bytes of rows that it has fetched without a reservation. */
+    default boolean tryReserveReadBytes(long byteCount) {
+        return true;
+    }
+
+    /**
+     * Whether this execution must start {@linkplain #runAtLowPriority at low priority}.
+     *
+     * @param token its first token
+     * @param knownNanos the part of its cost that does not depend on stored rows
+     */
+    default boolean predictExpensive(long token, long knownNanos) {
+        return false;
+    }
+
+    /** Announces a call of the database, with the part of its cost that does not depend on stored rows. */
+    default void expectCost(long knownNanos) {}
+
+    /** Counts the rest of the cost of that call. Returns whether this execution must continue at low priority. */
+    default boolean addCost(long costNanos) {
+        return false;
+    }
+
+    /** Runs {@code step} off the event loops. The first call may instead fail this execution as overloaded. */
+    default void runAtLowPriority(Runnable step) {
+        step.run();
+    }
+
     /** Whether the client has disconnected. */
     default boolean isCancelled() {
         return false;

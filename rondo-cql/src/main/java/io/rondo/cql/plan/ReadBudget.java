@@ -73,10 +73,8 @@ public final class ReadBudget {
         public CompletableFuture<Boolean> resize(long byteCount) {
             CompletableFuture<Boolean> result = new CompletableFuture<>();
             synchronized (ReadBudget.this) {
-                clear();
-                requestedBytes = Math.min(byteCount, maxBytes);
                 grant = result;
-                if (waiting.lower(this) == null && tryHold()) {
+                if (tryReplace(byteCount)) {
                     result.complete(true);
                 } else {
                     waiting.add(this);
@@ -86,11 +84,27 @@ public final class ReadBudget {
             return result.completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS);
         }
 
+        /** Replaces the share with one of {@code byteCount} if that needs no wait, and otherwise gives it up. */
+        public boolean tryResize(long byteCount) {
+            boolean isGranted;
+            synchronized (ReadBudget.this) {
+                isGranted = tryReplace(byteCount);
+            }
+            grantWaiting();
+            return isGranted;
+        }
+
         public void release() {
             synchronized (ReadBudget.this) {
                 clear();
             }
             grantWaiting();
+        }
+
+        private boolean tryReplace(long byteCount) {
+            clear();
+            requestedBytes = Math.min(byteCount, maxBytes);
+            return waiting.lower(this) == null && tryHold();
         }
 
         private void clear() {

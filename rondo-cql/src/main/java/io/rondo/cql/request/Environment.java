@@ -3,8 +3,10 @@ package io.rondo.cql.request;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.plan.ReadBudget;
+import io.rondo.cql.priority.LowPriorityScheduler;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.system.ClusterView;
+import io.rondo.cql.system.SystemTables;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
 import java.util.concurrent.Executor;
@@ -13,14 +15,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * What statements need from the node.
  *
- * @param executor runs work that is too slow for an event loop
+ * @param executor runs changes of the metadata, for which cheap requests may wait
  * @param accessControl null if clients need not log in
  */
 record Environment(
         Database database,
         StoredValue<Schema> schema,
         ClusterView cluster,
+        SystemTables systemTables,
         Clock clock,
         Executor executor,
+        LowPriorityScheduler scheduler,
         ReadBudget readBudget,
         @Nullable AccessControl accessControl) {}

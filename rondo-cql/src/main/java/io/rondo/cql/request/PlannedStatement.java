@@ -7,6 +7,7 @@ import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.planner.Planner;
+import io.rondo.cql.priority.CostPredictor;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.schema.Table;
@@ -31,6 +32,7 @@ final class PlannedStatement {
     private final List<ColumnSpec> resultColumns;
     private final boolean mayBeRedefined;
     private final ResultMetadata.Cache metadataCache = new ResultMetadata.Cache();
+    private final CostPredictor costPredictor = new CostPredictor();
 
     PlannedStatement(ParsedStatement parsed, @Nullable String sessionKeyspace, StoredValue.Snapshot<Schema> schema) {
         this.parsed = parsed;
@@ -130,6 +132,10 @@ final class PlannedStatement {
     /** Whether every client that has prepared the statement knows the columns of all its results. */
     boolean hasKnownResultColumns() {
         return !mayBeRedefined && !resultColumns.isEmpty();
+    }
+
+    CostPredictor getCostPredictor() {
+        return costPredictor;
     }
 
     ResultMetadata.Cache getMetadataCache() {

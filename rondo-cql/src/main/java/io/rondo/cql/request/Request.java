@@ -8,10 +8,10 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.StaleSchemaException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.horizon.InheritedHorizon;
-import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.priority.Costs;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.system.SystemTables;
@@ -33,14 +33,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One request, from its frame to its response. One thread at a time works on it. */
-final class Request implements Execution {
+final class Request extends MeteredExecution {
     private static final Logger LOG = LoggerFactory.getLogger(Request.class);
 
     private static final int UUID_BYTES = 16;
     private static final int MAX_RESTART_COUNT = 8;
 
     private final Environment environment;
-    private final Session session;
+
     private final RequestFrame frame;
     private final @Nullable String keyspace;
     private final Consumer<Request> dispatcher;
@@ -59,18 +59,14 @@ final class Request implements Execution {
 
     /** @param dispatcher plans and runs the request, again each time its schema turns out to be stale */
     Request(Environment environment, Session session, RequestFrame frame, Consumer<Request> dispatcher) {
+        super(environment.scheduler(), session);
         this.environment = environment;
-        this.session = session;
         this.frame = frame;
         this.dispatcher = dispatcher;
         keyspace = session.getKeyspace();
 
         database = environment.database();
         ranges = environment.cluster().getRanges();
-    }
-
-    Session getSession() {
-        return session;
     }
 
     Message getMessage() {
@@ -86,9 +82,14 @@ final class Request implements Execution {
     /** {@link Session#getPreparedVersion} when the request arrived. */
     long getPreparedVersion(PreparedStatement prepared) {
         if (restartCount == 0) {
-            preparedVersion = session.getPreparedVersion(prepared);
+            preparedVersion = getSession().getPreparedVersion(prepared);
         }
         return preparedVersion;
+    }
+
+    /** Whether the size of the frame alone makes the request expensive. */
+    boolean isLarge() {
+        return Costs.estimateWrite(0, 0, frame.byteCount()) >= Costs.MIN_EXPENSIVE_NANOS;
     }
 
     boolean hasRequestIdPayload() {
@@ -108,8 +109,9 @@ final class Request implements Execution {
         }
         Table generatedTable = planned.getGeneratedTable();
         if (generatedTable != null) {
-            database = SystemTables.generate(
-                    generatedTable, environment.cluster(), environment.schema().getSnapshot(), environment.clock());
+            database = environment
+                    .systemTables()
+                    .getDatabase(generatedTable, environment.schema().getSnapshot());
             ranges = SystemTables.RANGES;
         } else {
             checkNodeHealth();
@@ -125,6 +127,7 @@ final class Request implements Execution {
         schemaVersion = batch.schemaVersion();
         metadataCache = batch.metadataCache();
         values = batchValues;
+        setPredictor(getSession().getCostPredictor());
         mayHaveWritten = true;
         batch.plan().execute(this);
     }
@@ -146,7 +149,7 @@ final class Request implements Execution {
         mayHaveWritten = true;
     }
 
-    /** Wraps {@code step} so that an exception from it fails this request. */
+    @Override
     Runnable wrapWithErrorHandler(Runnable step) {
         return () -> {
             try {
@@ -201,9 +204,10 @@ final class Request implements Execution {
     void respond(Message response, List<String> warnings) {
         if (!isAnswered) {
             isAnswered = true;
-            session.getResponder().respond(frame.streamId(), response, warnings);
+            finishMetering();
+            getSession().getResponder().respond(frame.streamId(), response, warnings);
             if (readReservation != null) {
-                session.getResponder().runAfterResponses(readReservation::release);
+                getSession().getResponder().runAfterResponses(readReservation::release);
             }
         }
     }
@@ -229,6 +233,7 @@ final class Request implements Execution {
     }
 
     private void respondWithResult(Result result) {
+        trainPredictor();
         if (!(result instanceof Result.Rows rows)) {
             respond(com.datastax.oss.protocol.internal.response.result.Void.INSTANCE);
             return;
@@ -332,26 +337,43 @@ final class Request implements Execution {
 
     @Override
     public void reserveReadBytes(long byteCount, Runnable fetch) {
-        // Drivers need the system tables to connect.
-        if (!database.equals(environment.database())) {
+        if (isOnSystemTable()) {
             fetch.run();
             return;
         }
-        if (readReservation == null) {
-            readReservation = environment.readBudget().createReservation();
-        }
-        continueAfter(readReservation.resize(byteCount), isGranted -> {
+        continueAfter(getReadReservation().resize(byteCount), isGranted -> {
             if (!isGranted || isCancelled()) {
                 throw CqlException.overloaded(
                         "Too many large reads are in progress on this node; use paging, or fewer reads at a time");
             }
-            fetch.run();
+            if (isExpensive()) {
+                runAtLowPriority(fetch);
+            } else {
+                fetch.run();
+            }
         });
     }
 
     @Override
-    public boolean isCancelled() {
-        return session.isClosed();
+    public boolean tryReserveReadBytes(long byteCount) {
+        return isOnSystemTable() || getReadReservation().tryResize(byteCount);
+    }
+
+    /** Drivers need the system tables to connect, so their reads wait for no reservation. */
+    private boolean isOnSystemTable() {
+        return !database.equals(environment.database());
+    }
+
+    private ReadBudget.Reservation getReadReservation() {
+        if (readReservation == null) {
+            readReservation = environment.readBudget().createReservation();
+        }
+        return readReservation;
+    }
+
+    @Override
+    public void runAtLowPriority(Runnable step) {
+        runAtLowPriority(mayHaveWritten ? JobKind.WRITE : JobKind.READ, step);
     }
 
     @Override

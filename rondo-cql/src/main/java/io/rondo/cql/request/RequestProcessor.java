@@ -17,6 +17,8 @@ import io.rondo.cql.auth.Grant;
 import io.rondo.cql.auth.Identity;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
+import io.rondo.cql.priority.LowPriorityScheduler;
+import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.syntax.DataStatement;
@@ -28,47 +30,37 @@ import io.rondo.cql.syntax.StatementParser;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.system.Describer;
 import io.rondo.cql.system.SystemSchema;
+import io.rondo.cql.system.SystemTables;
 import io.rondo.protocol.api.Database;
-import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.host.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers statements and logins for all connections of a node. Thread-safe and non-blocking: reads and
- * writes of rows start on the calling thread, and slower work moves to the executor.
+ * Answers statements and logins for all connections of a node. Thread-safe and non-blocking: cheap reads and
+ * writes run on the calling thread, and expensive requests move to the {@link LowPriorityScheduler}.
  */
 public final class RequestProcessor {
-    /** Longer text is parsed on the executor. */
+    /** Longer text is parsed at low priority. */
     private static final int MAX_INLINE_TEXT_LENGTH = 8192;
-
-    private static final int MAX_QUEUED_REQUESTS = 4096;
 
     private final Environment environment;
     private final SchemaCommands schemaCommands;
     private final PreparedStatements preparedStatements = new PreparedStatements();
     private final TextStatements textStatements = new TextStatements();
     private final Consumer<Request> dispatcher = this::dispatch;
-    private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_REQUESTS);
-
-    /** Creates the processor of a node whose clients need not log in. */
-    public RequestProcessor(
-            Database database, Register schemaRegister, ClusterView cluster, Clock clock, Executor executor) {
-        this(database, schemaRegister, cluster, clock, executor, null);
-    }
 
     /**
      * Creates the processor of a node.
      *
      * @param database thread-safe
-     * @param executor runs work that is too slow for an event loop. It must not reject tasks; this class bounds them.
+     * @param executor runs changes of the metadata. It must not reject tasks.
      * @param accessControl null if clients need not log in
      */
     public RequestProcessor(
@@ -77,13 +69,16 @@ public final class RequestProcessor {
             ClusterView cluster,
             Clock clock,
             Executor executor,
+            LowPriorityScheduler scheduler,
             @Nullable AccessControl accessControl) {
         environment = new Environment(
                 database,
                 new StoredValue<>(schemaRegister, new SchemaCodec(), executor),
                 cluster,
+                new SystemTables(cluster, clock),
                 clock,
                 executor,
+                scheduler,
                 ReadBudget.createDefault(executor),
                 accessControl);
         schemaCommands = new SchemaCommands(environment);
@@ -146,9 +141,13 @@ public final class RequestProcessor {
     private void dispatch(Request request) {
         switch (request.getMessage()) {
             case StatementMessage execute
+            when execute.id != null && request.isLarge() ->
+                request.runAtLowPriority(JobKind.WRITE, () -> executePrepared(request, requireNonNull(execute.id)));
+            case StatementMessage execute
             when execute.id != null -> executePrepared(request, requireNonNull(execute.id));
             case StatementMessage query -> runBySize(request, query.text.length(), () -> executeText(request, query));
-            case Prepare prepare -> runOnExecutor(request, () -> prepare(request, prepare.cqlQuery));
+            case Prepare prepare ->
+                request.runAtLowPriority(JobKind.METADATA, () -> prepare(request, prepare.cqlQuery));
             case BatchMessage batch -> runBySize(request, batch.getTextLength(), () -> executeBatch(request, batch));
             default -> throw CqlException.protocol("Unexpected message with opcode " + request.getMessage().opcode);
         }
@@ -182,6 +181,7 @@ public final class RequestProcessor {
     private void executePrepared(Request request, byte[] id) {
         PreparedStatement statement = getPreparedStatement(id);
         long preparedVersion = request.getPreparedVersion(statement);
+        request.setPredictor(statement.getPlanned().getCostPredictor());
         if (statement.getPlanned().getSchemaVersion() == environment.schema().getVersion()) {
             execute(request, checkCurrent(request, id, preparedVersion, statement));
         } else {
@@ -233,6 +233,10 @@ public final class RequestProcessor {
                 keyspace,
                 environment.schema().getSnapshot());
         request.setBoundValues(bound == null ? StatementMessage.NO_VALUES : bound.values());
+        request.setPredictor(
+                bound == null
+                        ? request.getSession().getCostPredictor()
+                        : bound.planned().getCostPredictor());
         if (bound == null) {
             ParsedStatement parsed = StatementParser.parse(query.text);
             request.resolve(
@@ -266,9 +270,10 @@ public final class RequestProcessor {
     private void executePermitted(Request request, PlannedStatement statement) {
         Plan plan = statement.getPlan();
         if (plan == null) {
-            runOnExecutor(request, () -> executeCommand(request, statement.getStatement(), statement.getKeyspace()));
+            request.runAtLowPriority(
+                    JobKind.METADATA, () -> executeCommand(request, statement.getStatement(), statement.getKeyspace()));
         } else if (statement.getGeneratedTable() != null) {
-            runOnExecutor(request, () -> request.executeStatement(statement, plan));
+            request.runAtLowPriority(JobKind.METADATA, () -> request.executeStatement(statement, plan));
         } else {
             request.executeStatement(statement, plan);
         }
@@ -313,6 +318,7 @@ public final class RequestProcessor {
         String keyspace = request.getKeyspace();
         List<Function<StoredValue.Snapshot<Schema>, PlannedStatement>> planners = new ArrayList<>();
         for (BatchMessage.Entry entry : batch.entries) {
+            LowPriorityThread.pauseIfDue();
             byte[] id = entry.id();
             if (id != null) {
                 PreparedStatement statement = getPreparedStatement(id);
@@ -345,25 +351,13 @@ public final class RequestProcessor {
         }
     }
 
-    private void runBySize(Request request, int textLength, Runnable step) {
+    private static void runBySize(Request request, int textLength, Runnable step) {
         if (textLength > MAX_INLINE_TEXT_LENGTH) {
-            runOnExecutor(request, step);
+            request.runAtLowPriority(JobKind.LONG_TEXT, step);
+        } else if (request.isLarge()) {
+            request.runAtLowPriority(JobKind.WRITE, step);
         } else {
             step.run();
         }
-    }
-
-    private void runOnExecutor(Request request, Runnable step) {
-        if (!queuePermits.tryAcquire()) {
-            throw CqlException.ofWriteFailure(Failure.OVERLOADED);
-        }
-        environment.executor().execute(() -> {
-            queuePermits.release();
-            if (request.isCancelled()) {
-                request.fail(CqlException.overloaded("The connection closed while the request was queued"));
-            } else {
-                request.wrapWithErrorHandler(step).run();
-            }
-        });
     }
 }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.datastax.oss.protocol.internal.Message;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Identity;
+import io.rondo.cql.priority.CostPredictor;
+import io.rondo.cql.priority.LowPriorityScheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +26,9 @@ public final class Session {
 
     private final Responder responder;
     private final Map<PreparedStatement.Key, Long> preparedVersions = new ConcurrentHashMap<>();
+    private final LowPriorityScheduler.Flow dataFlow = new LowPriorityScheduler.Flow();
+    private final LowPriorityScheduler.Flow metadataFlow = new LowPriorityScheduler.Flow();
+    private final CostPredictor costPredictor = new CostPredictor();
     private volatile @Nullable String keyspace;
     private volatile @Nullable Identity identity;
     private volatile boolean isClosed;
@@ -70,6 +75,15 @@ public final class Session {
             }
             preparedVersions.put(statement.getKey(), statement.getPlanned().getSchemaVersion());
         }
+    }
+
+    LowPriorityScheduler.Flow getFlow(JobKind kind) {
+        return kind == JobKind.METADATA ? metadataFlow : dataFlow;
+    }
+
+    /** The predictor for batches, and for statements whose plan is not kept. */
+    CostPredictor getCostPredictor() {
+        return costPredictor;
     }
 
     Responder getResponder() {

@@ -168,6 +168,10 @@ public final class StoredRow {
         return Writers.releaseToArray(writer);
     }
 
+    public int getCellCount() {
+        return cells.size();
+    }
+
     /** Whether the row exists for CQL. */
     public boolean isLive() {
         return !cells.isEmpty() && cells.getLast().getColumnId() != Cell.EXACT_CLUSTERING;

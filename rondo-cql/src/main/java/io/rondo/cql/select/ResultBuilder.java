@@ -5,6 +5,7 @@ import static io.rondo.cql.CqlException.invalid;
 import io.rondo.cql.bytes.ThreadCache;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.plan.ResultRows;
+import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.row.Slice;
@@ -92,6 +93,7 @@ final class ResultBuilder {
         if (isFull()) {
             return false;
         }
+        LowPriorityThread.pauseIfDue();
         timeMicros = source.observedMicros();
         if (!view.isInPartitionOf(stored.key())) {
             finishPartition();

@@ -4,6 +4,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.priority.Costs;
 import io.rondo.cql.reclaim.ExpiredRows;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
@@ -44,15 +45,21 @@ final class ScanReader implements Callback<List<ReadResult>> {
     void start(boolean isFirstPage) {
         if (source.isExhausted()) {
             execution.complete(builder.build(true));
-        } else if (isFirstPage) {
-            fetch();
+            return;
+        }
+        Runnable firstFetch = isFirstPage ? this::fetch : this::reserveAndFetch;
+        if (execution.predictExpensive(source.getNextToken(), 0)) {
+            execution.runAtLowPriority(firstFetch);
         } else {
-            reserveAndFetch();
+            firstFetch.run();
         }
     }
 
     @Override
     public void onSuccess(List<ReadResult> results) {
+        boolean isExpensive = execution.addCost(results.stream()
+                .mapToLong(result -> Costs.estimateFetch(result.pages()))
+                .sum());
         if (!hasReservation) {
             for (ReadResult result : results) {
                 unreservedBytes += Row.countBytes(result.pages().getFirst().rows());
@@ -62,6 +69,14 @@ final class ScanReader implements Callback<List<ReadResult>> {
                 return;
             }
         }
+        if (isExpensive) {
+            execution.runAtLowPriority(() -> consumeResults(results));
+        } else {
+            consumeResults(results);
+        }
+    }
+
+    private void consumeResults(List<ReadResult> results) {
         reclaimExpiredRows(results);
         Result page;
         try {
@@ -106,6 +121,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
     }
 
     private void fetch() {
+        execution.expectCost(Costs.estimateLookups(source.getReadCount()));
         source.fetch(
                 execution.getDatabase(),
                 builder.getRowDemand(),

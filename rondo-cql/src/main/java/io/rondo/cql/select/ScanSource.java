@@ -61,6 +61,15 @@ final class ScanSource {
         }
     }
 
+    long getNextToken() {
+        return Keys.getToken(position);
+    }
+
+    /** The most ranges that the next fetch reads. */
+    int getReadCount() {
+        return readCount;
+    }
+
     boolean isExhausted() {
         return Keys.ORDER.compare(position, end) >= 0;
     }

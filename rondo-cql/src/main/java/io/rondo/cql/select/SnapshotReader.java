@@ -5,6 +5,7 @@ import io.rondo.cql.command.InputSizeCheck;
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.priority.Costs;
 import io.rondo.cql.reclaim.ExpiredRows;
 import io.rondo.cql.row.Limits;
 import io.rondo.protocol.api.Callback;
@@ -53,6 +54,7 @@ final class SnapshotReader implements Callback<ReadResult> {
 
     private int fetchCount;
     private int reclaimCount;
+    private boolean hasReservation;
 
     SnapshotReader(Execution execution, BoundQuery query, List<Span> spans) {
         this.execution = execution;
@@ -63,6 +65,8 @@ final class SnapshotReader implements Callback<ReadResult> {
     void start() {
         if (spans.isEmpty()) {
             onSuccess(new ReadResult(List.of(), 0, 0));
+        } else if (execution.predictExpensive(spans.getFirst().getFirstToken(), Costs.estimateLookups(spans.size()))) {
+            execution.runAtLowPriority(() -> fetch(List.of()));
         } else {
             fetch(List.of());
         }
@@ -70,6 +74,23 @@ final class SnapshotReader implements Callback<ReadResult> {
 
     @Override
     public void onSuccess(ReadResult result) {
+        if (!execution.addCost(Costs.estimateFetch(result.pages()))) {
+            consumeResult(result);
+            return;
+        }
+        long byteCount = result.pages().stream()
+                .mapToLong(page -> Row.countBytes(page.rows()))
+                .sum();
+        // The rows wait for their turn, so those of a small fetch need a reservation too.
+        if (hasReservation || byteCount <= MIN_SPAN_BYTES || execution.tryReserveReadBytes(byteCount)) {
+            execution.runAtLowPriority(() -> consumeResult(result));
+        } else {
+            hasReservation = true;
+            execution.reserveReadBytes(byteCount, this::readSpans);
+        }
+    }
+
+    private void consumeResult(ReadResult result) {
         if (execution.isCancelled()) {
             onFailure(Failure.TIMEOUT);
             return;
@@ -132,6 +153,7 @@ final class SnapshotReader implements Callback<ReadResult> {
         for (Span span : fetchedSpans) {
             byteCount += span.end() == null ? MIN_SPAN_BYTES : span.byteLimit();
         }
+        hasReservation = true;
         execution.reserveReadBytes(byteCount, this::checkSizeAndRead);
     }
 
@@ -160,6 +182,7 @@ final class SnapshotReader implements Callback<ReadResult> {
     }
 
     private void readSpans() {
+        execution.expectCost(Costs.estimateLookups(fetchedSpans.size()));
         if (ConsistentReads.isSingleToken(fetchedSpans)) {
             execution.getDatabase().read(fetchedSpans, this);
         } else if (isSmallFetch() || !execution.isUpgradeComplete()) {

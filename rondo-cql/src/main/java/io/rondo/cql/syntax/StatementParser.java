@@ -1,6 +1,7 @@
 package io.rondo.cql.syntax;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.priority.LowPriorityThread;
 import org.antlr.v4.runtime.BaseErrorListener;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
@@ -71,7 +72,13 @@ public final class StatementParser {
 
     /** Applies the limits before the parser runs, because its time and stack depth depend on them. */
     private static CommonTokenStream readTokens(String text) {
-        CommonTokenStream tokens = new CommonTokenStream(new CqlLexer(CharStreams.fromString(text)));
+        CommonTokenStream tokens = new CommonTokenStream(new CqlLexer(CharStreams.fromString(text))) {
+            @Override
+            public void consume() {
+                LowPriorityThread.pauseIfDue();
+                super.consume();
+            }
+        };
         int bracketDepth = 0;
         int angleDepth = 0;
         for (; tokens.LA(1) != Token.EOF; tokens.consume()) {

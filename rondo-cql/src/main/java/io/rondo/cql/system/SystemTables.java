@@ -2,8 +2,11 @@ package io.rondo.cql.system;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.planner.Planner;
+import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
@@ -24,22 +27,44 @@ import java.util.UUID;
 
 /**
  * Generates a system table by inserting its rows into a {@link MemoryDatabase}, so that an ordinary SELECT plan serves
- * it with projections, restrictions and paging.
+ * it with projections, restrictions and paging. Thread-safe.
  */
 public final class SystemTables {
     /** The ranges of a generated table. A scan reads each one, so there are as few as possible. */
     public static final Ranges RANGES = new Ranges(2);
 
-    private SystemTables() {}
+    /** The large tables, which depend only on the schema. Every driver reads them, page by page, after each change. */
+    private static final Set<String> CACHED_TABLE_NAMES = Set.of("tables", "columns");
+
+    private record CacheKey(String keyspace, String name, long schemaVersion) {}
+
+    private final ClusterView cluster;
+    private final Clock clock;
+    private final Cache<CacheKey, Database> databases =
+            Caffeine.newBuilder().executor(Runnable::run).softValues().build();
+
+    public SystemTables(ClusterView cluster, Clock clock) {
+        this.cluster = cluster;
+        this.clock = clock;
+    }
 
     /** A database that holds the current rows of {@code table}. */
-    public static Database generate(
-            Table table, ClusterView cluster, StoredValue.Snapshot<Schema> schema, Clock clock) {
+    public Database getDatabase(Table table, StoredValue.Snapshot<Schema> schema) {
+        if (!CACHED_TABLE_NAMES.contains(table.name())) {
+            return generateDatabase(table, schema);
+        }
+        databases.asMap().keySet().removeIf(key -> key.schemaVersion() < schema.version());
+        return databases.get(
+                new CacheKey(table.keyspace(), table.name(), schema.version()), _ -> generateDatabase(table, schema));
+    }
+
+    private Database generateDatabase(Table table, StoredValue.Snapshot<Schema> schema) {
         MemoryExecution loader = new MemoryExecution(new MemoryDatabase(clock), clock, new byte[0][], null);
         SchemaScope scope = new SchemaScope(SystemSchema.SCHEMA, table.keyspace());
-        new SystemRows(cluster, schema)
-                .getRows(table)
-                .forEach(row -> Planner.plan(createInsert(table, row), 0, scope).execute(loader));
+        new SystemRows(cluster, schema).getRows(table).forEach(row -> {
+            LowPriorityThread.pauseIfDue();
+            Planner.plan(createInsert(table, row), 0, scope).execute(loader);
+        });
         return loader.getDatabase();
     }
 

@@ -15,6 +15,7 @@ import io.rondo.cql.command.WriteCommand;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.priority.Costs;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
 import io.rondo.protocol.api.Command;
@@ -60,21 +61,54 @@ final class Submitter {
                         + "which is refused until the upgrade of every node from release 0.4.0 is complete");
             }
         }
+        long knownNanos = Costs.estimateWrite(tokens.length, program.countRows(), countBytes(execution.getValues()));
         ResultCallback callback = new ResultCallback(execution, CqlException::ofWriteFailure, formatter);
+        if (execution.predictExpensive(tokens[0], knownNanos)) {
+            execution.runAtLowPriority(
+                    () -> submitCommand(execution, tokens, program, requestId, knownNanos, callback));
+        } else {
+            submitCommand(execution, tokens, program, requestId, knownNanos, callback);
+        }
+    }
+
+    private static long countBytes(byte[] @Nullable [] values) {
+        long byteCount = 0;
+        for (byte[] value : values) {
+            byteCount += value == null ? 0 : value.length;
+        }
+        return byteCount;
+    }
+
+    private void submitCommand(
+            Execution execution,
+            long[] tokens,
+            WriteProgram program,
+            @Nullable RequestId requestId,
+            long knownNanos,
+            ResultCallback callback) {
+        execution.expectCost(knownNanos);
         if (requestId == null) {
-            Command command = createCommand(execution, tokens, null, program);
+            Command command = createCommand(execution, tokens, null, program, callback);
             InputSizeCheck.submit(execution, command, callback);
         } else {
             GuardedSubmission.submit(
-                    execution, requestId, guard -> createCommand(execution, tokens, guard, program), callback);
+                    execution,
+                    requestId,
+                    guard -> createCommand(execution, tokens, guard, program, callback),
+                    callback);
         }
     }
 
     private Command createCommand(
-            Execution execution, long[] tokens, @Nullable RequestGuard guard, WriteProgram program) {
+            Execution execution,
+            long[] tokens,
+            @Nullable RequestGuard guard,
+            WriteProgram program,
+            ResultCallback callback) {
 
         long fingerprint = guard == null ? 0 : getFingerprint(execution.getValues());
-        return WriteCommand.create(tokens, guard, fingerprint, program, execution.getSchemaVersion());
+        return WriteCommand.create(tokens, guard, fingerprint, program, execution.getSchemaVersion())
+                .reportCostTo(callback);
     }
 
     private @Nullable RequestId bindRequestId(Execution execution) {

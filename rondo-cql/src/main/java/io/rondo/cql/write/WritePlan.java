@@ -6,6 +6,7 @@ import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.StatementScope;
@@ -95,6 +96,7 @@ public final class WritePlan implements Plan {
         ConditionalResults results = conditionalResults;
         ProgramBuilder builder = ProgramBuilder.take();
         for (int index = 0; index < entries.size(); index++) {
+            LowPriorityThread.pauseIfDue();
             Entry entry = entries.get(index);
             entry.statement()
                     .bind(
@@ -122,6 +124,7 @@ public final class WritePlan implements Plan {
         List<Entry> entries = new ArrayList<>();
         List<Submitter.OffsetTerm> requestIds = new ArrayList<>();
         for (DataStatement.Modification syntax : statements) {
+            LowPriorityThread.pauseIfDue();
             TermCompiler compiler = scope.createCompiler(syntax.table());
             WriteStatement statement = WriteStatementCompiler.compile(compiler, Lets.NONE, syntax);
             Stream.of(

@@ -37,6 +37,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
     private static final int EVENT_STREAM_ID = -1;
     private static final int MIN_OUTPUT_CAPACITY = 1024;
+    private static final int RESULT_METADATA_CAPACITY = 4 << 10;
 
     /** Output beyond this length goes to the channel at once, where it counts against writability. */
     private static final int MAX_BATCHED_OUTPUT_BYTES = 64 << 10;
@@ -152,13 +153,32 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     @Override
     public void respond(int streamId, Message response, List<String> warnings) {
         if (EventLoop.findCurrent() != loop) {
-            Message retained = response instanceof RowsMessage rows ? rows.copy() : response;
-            loop.execute(() -> respond(streamId, retained, warnings));
+            respondFromOtherThread(streamId, response, warnings);
             return;
         }
         pendingRequests.remove(streamId);
         CqlException refusal = responseBacklog.findRefusal(channel, response);
         write(streamId, refusal == null ? response : processor.toError(refusal), warnings);
+    }
+
+    /** Encodes a large result on the calling thread, because copying and compressing it would stall the loop. */
+    private void respondFromOtherThread(int streamId, Message response, List<String> warnings) {
+        CqlException refusal = responseBacklog.findRefusal(channel, response);
+        Message answer = refusal == null ? response : processor.toError(refusal);
+        if (answer instanceof RowsMessage rows && rows.countValueBytes() >= MAX_BATCHED_OUTPUT_BYTES) {
+            ByteBuf frame = channel.alloc().ioBuffer(rows.countValueBytes() + RESULT_METADATA_CAPACITY);
+            encodeFrame(streamId, rows, warnings, frame);
+            responseBacklog.add(frame);
+            loop.execute(() -> {
+                pendingRequests.remove(streamId);
+                writeOutput();
+                responseBacklog.write(channel, frame);
+                scheduleFlush();
+            });
+        } else {
+            Message retained = answer instanceof RowsMessage rows ? rows.copy() : answer;
+            loop.execute(() -> respond(streamId, retained, warnings));
+        }
     }
 
     @Override
@@ -279,6 +299,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         }
         ByteBuf buffer = output == null ? channel.alloc().ioBuffer(outputCapacity) : output;
         output = buffer;
+        encodeFrame(streamId, response, warnings, buffer);
+        if (buffer.writerIndex() >= MAX_BATCHED_OUTPUT_BYTES) {
+            writeOutput();
+        }
+        scheduleFlush();
+    }
+
+    private void encodeFrame(int streamId, Message response, List<String> warnings, ByteBuf buffer) {
         int start = buffer.writerIndex();
         try {
             Frames.encode(streamId, response, warnings, handshake.usesCompression(), buffer);
@@ -287,10 +315,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             buffer.writerIndex(start);
             channel.pipeline().fireExceptionCaught(e);
         }
-        if (buffer.writerIndex() >= MAX_BATCHED_OUTPUT_BYTES) {
-            writeOutput();
-        }
-        scheduleFlush();
     }
 
     private void scheduleFlush() {
@@ -314,6 +338,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             // The channel's own limit bounds these, which spares the common case a promise and a shared counter.
             var _ = channel.write(buffer, channel.voidPromise());
         } else {
+            responseBacklog.add(buffer);
             responseBacklog.write(channel, buffer);
         }
     }

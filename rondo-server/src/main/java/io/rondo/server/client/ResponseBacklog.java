@@ -36,10 +36,14 @@ final class ResponseBacklog {
                 : null;
     }
 
-    /** Writes {@code buffer}, which counts against the limit until it is sent or discarded. */
+    /** Counts {@code buffer} against the limit. The caller must {@link #write} it. */
+    void add(ByteBuf buffer) {
+        byteCount.addAndGet(buffer.capacity());
+    }
+
+    /** Writes {@code buffer}, which stops counting once it is sent or discarded. */
     void write(Channel channel, ByteBuf buffer) {
         int capacity = buffer.capacity();
-        byteCount.addAndGet(capacity);
         channel.write(buffer).addListener(result -> {
             byteCount.addAndGet(-capacity);
             if (!result.isSuccess() && channel.isOpen()) {

@@ -138,8 +138,10 @@ class ClientMemoryTest {
         client.send(RawClient.encode(readCount, new Query("UPDATE ks.t SET v = 'y' WHERE k = 1 IF v = 'z'")));
         List<Runnable> operations = takeOperations(readCount + 1);
         cluster.interceptor = (operation, _) -> operation.run();
-        CompletableFuture.runAsync(() -> operations.forEach(Runnable::run), node.loop)
-                .get();
+        for (Runnable operation : operations) {
+            CompletableFuture.runAsync(operation, node.loop).get();
+            node.awaitLowPriorityJobs();
+        }
 
         assertThat(otherClient.query(SELECT)).isInstanceOf(Rows.class);
         List<Message> responses = receiveResponses(readCount + 1);

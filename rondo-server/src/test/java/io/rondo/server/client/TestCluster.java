@@ -9,6 +9,7 @@ import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.config.ProgrammaticDriverConfigLoaderBuilder;
 import io.netty.channel.Channel;
 import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.priority.LowPriorityScheduler;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.system.ClusterView;
@@ -45,6 +46,7 @@ final class TestCluster implements AutoCloseable {
     static final ClientLimits DEFAULT_LIMITS = ClientLimits.createDefault(Duration.ZERO);
 
     final AtomicLong monotonicOffsetMicros = new AtomicLong();
+    final AtomicLong schedulerNanos = new AtomicLong();
 
     private final Clock clock = new Clock() {
         @Override
@@ -133,6 +135,9 @@ final class TestCluster implements AutoCloseable {
                 new AccessControl(new MemoryRegister(roles), executor, task -> hashExecutor.execute(task));
         final List<BiConsumer<Change, InetSocketAddress>> listeners = new CopyOnWriteArrayList<>();
         final EventLoop loop = new EventLoop("test-loop", failures::add);
+        /** With one thread and a stopped clock it keeps the order of requests, and never pauses. */
+        final LowPriorityScheduler scheduler = new LowPriorityScheduler(1, schedulerNanos::get);
+
         final RequestProcessor processor;
         final ClientInitializer initializer;
         final InetSocketAddress address;
@@ -144,12 +149,18 @@ final class TestCluster implements AutoCloseable {
             schemaRegister.addListener(_ -> executor.execute(
                     () -> nodes.stream().filter(_ -> spreadsSchema).forEach(node -> node.schemaRegister.catchUp())));
             processor = new RequestProcessor(
-                    this, schemaRegister, this, clock, executor, requiresLogin ? accessControl : null);
+                    this, schemaRegister, this, clock, executor, scheduler, requiresLogin ? accessControl : null);
             initializer = new ClientInitializer(processor, limits, () -> joinProgress);
             loop.start();
             Channel listener = Sockets.listen(
                     loop, List.of(loop), new InetSocketAddress("127.0.12." + (index + 1), port), initializer);
             address = (InetSocketAddress) listener.localAddress();
+        }
+
+        void awaitLowPriorityJobs() throws InterruptedException {
+            while (scheduler.getRunnableJobCount() > 0) {
+                Thread.sleep(1);
+            }
         }
 
         @Override

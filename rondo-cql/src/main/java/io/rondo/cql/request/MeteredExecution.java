@@ -1,0 +1,117 @@
+package io.rondo.cql.request;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.priority.CostPredictor;
+import io.rondo.cql.priority.Costs;
+import io.rondo.cql.priority.LowPriorityScheduler;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Request} that counts its cost, and moves it to the {@link LowPriorityScheduler} once it is expensive. */
+abstract class MeteredExecution implements Execution {
+    private final LowPriorityScheduler scheduler;
+    private final Session session;
+    private LowPriorityScheduler.@Nullable Job job;
+    /** Null if the request is expensive whatever its rows are, since its cost then says nothing about its token. */
+    private @Nullable CostPredictor predictor;
+
+    private long firstToken;
+    private long totalNanos;
+    /** The likely cost of the next call of the database; 0 unless the request is expensive. */
+    private long expectedNanos;
+
+    MeteredExecution(LowPriorityScheduler scheduler, Session session) {
+        this.scheduler = scheduler;
+        this.session = session;
+    }
+
+    /** Wraps {@code step} so that an exception from it fails this request. */
+    abstract Runnable wrapWithErrorHandler(Runnable step);
+
+    final Session getSession() {
+        return session;
+    }
+
+    final void setPredictor(CostPredictor statementPredictor) {
+        predictor = statementPredictor;
+    }
+
+    final boolean isExpensive() {
+        return job != null || expectedNanos > 0 || totalNanos >= Costs.MIN_EXPENSIVE_NANOS;
+    }
+
+    @Override
+    public final boolean isCancelled() {
+        return session.isClosed();
+    }
+
+    @Override
+    public final boolean predictExpensive(long token, long knownNanos) {
+        if (job != null || knownNanos >= Costs.MIN_EXPENSIVE_NANOS) {
+            predictor = null;
+            return true;
+        }
+        firstToken = token;
+        totalNanos = 0;
+        expectedNanos = predictor == null ? 0 : predictor.predictNanos(token);
+        return isExpensive();
+    }
+
+    @Override
+    public final void expectCost(long knownNanos) {
+        totalNanos += knownNanos;
+        if (job != null) {
+            job.addCost(knownNanos);
+            job.expectCost(expectedNanos);
+        }
+    }
+
+    @Override
+    public final boolean addCost(long costNanos) {
+        totalNanos += costNanos;
+        if (job != null) {
+            job.addCost(costNanos);
+        }
+        if (totalNanos >= Costs.MIN_EXPENSIVE_NANOS) {
+            expectedNanos = Math.max(expectedNanos, 2 * costNanos);
+            trainPredictor();
+        }
+        return isExpensive();
+    }
+
+    final void runAtLowPriority(JobKind kind, Runnable step) {
+        if (job != null) {
+            job.execute(wrapWithErrorHandler(step));
+            return;
+        }
+        LowPriorityScheduler.Job newJob = scheduler.tryCreateJob(session.getFlow(kind), kind.getStartTimeout());
+        if (newJob == null) {
+            fail(CqlException.overloaded("Too many expensive requests are queued on this node; nothing was applied"));
+            return;
+        }
+        job = newJob;
+        newJob.execute(wrapWithErrorHandler(() -> {
+            if (newJob.isOverdue() || isCancelled()) {
+                throw CqlException.overloaded("The request waited behind other expensive requests for more than "
+                        + kind.getStartTimeout().toMillis() + " ms; nothing was applied");
+            }
+            step.run();
+        }));
+    }
+
+    /** Call when the cost is final, or already expensive. */
+    final void trainPredictor() {
+        if (predictor != null && totalNanos > 0) {
+            predictor.recordCost(firstToken, totalNanos);
+        }
+    }
+
+    /** Call once, however the request ends. */
+    final void finishMetering() {
+        if (job != null) {
+            job.addCost(0);
+        } else if (totalNanos > 0 && !isExpensive()) {
+            scheduler.countCheapRequest();
+        }
+    }
+}

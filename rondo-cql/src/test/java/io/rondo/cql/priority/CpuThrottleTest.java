@@ -1,0 +1,47 @@
+package io.rondo.cql.priority;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CpuThrottleTest {
+    private static final long SECOND_NANOS = 1_000_000_000;
+    private long nowNanos;
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, 0", "1, 400, 1000", "1, 14400, 6000", "4, 57600, 1500"})
+    void pauseGrowsWithTheRateOfCheapRequests(int coreCount, int requestsPerSecond, long expectedNanos) {
+        CpuThrottle throttle = createThrottle(coreCount, requestsPerSecond);
+        throttle.addCost(1000);
+        assertThat(throttle.getRemainingPauseNanos()).isEqualTo(expectedNanos);
+    }
+
+    @Test
+    void pauseIsBoundedAndCanBeTakenBack() {
+        CpuThrottle throttle = createThrottle(1, 400);
+        throttle.addCost(1000);
+        long extensionNanos = throttle.addCost(60 * SECOND_NANOS);
+        assertThat(throttle.getRemainingPauseNanos()).isEqualTo(SECOND_NANOS);
+        throttle.shortenPause(extensionNanos);
+        assertThat(throttle.getRemainingPauseNanos()).isEqualTo(1000);
+    }
+
+    @Test
+    void pausesEndWithTheCheapRequests() {
+        CpuThrottle throttle = createThrottle(1, 400);
+        assertThat(throttle.addCost(1000)).isPositive();
+        nowNanos += SECOND_NANOS;
+        assertThat(throttle.addCost(1000)).isZero();
+    }
+
+    private CpuThrottle createThrottle(int coreCount, int requestsPerSecond) {
+        CpuThrottle throttle = new CpuThrottle(coreCount, () -> nowNanos);
+        for (int index = 0; index < requestsPerSecond; index++) {
+            throttle.countCheapRequest();
+        }
+        nowNanos += SECOND_NANOS;
+        return throttle;
+    }
+}
