@@ -107,8 +107,11 @@ public final class Sweeper {
         // After a failure, the rest of the range waits for the next pass.
         position = null;
         Span span = new Span(start, Keys.getTokenEnd(ranges.getLastToken(range)), false, PAGE_ROWS, PAGE_BYTES);
+        // The read carries this schema's fence, so no statement of an older schema can execute after the deletions.
+        Schema schema = schemas.get();
         database.read(
-                List.of(span), track(result -> reclaim(span, result.pages().getFirst(), result.observedMicros())));
+                List.of(span),
+                track(result -> reclaim(schema, span, result.pages().getFirst(), result.observedMicros())));
     }
 
     private byte @Nullable [] startNextRange() {
@@ -122,8 +125,7 @@ public final class Sweeper {
         return null;
     }
 
-    private void reclaim(Span span, Page page, long nowMicros) {
-        Schema schema = schemas.get();
+    private void reclaim(Schema schema, Span span, Page page, long nowMicros) {
         Garbage garbage = new Garbage(nowMicros, clock.getCalendarMicros(), schema.getRetiredTableIds());
         position = page.isTruncated() ? getResumeKey(page.rows().getLast(), garbage) : null;
         long earnedBytes = CREDIT_PER_GARBAGE_BYTE

@@ -12,6 +12,8 @@ import io.rondo.protocol.row.Span;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SweeperTest {
     private final TestSession session =
@@ -65,6 +67,25 @@ final class SweeperTest {
         assertThat(database.countValueBytes()).isLessThan(100);
         assertThat(database.getRowCount()).isEqualTo(2);
         assertThat(session.run(query)).hasSize(2).isEqualTo(expected);
+    }
+
+    /** Only a read that starts after a schema change waits for every statement that was planned before it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE players DROP coins", "DROP TABLE players"})
+    void ignoresSchemaChangeDuringTheRead(String schemaChange) {
+        session.define("CREATE TABLE players (id int PRIMARY KEY, coins int)");
+        IntStream.range(0, 200).forEach(id -> session.run("UPDATE players SET coins = 5 WHERE id = " + id));
+        database.advanceSeconds(3600);
+        database.getCommands().clear();
+        database.setReadListener(_ -> {
+            database.setReadListener(_ -> {});
+            session.define(schemaChange);
+        });
+
+        sweeper.runStep();
+        assertThat(database.getCommands()).isEmpty();
+        sweeper.runStep();
+        assertThat(database.getCommands()).isNotEmpty();
     }
 
     @Test
