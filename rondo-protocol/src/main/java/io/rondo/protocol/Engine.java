@@ -38,6 +38,7 @@ import io.rondo.protocol.message.CatchUpRefusal;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Eviction;
 import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.ForwardedResult;
@@ -571,6 +572,7 @@ public final class Engine implements Database {
             case Barrier barrier -> barriers.onBarrier(sender, range, barrier);
             case BarrierResult result -> barriers.onResult(range, result);
             case Progress progress -> watermarks.onProgress(sender, range, progress);
+            case Eviction eviction -> watermarks.onEviction(range, eviction);
             case RepairRequest request -> rowRepair.onRequest(sender, range, request);
             case Scrub scrub -> scrubber.onScrub(sender, range, scrub);
             case RestartNotice notice -> {

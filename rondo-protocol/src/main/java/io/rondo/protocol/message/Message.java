@@ -30,7 +30,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
 
     /** Goes to the event loop that owns the range. */
     sealed interface ForRange extends Message
-            permits Barrier, BarrierResult, CatchUpRequest, Progress, RepairRequest, RestartNotice, Scrub {
+            permits Barrier, BarrierResult, CatchUpRequest, Eviction, Progress, RepairRequest, RestartNotice, Scrub {
         int range();
     }
 

@@ -58,7 +58,8 @@ public final class MessageCodec {
             new Type(RepairRequest.class, RepairRequest::readFrom),
             new Type(RepairReply.class, RepairReply::readFrom),
             new Type(ScrubReply.class, ScrubReply::readFrom),
-            new Type(Outlier.class, Outlier::readFrom));
+            new Type(Outlier.class, Outlier::readFrom),
+            new Type(Eviction.class, Eviction::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

@@ -3,6 +3,7 @@ package io.rondo.protocol.replica;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.Eviction;
 import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
@@ -16,8 +17,11 @@ import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.txn.TxnRef;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -122,6 +126,11 @@ public final class Watermarks {
         }
     }
 
+    public void onEviction(RangeState range, Eviction eviction) {
+        adopt(range, eviction.watermark());
+        state.evictUnapplied(range, eviction.watermark(), Set.copyOf(eviction.retained()));
+    }
+
     /** Notes a snapshot in progress. It can resume at any replica, and be followed by a copy from the journal, only with the history. */
     public void retainHistory(int range) {
         Reports reports = reportsByRange[range];
@@ -138,7 +147,7 @@ public final class Watermarks {
         }
     }
 
-    /** Reminds replicas that are behind the watermark, so that they catch up on an idle range too. */
+    /** Reminds replicas that are behind the watermark, so that they catch up on an idle range too, and evict meanwhile. */
     public void resendProgressIfDue(RangeState range, long nowMicros) {
         Reports reports = getReports(range);
         if (nowMicros < reports.nextResendMicros || !range.isCurrent()) {
@@ -151,8 +160,13 @@ public final class Watermarks {
         }
         Shards shards = ring.getShards(range.getIndex());
         int behindMask = reports.getMask(shards, report -> !report.complete().covers(range.getWatermark()));
-        if (behindMask != 0) {
-            outbox.sendToVoters(shards, behindMask & failureDetector.getLiveMask(shards), createProgress(range, true));
+        int receiverMask = behindMask == 0 ? 0 : behindMask & failureDetector.getLiveMask(shards);
+        if (receiverMask != 0) {
+            outbox.sendToVoters(shards, receiverMask, createProgress(range, true));
+            // The watermark may just have passed this replica too.
+            if (range.isCurrent()) {
+                outbox.sendToVoters(shards, receiverMask, createEviction(range));
+            }
         }
     }
 
@@ -225,6 +239,15 @@ public final class Watermarks {
                 range.getExceptedMicros(),
                 range.getWatermark(),
                 isReplyExpected);
+    }
+
+    /** {@code range} is current, so it has applied every transaction below its watermark that commits. */
+    private Eviction createEviction(RangeState range) {
+        List<TxnRef> retained =
+                range.findApplied(txn -> txn.id().micros() < range.getWatermarkMicros(txn.token())).stream()
+                        .map(txn -> new TxnRef(txn.id(), txn.token()))
+                        .toList();
+        return new Eviction(range.getIndex(), ring.getPlacementEpoch(range.getIndex()), range.getWatermark(), retained);
     }
 
     private Reports getReports(RangeState range) {

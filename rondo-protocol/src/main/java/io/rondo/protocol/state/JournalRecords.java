@@ -21,6 +21,7 @@ import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
+import io.rondo.protocol.txn.TxnRef;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,8 @@ final class JournalRecords {
 
     /** The short form of a first {@code TRANSACTION} record with one token: the vote and the definition. */
     private static final int VOTE = 16;
+    /** Unapplied transactions that a lagging replica has evicted. Their decisions are not journaled, so a replay would keep them. */
+    private static final int EVICTION = 17;
 
     private final Journal journal;
     private final RowStore rowStore;
@@ -78,16 +81,11 @@ final class JournalRecords {
         indexes.setFirstPosition(txn, Math.min(txn.firstPosition, appendRecordBuffer()));
     }
 
-    /** Journals the learned decisions that let {@code watermark} evict unapplied entries, so that a replay evicts them too. */
-    void appendEvictedDecisions(RangeState range, Bound watermark) {
-        for (TokenEntry entry : range.getEntries()) {
-            long token = entry.token.token;
-            if (!entry.isApplied
-                    && entry.txn.firstPosition != ReplicaState.NO_POSITION
-                    && !range.isSettled(entry.txn.id, token)
-                    && entry.isEvictable(watermark.getMicros(token))) {
-                appendTransaction(entry.txn);
-            }
+    /** Must follow the record of the watermark that covers {@code entries}, which are of one range. */
+    void appendEviction(List<TokenEntry> entries) {
+        if (!entries.isEmpty()) {
+            append(buffer -> buffer.writeByte(EVICTION)
+                    .writeList(entries, (output, entry) -> TxnCodec.writeRef(output, entry.toRef())));
         }
     }
 
@@ -183,6 +181,7 @@ final class JournalRecords {
                 case TRANSACTION -> replayTransaction(position, buffer);
                 case APPLIED, RELOCATED -> replayApplied(position, buffer, type == APPLIED);
                 case RANGE -> replayRange(buffer);
+                case EVICTION -> replayEviction(buffer.readList(TxnCodec::readRef));
                 case ROWS -> replayRows(position, buffer.readList(RowCodec::readWrite));
                 case INGESTION -> rowStore.requireVersion(buffer.readLong());
                 case DROP -> dropRange(position, indexes.getOrCreateRange(buffer.readInt()));
@@ -288,6 +287,16 @@ final class JournalRecords {
         }
         indexes.setComplete(range, complete);
         indexes.evictBelow(range, watermark);
+    }
+
+    private void replayEviction(List<TxnRef> refs) {
+        for (TxnRef ref : refs) {
+            TokenEntry entry = indexes.findEntry(ref.id(), ref.token());
+            if (entry != null) {
+                indexes.evictEntry(entry);
+            }
+        }
+        indexes.updateOldestPosition(getRangeOfToken(refs.getFirst().token()));
     }
 
     /** The next replay may repeat these writes too. They can precede the range, whose first file must then wait for their flush. */

@@ -284,6 +284,11 @@ final class ReplicaIndexes {
         }
     }
 
+    void evictEntry(TokenEntry entry) {
+        entry.token.removePending(entry);
+        removeEntry(entry);
+    }
+
     void dropRange(RangeState range) {
         range.isDropped = true;
         removeBelow(range, Bound.of(Long.MAX_VALUE));
@@ -315,8 +320,7 @@ final class ReplicaIndexes {
     private void removeBelow(RangeState range, Bound bound) {
         for (TokenEntry entry : range.getEntries()) {
             if (range.isDropped || entry.isEvictable(bound.getMicros(entry.token.token))) {
-                entry.token.removePending(entry);
-                removeEntry(entry);
+                evictEntry(entry);
             }
         }
         appliedCount -= range.applied.size();

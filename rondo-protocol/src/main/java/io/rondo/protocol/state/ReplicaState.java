@@ -34,11 +34,14 @@ import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
+import io.rondo.protocol.txn.TxnRef;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -511,13 +514,36 @@ public final class ReplicaState {
             boolean isCurrent = range.hasRows && range.getComplete().covers(watermark);
             range.history.raiseFloor(
                     isCurrent ? Math.min(neededMicros, watermark.getLowestMicros()) : watermark.getHighestMicros());
-            if (!isCurrent) {
-                records.appendEvictedDecisions(range, watermark);
-            }
+            List<TokenEntry> decided = isCurrent
+                    ? List.of()
+                    : findUnapplied(range, entry -> entry.isEvictable(watermark.getMicros(entry.token.token)));
             indexes.evictBelow(range, watermark);
             range.lastEvictionMicros = scheduler.getNowMicros();
             records.appendRange(range);
+            records.appendEviction(decided);
         }
+    }
+
+    /**
+     * Evicts the unapplied transactions that were proposed below {@code watermark}, whether or not this replica knows their decisions.
+     *
+     * @param retained those of them that commit at or above {@code watermark}
+     */
+    public void evictUnapplied(RangeState range, Bound watermark, Set<TxnRef> retained) {
+        checkState(range.getWatermark().covers(watermark), "range %s has not adopted %s", range.index, watermark);
+        List<TokenEntry> entries = findUnapplied(
+                range,
+                entry -> entry.txn.id.micros() < watermark.getMicros(entry.token.token)
+                        && !retained.contains(entry.toRef()));
+        entries.forEach(indexes::evictEntry);
+        indexes.updateOldestPosition(range);
+        records.appendEviction(entries);
+    }
+
+    private static List<TokenEntry> findUnapplied(RangeState range, Predicate<TokenEntry> filter) {
+        return range.getEntries().stream()
+                .filter(entry -> !entry.isApplied && filter.test(entry))
+                .toList();
     }
 
     // Catch-up

@@ -10,7 +10,10 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.CatchUpRequest;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.Eviction;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.message.Vote;
@@ -27,7 +30,9 @@ class EvictionScenarioTest {
         scenario.append(4, TOKEN_A);
         scenario.runFor(MILLISECOND);
         scenario.crash(4);
-        scenario.block(sentTo(2).and(sentBy(1, 3)).and(ofType(Progress.class).negate()));
+        scenario.block(sentTo(2)
+                .and(sentBy(1, 3))
+                .and(ofType(Progress.class, Eviction.class).negate()));
         scenario.block(sentTo(2)
                 .and(sentBy(5))
                 .and(ofType(PreAccept.class, Accept.class).negate()));
@@ -37,7 +42,9 @@ class EvictionScenarioTest {
         delay.remove();
         assertThat(scenario.getEngine(2).getTransactionCount()).isOne();
         Interception requests = scenario.observe(sentBy(2).and(ofType(CatchUpRequest.class)));
-        scenario.runUntil(requests::hasPackets);
+        Interception evictions = scenario.observe(sentTo(2).and(ofType(Eviction.class)));
+        scenario.runUntil(() -> requests.hasPackets() && evictions.hasPackets());
+        scenario.runFor(MILLISECOND);
 
         scenario.block(involving(1).or(involving(3)));
         Interception votes = scenario.observe(sentBy(2).and(sentTo(6)).and(ofType(Vote.class)));
@@ -48,13 +55,29 @@ class EvictionScenarioTest {
     }
 
     @Test
-    void replayOfLaggingReplicaEvictsWhatWasDecided() {
+    void laggingReplicaEvictsWhatWasDecided() {
+        makeThirdReplicaLag();
+        scenario.block(ofType(Eviction.class));
+        assertThirdReplicaEvictsWritesDurably();
+    }
+
+    @Test
+    void laggingReplicaEvictsVotesWhoseDecisionsItMissed() {
+        makeThirdReplicaLag();
+        scenario.block(sentTo(3).and(ofType(Commit.class, Apply.class)));
+        assertThirdReplicaEvictsWritesDurably();
+    }
+
+    private void makeThirdReplicaLag() {
         scenario.crash(3);
         scenario.awaitSuccess(scenario.append(1, TOKEN_A));
         scenario.runFor(3 * SECOND);
         scenario.block(ofType(CatchUpRequest.class));
         scenario.restart(3);
         scenario.runFor(SECOND);
+    }
+
+    private void assertThirdReplicaEvictsWritesDurably() {
         for (int index = 0; index < 10; index++) {
             scenario.awaitSuccess(scenario.append(1, TOKEN_A));
         }
