@@ -48,6 +48,7 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     private long syncedPosition = 1;
     private long messageCount;
     private long messageBytes;
+    private long syncCount;
 
     BenchmarkNode(int nodeId, List<BenchmarkNode> nodes, Clock clock, Topology topology) {
         this.nodeId = nodeId;
@@ -84,6 +85,10 @@ final class BenchmarkNode implements Network, Journal, RowStore {
 
     long getMessageBytes() {
         return messageBytes;
+    }
+
+    long getSyncCount() {
+        return syncCount;
     }
 
     /** Makes the messages in flight arrive. */
@@ -152,6 +157,7 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     public void requestSync() {
         requestedPosition = endPosition;
         records.clear();
+        syncCount++;
     }
 
     @Override

@@ -29,11 +29,12 @@ import java.util.stream.LongStream;
 public final class EngineBenchmark implements Clock, IntFunction<double[]> {
     /** The names of the costs of one operation. They are summed over the three engines, and include creating the command and the rows. */
     public static final List<String> COST_NAMES =
-            List.of("CPU ns", "bytes allocated", "messages", "bytes sent", "bytes journaled");
+            List.of("CPU ns", "bytes allocated", "messages", "bytes sent", "bytes journaled", "syncs");
 
-    private static final int RANGE_COUNT = 1024;
+    private static final int RANGE_COUNT = Integer.getInteger("rondo.ranges", 1024);
+    private static final int OPERATIONS_PER_SECOND = Integer.getInteger("rondo.rate", 100_000);
+    private static final boolean IS_UNIFORM = Boolean.getBoolean("rondo.uniform");
     private static final long ITERATION_MICROS = 500;
-    private static final int OPERATIONS_PER_ITERATION = 50;
     private static final double WRITE_SHARE = 0.4;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -60,9 +61,10 @@ public final class EngineBenchmark implements Clock, IntFunction<double[]> {
     @Override
     public double[] apply(int operationCount) {
         long[] before = readCounters();
-        for (int index = 1; index <= operationCount; index++) {
+        long iterationCount = 0;
+        for (long index = 1; index <= operationCount; index++) {
             startOperation();
-            if (index % OPERATIONS_PER_ITERATION == 0) {
+            for (; iterationCount < index * 1_000_000 / OPERATIONS_PER_SECOND / ITERATION_MICROS; iterationCount++) {
                 runIteration();
             }
         }
@@ -95,12 +97,15 @@ public final class EngineBenchmark implements Clock, IntFunction<double[]> {
             THREADS.getCurrentThreadAllocatedBytes(),
             nodes.stream().mapToLong(BenchmarkNode::getMessageCount).sum(),
             nodes.stream().mapToLong(BenchmarkNode::getMessageBytes).sum(),
-            nodes.stream().mapToLong(BenchmarkNode::getEndPosition).sum()
+            nodes.stream().mapToLong(BenchmarkNode::getEndPosition).sum(),
+            nodes.stream().mapToLong(BenchmarkNode::getSyncCount).sum()
         };
     }
 
     private void startOperation() {
-        int player = (int) Math.exp(random.nextDouble() * Math.log(PlayerCommand.PLAYER_COUNT));
+        int player = IS_UNIFORM
+                ? 1 + random.nextInt(PlayerCommand.PLAYER_COUNT)
+                : (int) Math.exp(random.nextDouble() * Math.log(PlayerCommand.PLAYER_COUNT));
         byte[] key = PlayerCommand.createKey(player - 1);
         Engine engine = nodes.get(random.nextInt(nodes.size())).getEngine();
         unansweredCount++;

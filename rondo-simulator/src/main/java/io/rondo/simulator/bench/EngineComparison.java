@@ -38,7 +38,7 @@ public final class EngineComparison {
         for (int build = 0; build < means.length; build++) {
             System.out.printf("build %d: %.3f of the first's CPU time", build + 1, means[build][0] / means[0][0]);
             for (int index = 0; index < means[build].length; index++) {
-                System.out.printf(", %.1f %s", means[build][index], EngineBenchmark.COST_NAMES.get(index));
+                System.out.printf(", %.5g %s", means[build][index], EngineBenchmark.COST_NAMES.get(index));
             }
             System.out.println();
         }
