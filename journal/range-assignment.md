@@ -56,6 +56,33 @@ Donors give away the start of a run and keep the range at which their token lies
 comes first. A driver that reads only the new nodes' tokens therefore still routes exactly, which a test checks against the Java
 driver's replication strategy over four successive joins.
 
+## Event loops
+
+Range `r` belongs to loop `r % loopCount`, which is even for one run of ranges. Growth cuts the runs. From 300 to 990 nodes, the busiest of 8 loops kept 6 ranges.
+A cluster that grew from three nodes was far worse, and nobody had looked: the founders kept the ranges at the 16 fixed points, which all belong to one loop.
+
+| Option | Result |
+|---|---|
+| Each node assigns its ranges to loops freely | Not built. A range's records lie in its loop's part of the journal, so it cannot change loops, and donors would still drift. Peers' loops would no longer correspond. |
+| Exchange ranges within the plan: first for donors, then among receivers | 3 ranges at 990 nodes, but still 19 for the founders, and five times the runs. |
+| Let a range at a fixed point move, and search with one cost for loops, runs and stale tokens | Founders 6. Still 9 when each zone adds one node at a time, since one receiver has no choice. |
+| **Also choose the donor among those with a range to spare** | Below |
+
+`scripts/RingGrowth.java` runs the real planner. Each cell has the ranges of the busiest loop of any node: before, now, and the least possible.
+
+| Growth | 8 loops | 16 loops | Runs | Mean peers |
+|---|---|---|---|---|
+| 300 to 990 by 30 | 6, 3, 2 | 4, 2, 1 | 8,577, 7,842 | 2, 2 |
+| 300 to 390 by 3 | 11, 5, 4 | 8, 3, 2 | 3,087, 3,072 | 2, 2 |
+| 3 to 300 by doubling | 19, 6, 6 | 17, 4, 3 | 627, 591 | 2, 2 |
+| The same in four zones | 20, 8, 6 | 12, 5, 3 | 4,088, 5,437 | 16, 38 |
+
+In one zone the search does not run, and the doubling ends with 14 and 7. A plan is only a table in the cluster state, so every release can carry it out. An uneven ring improves with its next
+changes, and no range is copied just for this. Planning 990 nodes takes 0.4 s in place of 0.06.
+
+The cost first covered only multiples of 2 and 3, and made 7 loops worse than before (8 ranges against 6 at 330 nodes). Wrong guess: four misrouted ranges in the token test looked like
+a stale token. The Java driver confuses lists of nodes with equal hash codes, and the test's nodes used their IDs as those.
+
 ## Stalls at the start of the joint phase
 
 A join of 3 nodes to 3 under load had no errors, but the hottest tokens stalled for 300 to 490 ms on a busy machine. A simulation without

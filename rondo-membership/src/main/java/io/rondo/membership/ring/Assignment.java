@@ -8,6 +8,7 @@ import io.rondo.protocol.ring.NodeSet;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -36,5 +37,39 @@ record Assignment(List<NodeSet> current, List<NodeSet> goals) {
                 .mapToDouble(node -> Math.abs(counts.get(node.id()) / requireNonNull(means.get(node.getZone())) - 1))
                 .max()
                 .orElseThrow();
+    }
+
+    /** This assignment after {@link LoopBalancer}. No zone of {@code owners} may have two replicas of a range. */
+    Assignment balanceLoops(List<Node> owners) {
+        List<int[]> ownersByZone = owners.stream()
+                .collect(Collectors.groupingBy(Node::getZone, Collectors.mapping(Node::id, Collectors.toSet())))
+                .values()
+                .stream()
+                .map(this::balanceZone)
+                .toList();
+        return new Assignment(
+                current,
+                IntStream.range(0, goals.size())
+                        .mapToObj(range -> NodeSet.of(ownersByZone.stream()
+                                .mapToInt(nodeIds -> nodeIds[range])
+                                .filter(nodeId -> nodeId != LoopBalancer.NO_OWNER)
+                                .toArray()))
+                        .toList());
+    }
+
+    private int[] balanceZone(Set<Integer> nodeIds) {
+        int[] plannedOwners = goals.stream()
+                .mapToInt(replicas -> findOwner(replicas, nodeIds))
+                .toArray();
+        int[] currentOwners = IntStream.range(0, goals.size())
+                .map(range -> current.get(range).contains(plannedOwners[range])
+                        ? plannedOwners[range]
+                        : findOwner(current.get(range), nodeIds))
+                .toArray();
+        return LoopBalancer.balanceOwners(currentOwners, plannedOwners);
+    }
+
+    private static int findOwner(NodeSet replicas, Set<Integer> nodeIds) {
+        return replicas.stream().filter(nodeIds::contains).findFirst().orElse(LoopBalancer.NO_OWNER);
     }
 }

@@ -76,8 +76,11 @@ public final class RingPlanner {
      */
     public static List<NodeSet> computeGoals(List<Node> owners, int replicationFactor, List<NodeSet> current) {
         List<NodeSet> data = current.subList(0, current.size() - 1);
-        List<NodeSet> goals = new ArrayList<>(
-                selectAssignment(owners, replicationFactor, data).goals());
+        Assignment assignment = selectAssignment(owners, replicationFactor, data);
+        if (new ZoneRules(owners, replicationFactor).getMaxReplicasPerZone() == 1) {
+            assignment = assignment.balanceLoops(owners);
+        }
+        List<NodeSet> goals = new ArrayList<>(assignment.goals());
         goals.add(selectMetadataReplicas(owners, replicationFactor, current.getLast()));
         return List.copyOf(goals);
     }
@@ -279,10 +282,11 @@ public final class RingPlanner {
         addReplica(replicas, receiver);
     }
 
+    /** A token at a fixed boundary does not count, because the receiver gets one there too. */
     private boolean hasToken(int nodeId, int range) {
         return current.get(range).contains(nodeId)
-                && (RingTokens.isFixedBoundary(range, current.size())
-                        || !current.get(range + 1).contains(nodeId));
+                && !RingTokens.isFixedBoundary(range, current.size())
+                && !current.get(range + 1).contains(nodeId);
     }
 
     /** An active receiver that fits {@code replicas}, or else the fitting node with the largest deficit. */

@@ -45,6 +45,10 @@ final class ZoneRules {
         return replicaCount;
     }
 
+    int getMaxReplicasPerZone() {
+        return maxPerZone;
+    }
+
     /** Whether every range has exactly one replica in every zone. */
     boolean areZonesIndependent() {
         return nodesByZone.size() == replicaCount;

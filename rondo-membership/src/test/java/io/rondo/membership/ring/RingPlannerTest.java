@@ -9,6 +9,8 @@ import io.rondo.membership.state.Move;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Ranges;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -82,6 +84,26 @@ class RingPlannerTest {
         assertChangesAreBalanced(seed, 1.2);
     }
 
+    /** Without regard to loops, the busiest of 8 had 6, 11 and 39 ranges. */
+    @ParameterizedTest
+    @CsvSource({"300,30,990", "300,3,390", "3,3,60"})
+    void loopsStayBalancedAsTheRingGrows(int firstNodeCount, int addedCount, int lastNodeCount) {
+        PlannedRing ring = PlannedRing.create(firstNodeCount, 3, 3);
+        while (ring.nodes().size() < lastNodeCount) {
+            PlannedRing grown = ring.addNodes(addedCount, 3);
+            assertThat(countCopies(ring, grown)).isEqualTo(countGains(ring, grown));
+            ring = grown;
+        }
+
+        assertValid(ring);
+        assertThat(countMaxPeers(ring)).isEqualTo(2);
+        for (int loopCount : new int[] {8, 12, 16}) {
+            assertThat(countRangesOfBusiestLoop(ring, loopCount))
+                    .as("%s loops", loopCount)
+                    .isLessThanOrEqualTo((long) Math.ceil(1.1 * 3 * RANGE_COUNT / lastNodeCount / loopCount) + 1);
+        }
+    }
+
     @Test
     void newZoneGetsOneReplicaOfEveryRange() {
         PlannedRing ring = PlannedRing.create(4, 2, 3);
@@ -153,5 +175,14 @@ class RingPlannerTest {
                 .forEach(
                         replicas -> replicas.stream().forEach(nodeId -> peers.merge(nodeId, replicas, NodeSet::union)));
         return peers.values().stream().mapToInt(NodeSet::size).max().orElseThrow() - 1;
+    }
+
+    private static long countRangesOfBusiestLoop(PlannedRing ring, int loopCount) {
+        return Collections.max(IntStream.range(0, RANGE_COUNT)
+                .boxed()
+                .flatMap(range -> ring.goals().get(range).stream()
+                        .mapToObj(nodeId -> List.of(nodeId, Ranges.getLoopIndex(range, loopCount))))
+                .collect(Collectors.groupingBy(loop -> loop, Collectors.counting()))
+                .values());
     }
 }

@@ -14,6 +14,7 @@ import io.rondo.membership.state.NodeState;
 import io.rondo.membership.state.Plan;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +53,7 @@ class RingTokensTest {
     void driverThatLearnsOnlyNewNodesComputesTrueReplicas() {
         PlannedRing ring = PlannedRing.create(3, 3, 3);
         Map<Integer, List<Long>> knownTokens = new HashMap<>(RingTokens.compute(ring.toState()));
-        for (int addedCount : new int[] {9, 1, 2, 30}) {
+        for (int addedCount : new int[] {9, 1, 2, 30, 255, 30, 30, 300, 300}) {
             ring = ring.addNodes(addedCount, 3);
             RingTokens.compute(ring.toState()).forEach(knownTokens::putIfAbsent);
 
@@ -128,6 +129,7 @@ class RingTokensTest {
         ClusterState state = ring.toState();
         TreeMap<Token, com.datastax.oss.driver.api.core.metadata.Node> owners = new TreeMap<>();
         tokens.forEach((nodeId, nodeTokens) -> {
+            // The driver confuses lists of nodes whose hash codes collide, as those of small numbers do.
             var node = createFake(
                     com.datastax.oss.driver.api.core.metadata.Node.class,
                     Map.of(
@@ -136,7 +138,7 @@ class RingTokensTest {
                             "getRack",
                             state.getNode(nodeId).getZone(),
                             "hashCode",
-                            nodeId));
+                            HashCommon.mix(nodeId)));
             nodeTokens.forEach(token -> assertThat(owners.put(new Murmur3Token(token), node) == null)
                     .as("tokens are unique")
                     .isTrue());
@@ -155,7 +157,7 @@ class RingTokensTest {
                         .anyMatch(token -> {
                             var replicas = replicasByToken.get(owners.ceilingKey(new Murmur3Token(token)));
                             return !NodeSet.of(replicas.stream()
-                                            .mapToInt(Object::hashCode)
+                                            .mapToInt(node -> HashCommon.invMix(node.hashCode()))
                                             .toArray())
                                     .equals(ring.goals().get(range));
                         }))
