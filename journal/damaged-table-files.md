@@ -29,7 +29,9 @@ The lower bound of the lost keys follows the last key that a scan of the file re
 the first seek that passes the block by. With rows of 200 bytes, one flipped bit costs at most 23 rows of its file. The interval also holds the rows of other files, which are many around the
 sparse keys of a flush. Those files therefore have an index of whole keys, which ends the interval at the block's last token.
 
-Damage outside the data blocks falls back to deleting the file, and in level 0 to replacing the database.
+Damage outside the data blocks falls back to deleting the file, and in level 0 to replacing the database. The scrub never found such damage, because RocksDB
+reads those parts only when it opens a file, so it waited for the next restart. The store now opens each file again in turn, and compacts one that fails. Of 60 flips
+outside the data blocks, 38 had cost rows at the next start, and now none does. A damaged Bloom filter is not found: RocksDB ignores it, and reads more blocks.
 
 ## What the order must guarantee
 

@@ -247,6 +247,7 @@ public final class Storage implements Closeable {
             rowMaintenanceNanos = System.nanoTime();
             rows.reclaimSpace();
             rows.balanceMemory();
+            rows.scrubFiles();
         }
         RowWriter.Progress progress = rows.getWriter().runStep();
         if (progress == RowWriter.Progress.ADVANCED) {

@@ -244,18 +244,24 @@ final class GuardedDatabase implements AutoCloseable {
 
     private @Nullable SstFileMetaData findUnopenableFile() throws IOException {
         for (SstFileMetaData file : getDatabase().getLiveFilesMetaData()) {
-            if (directory.hasDamagedSequence(file)) {
+            if (isUnopenable(file)) {
                 return file;
-            }
-            try (SstFileReader reader = new SstFileReader(options.getOptions())) {
-                reader.open(directory.getTableFile(file).toString());
-            } catch (RocksDBException e) {
-                if (hasCode(e, Status.Code.Corruption)) {
-                    return file;
-                }
             }
         }
         return null;
+    }
+
+    /** Whether a file is damaged in a part that RocksDB reads when it opens it. */
+    boolean isUnopenable(SstFileMetaData file) throws IOException {
+        if (directory.hasDamagedSequence(file)) {
+            return true;
+        }
+        try (SstFileReader reader = new SstFileReader(options.getOptions())) {
+            reader.open(directory.getTableFile(file).toString());
+            return false;
+        } catch (RocksDBException e) {
+            return hasCode(e, Status.Code.Corruption);
+        }
     }
 
     private void removeDamage(SstFileMetaData description) throws IOException {

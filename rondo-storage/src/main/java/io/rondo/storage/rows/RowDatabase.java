@@ -31,13 +31,19 @@ final class RowDatabase implements AutoCloseable {
 
     private final DatabaseDirectory directory;
     private final GuardedDatabase guarded;
+    private final TableFileScrubber fileScrubber;
     private final long recoveredFileNumber;
 
     /** Opens the database. Unless {@code isNew} is set, a missing database means that all rows are lost. */
     RowDatabase(RowStoreOptions options, RowStoreHost host, boolean isNew) throws IOException {
         directory = new DatabaseDirectory(options.directory());
         guarded = GuardedDatabase.open(directory, options, host, isNew);
+        fileScrubber = new TableFileScrubber(directory, guarded);
         recoveredFileNumber = guarded.execute(RowDatabase::findHighestFileNumber);
+    }
+
+    TableFileScrubber getFileScrubber() {
+        return fileScrubber;
     }
 
     StoreMetadata getMetadata() {

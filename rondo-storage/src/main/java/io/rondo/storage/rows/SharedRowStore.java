@@ -41,6 +41,17 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
         }
     }
 
+    /** Checks a few more table files, on another thread. */
+    public void scrubFiles() {
+        host.executeImport(() -> {
+            try {
+                database.getFileScrubber().scrubNextFiles();
+            } catch (IOException e) {
+                host.onFailure(e);
+            }
+        });
+    }
+
     /** Takes the memory that indexes and filters need now from the row caches. */
     public void balanceMemory() {
         try {

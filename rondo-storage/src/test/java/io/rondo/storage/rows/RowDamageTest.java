@@ -27,6 +27,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 @Timeout(120)
 class RowDamageTest {
@@ -228,6 +231,33 @@ class RowDamageTest {
         listDamagedTokens();
         fixture.tryReadPage(Span.ofInterval(createKey(0), createKey(TOKEN_COUNT)));
         assertCopyRepairsAllDamage();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void flippedBitOutsideTheRowsCostsNoRowAfterAScrub(long seed) throws IOException, RocksDBException {
+        SplittableRandom random = new SplittableRandom(seed);
+        ingestRows(0, TOKEN_COUNT);
+        write(List.of(new Write.DeleteInterval(createKey(300), createKey(700))));
+        writeRows(3);
+        writeRows(7);
+        List<Path> files = listTableFiles();
+        Path file = files.get(random.nextInt(files.size()));
+        flipBit(file, random.nextLong(readDataLength(file), Files.size(file)));
+
+        files.forEach(_ -> fixture.store.scrubFiles());
+        fixture.runTasks();
+        fixture.crash();
+
+        assertThat(listDamagedTokens()).isEmpty();
+    }
+
+    private static long readDataLength(Path file) throws RocksDBException {
+        try (Options options = new Options();
+                SstFileReader reader = new SstFileReader(options)) {
+            reader.open(file.toString());
+            return reader.getTableProperties().getDataSize();
+        }
     }
 
     private void assertCopyRepairsAllDamage() throws IOException {
