@@ -17,11 +17,13 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -42,6 +44,9 @@ final class PointRound {
     private final BlockingQueue<Integer> holdingIds = new LinkedBlockingQueue<>();
     private final BlockingQueue<Integer> fencedIds = new LinkedBlockingQueue<>();
     private final Queue<HoldReport> reports = new ConcurrentLinkedQueue<>();
+    /** The fenced nodes. If a move's barrier has not carried their fences to the new replicas, one of them knows of that move. */
+    private final NavigableMap<Integer, Address> addressesByEpoch = new ConcurrentSkipListMap<>();
+
     private final CompletableFuture<Boolean> shouldHold = new CompletableFuture<>();
     private final CompletableFuture<ResumeRequest> resumeRequest = new CompletableFuture<>();
     private volatile String lastFailure = "timeout";
@@ -65,7 +70,7 @@ final class PointRound {
                     .orElseThrow(() -> new IOException("an undecided transaction spans ranges with different points"));
             resumeRequest.complete(ResumeRequest.fromPoints(holdId, pointMicros));
             Set<Integer> confirmedIds = awaitQuorum(ring, fencedIds, reportedIds::contains, RESPONSE_TIMEOUT);
-            if (!isQuorum(client.getRing(contact), confirmedIds)) {
+            if (!isQuorum(client.getRing(addressesByEpoch.lastEntry().getValue()), confirmedIds)) {
                 throw new IOException("a range moved while the backup's point was chosen");
             }
             return pointMicros;
@@ -92,6 +97,7 @@ final class PointRound {
                 }
                 holdingIds.add(node.id());
                 sendResume(address, resumeRequest.join());
+                addressesByEpoch.put(client.getClusterStatus(address).epoch(), address);
                 fencedIds.add(node.id());
             }
         } catch (IOException e) {
