@@ -48,7 +48,7 @@ That schedule was derived, and `EvictionScenarioTest` runs it only up to the wro
 The model checker evicts only at complete replicas, so it could not find this.
 
 The first fix raised the fence above the evicted timestamps. A second review showed that later votes still omitted the transaction from their dependencies, because a merged frontier hides the watermark: a lost update.
-The replica now keeps the entry. A third review found that a replay brought back every evicted vote of such a replica, so it journals those decisions. Without its two exemptions, the checker finds the
+The replica now keeps the entry. A third review found that a replay brought back every evicted vote of such a replica, so it journals those evictions. Without its two exemptions, the checker finds the
 old eviction in 5 of 376 seeds. A copied outcome below the watermark had also left its entry undecided, which leaked it after a replay in 1 of 76,000 seeds. Release 0.4.0 evicts in the old way.
 
 ## Wrong guesses

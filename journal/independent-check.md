@@ -1,5 +1,25 @@
 # The independent check
 
+## The third check of 0.5.0
+
+A third model that wrote none of the code read the changes to the nodes, the client and the backup from `9fe18cb` to `82dea0a5`, except cluster time, the report of
+`recover-range` and fault injection. It recorded no requests on a real cluster. It wrote the first three fixes below, and nobody else has reviewed those. Each test failed before its fix.
+
+| Defect | Fix | Test |
+|---|---|---|
+| **A lagging replica kept every vote whose decision it had missed**, or had forgotten in a restart, until it had caught up. Each later vote on the token listed them, and they could fill the memory of the whole event loop. | Current peers send `Eviction`. | `EvictionScenarioTest` |
+| **The sweep could delete what a statement in flight still had to see.** It took the schema after its read. A condition that was planned before a `DROP` or `TRUNCATE` could then commit above the deletion, and find a null that never existed. Release 0.4.0 has that for tables. | The schema is taken before the read, which then waits for such statements. | `SweeperTest` shows the early deletion; the wrong answer was derived. |
+| **A backup could break causal order during a move.** It judged its quorum by the contact's ring, which can be two phases behind, so a majority of the new replicas could be unfenced. | It also needs a quorum in the newest ring of the fenced nodes. | `PointRoundTest`, with mock nodes |
+| **A draining connection closed without its held refusals** as soon as its other requests were answered, so those writes had an unknown outcome. | Found and fixed at the same time in `8a04f499`. | Reproduced through a socket |
+
+The first `Eviction` was itself wrong: a replica could raise its watermark past its own completeness, and then send one as if it were current. `WitnessChecker` found that in an existing scenario, and it is now a
+planted bug. A bound on the commit timestamps in `Progress` was rejected on paper, because it needs state for each transaction, and evicts a barrier later.
+
+No defect was found in the refusal of a node's own handshake, `VoteHold`, `BackupPoints`, the safety of `TokenEntry.isEvictable`, the stall threshold, `WitnessChecker`, `OptimisticSnapshot`, the
+cancellation of reads, the slow path around a slow disk, or the journal's salts.
+
+Peers that run 0.4.0 send no `Eviction`, so during an upgrade only the memory limit bounds those votes.
+
 ## The second check of 0.5.0
 
 Another model that wrote none of the code read most changes to the nodes and the client from `e90ac3af` to `06456ac3`, the confirmation of cluster time, and the first
