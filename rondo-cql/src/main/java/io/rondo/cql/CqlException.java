@@ -62,10 +62,6 @@ public class CqlException extends RuntimeException {
         return new CqlException(ErrorCode.UNAVAILABLE, message);
     }
 
-    public static CqlException overloaded(String message) {
-        return new CqlException(ErrorCode.OVERLOADED, message);
-    }
-
     /** A defect in this node. Some drivers resend after it, so the request must not have been applied. */
     public static CqlException serverError(String message) {
         return new CqlException(ErrorCode.SERVER_ERROR, message);
@@ -85,9 +81,9 @@ public class CqlException extends RuntimeException {
     public static CqlException ofWriteFailure(Failure failure) {
         return switch (failure) {
             case UNAVAILABLE -> unavailable("No majority of replicas is reachable; nothing was applied");
-            case OVERLOADED -> overloaded("The node is overloaded; nothing was applied");
             case TIMEOUT -> writeTimeout("The write timed out and may still be applied");
             case STALE_SCHEMA -> new StaleSchemaException();
+            default -> new OverloadedException(failure);
         };
     }
 }

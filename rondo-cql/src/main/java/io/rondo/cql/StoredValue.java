@@ -126,7 +126,7 @@ public final class StoredValue<T> {
 
     private CompletableFuture<Change<T>> attemptUpdate(Function<Snapshot<T>, T> edit, int remainingAttemptCount) {
         if (remainingAttemptCount == 0) {
-            throw CqlException.ofWriteFailure(Failure.OVERLOADED);
+            throw CqlException.ofWriteFailure(Failure.METADATA_CONTENTION);
         }
         Snapshot<T> current = getSnapshot();
         Change<T> change = new Change<>(current.value(), edit.apply(current));

@@ -1,5 +1,7 @@
 package io.rondo.protocol;
 
+import io.rondo.protocol.admission.AdmissionController;
+import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.CommandDecoder;
@@ -83,7 +85,6 @@ import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.MemoryGuard;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.StallDetector;
-import io.rondo.protocol.replica.StorageGuard;
 import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
@@ -91,16 +92,14 @@ import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
-import io.rondo.protocol.runtime.BackoffSource;
 import io.rondo.protocol.runtime.CachedClock;
-import io.rondo.protocol.runtime.CongestionQueues;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.HealthCheck;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Peers;
-import io.rondo.protocol.runtime.ResumeGuard;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.scrub.Scrubber;
@@ -132,8 +131,8 @@ public final class Engine implements Database {
     private final Scheduler scheduler;
     private final Peers peers;
     private final Outbox outbox;
-    private final ResumeGuard resumeGuard;
-    private final BackoffSource backoffSource;
+    private final Capacity capacity;
+    private final AdmissionController admission;
     private final HealthCheck healthCheck;
     private final ReplicaState state;
     private final RestartHandshake handshake;
@@ -160,10 +159,10 @@ public final class Engine implements Database {
     private final VoteHold voteHold;
     private final Maintenance maintenance;
     private final Scrubber scrubber;
-    private final StorageGuard storageGuard;
     private final MemoryGuard memoryGuard;
     private final CachePrefetcher prefetcher;
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
+    private long nextPollMicros = Long.MAX_VALUE;
 
     public Engine(Host host, Settings settings, Topology topology) {
         observer = host.observer();
@@ -180,12 +179,9 @@ public final class Engine implements Database {
         FailureDetector failureDetector = new FailureDetector(self, settings, scheduler, peers);
         RoundTrips roundTrips = new RoundTrips(self, settings, scheduler, peers, failureDetector);
         FlowControl flowControl = new FlowControl(self, scheduler, peers);
-        outbox = new Outbox(host, self, settings, ring, scheduler, peers, flowControl, this::dispatch);
-        resumeGuard = new ResumeGuard(self, ring, scheduler, failureDetector, settings.requestTimeoutMicros());
+        outbox = new Outbox(host, self, settings, ring, scheduler, peers, this::dispatch);
         healthCheck = new HealthCheck(self, settings, ring, failureDetector, roundTrips, outbox);
-        backoffSource = new BackoffSource(settings, scheduler, outbox);
-        CongestionQueues congestionQueues =
-                new CongestionQueues(settings, scheduler, failureDetector, roundTrips, flowControl);
+        Retransmitter retransmitter = new Retransmitter(settings, scheduler, flowControl, outbox, observer);
         StreamingBudget streamingBudget = host.streamingBudget();
 
         state = new ReplicaState(self, settings, ring, scheduler, outbox, observer, clock, journal, rowStore);
@@ -193,9 +189,9 @@ public final class Engine implements Database {
         voteHold = new VoteHold(ring, scheduler, outbox, state, this::dispatchParked);
         watermarks = new Watermarks(self, settings, ring, scheduler, failureDetector, outbox, observer, state);
         handshake = new RestartHandshake(
-                self, ring, scheduler, failureDetector, roundTrips, outbox, observer, state, watermarks);
+                self, ring, scheduler, failureDetector, roundTrips, retransmitter, outbox, observer, state, watermarks);
         decisions = new DecisionSource(ring, outbox, state);
-        replicator = new OutcomeReplicator(ring, scheduler, roundTrips, outbox, observer);
+        replicator = new OutcomeReplicator(ring, scheduler, roundTrips, retransmitter, outbox, observer);
         resolver = new Resolver(
                 self,
                 settings,
@@ -203,6 +199,7 @@ public final class Engine implements Database {
                 scheduler,
                 failureDetector,
                 roundTrips,
+                retransmitter,
                 flowControl,
                 outbox,
                 observer,
@@ -211,10 +208,15 @@ public final class Engine implements Database {
                 replicator,
                 this::executeForCoordinator);
         frontierFetcher = new FrontierFetcher(ring, scheduler, roundTrips, state, decisions, watermarks, resolver);
-        DependencyWaits waits = new DependencyWaits(settings, ring, scheduler, roundTrips, state, frontierFetcher);
-        StallDetector stalls = new StallDetector(settings, ring, scheduler, roundTrips, waits);
+        DependencyWaits waits =
+                new DependencyWaits(settings, ring, scheduler, roundTrips, retransmitter, state, frontierFetcher);
+        StallDetector stalls = new StallDetector(settings, ring, scheduler, roundTrips, state, waits);
+        memoryGuard = new MemoryGuard(self, settings, ring, scheduler, journal, rowStore, state);
+        capacity = new Capacity(
+                settings.limits(), ring, scheduler, failureDetector, flowControl, memoryGuard, stalls, voteHold);
+        admission = new AdmissionController(self, settings, scheduler, failureDetector, outbox, observer, capacity);
         acceptor = new Acceptor(
-                self, settings, ring, scheduler, outbox, observer, schemaFence, state, handshake, decisions, stalls);
+                self, settings, ring, outbox, observer, schemaFence, state, handshake, decisions, stalls, memoryGuard);
         rowSource = new RowSource(self, settings, ring, scheduler, outbox, commandDecoder, state, waits, decisions);
         reader = new Reader(
                 self,
@@ -223,11 +225,11 @@ public final class Engine implements Database {
                 scheduler,
                 failureDetector,
                 roundTrips,
-                flowControl,
+                retransmitter,
                 outbox,
                 observer,
-                backoffSource,
-                congestionQueues,
+                capacity,
+                admission,
                 state,
                 handshake,
                 waits,
@@ -258,6 +260,7 @@ public final class Engine implements Database {
                 scheduler,
                 failureDetector,
                 roundTrips,
+                retransmitter,
                 outbox,
                 observer,
                 commandDecoder,
@@ -272,34 +275,18 @@ public final class Engine implements Database {
                 scheduler,
                 failureDetector,
                 roundTrips,
-                flowControl,
+                retransmitter,
                 outbox,
                 observer,
                 state,
                 handshake,
-                stalls,
+                capacity,
                 executor,
                 resolver);
         batcher = new Batcher(
-                self,
-                settings,
-                ring,
-                scheduler,
-                failureDetector,
-                roundTrips,
-                flowControl,
-                observer,
-                journal,
-                rowStore,
-                schemaFence,
-                resumeGuard,
-                voteHold,
-                backoffSource,
-                congestionQueues,
-                state,
-                coordinator);
+                settings, ring, scheduler, roundTrips, observer, schemaFence, capacity, admission, coordinator);
         completion = new Completion(self, ring, observer, state, learner, watermarks, resolver);
-        readBatcher = new ReadBatcher(settings, scheduler, observer, state, reader);
+        readBatcher = new ReadBatcher(admission, scheduler, observer, state, reader);
         barriers = new BarrierRounds(
                 self,
                 settings,
@@ -322,6 +309,7 @@ public final class Engine implements Database {
                 scheduler,
                 failureDetector,
                 roundTrips,
+                retransmitter,
                 outbox,
                 observer,
                 rowStore,
@@ -332,8 +320,6 @@ public final class Engine implements Database {
                 watermarks);
 
         backupSource = new BackupSource(settings, ring, scheduler, state);
-        storageGuard = new StorageGuard(settings, journal, rowStore);
-        memoryGuard = new MemoryGuard(self, settings, ring, scheduler, state);
         Checkpointer checkpointer = new Checkpointer(self, settings, outbox, observer, journal, state, catchUpSource);
         maintenance = new Maintenance(
                 settings,
@@ -345,7 +331,7 @@ public final class Engine implements Database {
                 catchUp,
                 rowRepair,
                 checkpointer,
-                storageGuard);
+                memoryGuard);
     }
 
     /** Replays the journal and starts the restart handshake. */
@@ -394,7 +380,7 @@ public final class Engine implements Database {
         if (!(message instanceof Ping || message instanceof Pong || message instanceof Scrub)) {
             maintenance.wake();
         }
-        if (!storageGuard.shouldIgnore(message) && !memoryGuard.shouldIgnore(senderNodeId, message)) {
+        if (!memoryGuard.shouldIgnore(senderNodeId, message)) {
             runStep(new Address(senderNodeId, senderLoopIndex), message);
         }
     }
@@ -412,17 +398,16 @@ public final class Engine implements Database {
     public long poll() {
         prefetcher.loadBatch();
         clock.expireReading();
-        resumeGuard.startPoll();
+        capacity.recordPoll(nextPollMicros);
         scheduler.finishStep();
         outbox.releaseSynced();
         do {
             scheduler.runDueTasks();
         } while (outbox.releaseSynced());
         outbox.requestSync();
-        long deadlineMicros = scheduler.getNextDeadlineMicros();
-        resumeGuard.finishPoll(deadlineMicros);
+        nextPollMicros = scheduler.getNextDeadlineMicros();
         clock.expireReading();
-        return deadlineMicros;
+        return nextPollMicros;
     }
 
     @Override
@@ -612,7 +597,6 @@ public final class Engine implements Database {
             case CatchUpRefusal refusal -> catchUp.onRefusal(refusal);
             case Pong pong -> {
                 peers.onPong(sender.nodeId(), pong);
-                resumeGuard.onPong(sender.nodeId(), pong);
                 healthCheck.onPong(sender.nodeId(), pong);
             }
             case Outlier report -> healthCheck.onOutlier(sender.nodeId(), report);
@@ -622,7 +606,7 @@ public final class Engine implements Database {
     }
 
     private void answerPing(Address sender, Ping ping) {
-        backoffSource.sendIfOverloaded(sender);
+        admission.sendBackoffIfShedding(sender);
         healthCheck.reportIfOutlier(sender, ping);
         outbox.send(sender, new Pong(ping.sentMicros()));
     }

@@ -5,7 +5,7 @@ import io.rondo.protocol.barrier.Checkpointer;
 import io.rondo.protocol.barrier.Completion;
 import io.rondo.protocol.catchup.CatchUp;
 import io.rondo.protocol.catchup.RowRepair;
-import io.rondo.protocol.replica.StorageGuard;
+import io.rondo.protocol.replica.MemoryGuard;
 import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
@@ -29,7 +29,7 @@ final class Maintenance {
     private final CatchUp catchUp;
     private final RowRepair rowRepair;
     private final Checkpointer checkpointer;
-    private final StorageGuard storageGuard;
+    private final MemoryGuard memoryGuard;
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
     private int tickIndex;
     /** The ticks that must still pass without work before the engine is idle. */
@@ -45,7 +45,7 @@ final class Maintenance {
             CatchUp catchUp,
             RowRepair rowRepair,
             Checkpointer checkpointer,
-            StorageGuard storageGuard) {
+            MemoryGuard memoryGuard) {
         this.settings = settings;
         this.scheduler = scheduler;
         this.state = state;
@@ -55,7 +55,7 @@ final class Maintenance {
         this.catchUp = catchUp;
         this.rowRepair = rowRepair;
         this.checkpointer = checkpointer;
-        this.storageGuard = storageGuard;
+        this.memoryGuard = memoryGuard;
     }
 
     /** Notes an input that may have created work. */
@@ -69,7 +69,7 @@ final class Maintenance {
 
     private void runTick() {
         long nowMicros = scheduler.getNowMicros();
-        storageGuard.update(nowMicros);
+        memoryGuard.updateDiskState(nowMicros);
         boolean hasWork = completion.retry();
         boolean needsCatchUp = false;
         List<RangeState> ranges = state.getRanges();

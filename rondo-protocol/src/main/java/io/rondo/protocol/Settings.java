@@ -15,6 +15,7 @@ package io.rondo.protocol;
  * @param maxInputBytes the size of a transaction's rows above which it reads and runs one command at a time
  * @param maxStateBytes the heap of unevicted transactions at which the engine votes on no new one
  * @param snapshotBytesPerSecond the rate at which the node copies rows from its peers, and that at which it sends them
+ * @param limits the thresholds of admission control
  */
 public record Settings(
         long requestTimeoutMicros,
@@ -28,7 +29,8 @@ public record Settings(
         int maxBatchCommands,
         int maxInputBytes,
         long maxStateBytes,
-        long snapshotBytesPerSecond) {
+        long snapshotBytesPerSecond,
+        Limits limits) {
 
     /**
      * How long a coordinator drives a transaction. It still counts as in flight after its clients have timed out, or a slow
@@ -45,8 +47,9 @@ public record Settings(
 
     /** Production values. The deadline is below the drivers' default of 2 s. */
     public static Settings createDefault() {
+        long requestTimeoutMicros = 1_500_000;
         return new Settings(
-                1_500_000,
+                requestTimeoutMicros,
                 10_000,
                 1_000_000,
                 1_500_000,
@@ -57,6 +60,7 @@ public record Settings(
                 1024,
                 64 << 20,
                 512L << 20,
-                64L << 20);
+                64L << 20,
+                Limits.createDefault(requestTimeoutMicros));
     }
 }

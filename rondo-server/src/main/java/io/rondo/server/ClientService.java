@@ -10,6 +10,7 @@ import io.rondo.cql.request.RequestProcessor;
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
 import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.client.ClientLimits;
 import io.rondo.server.loop.DeferredFlushHandler;
@@ -131,6 +132,10 @@ final class ClientService {
     /** Thread-safe. */
     int getConnectionCount() {
         return initializer.getConnectionCount();
+    }
+
+    long getRefusalCount(Failure reason) {
+        return processor.getRefusalCount(reason);
     }
 
     /**

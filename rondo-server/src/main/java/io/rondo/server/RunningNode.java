@@ -159,7 +159,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     /** Returns when the node serves clients or is to terminate. Throws the cause of a failure. */
     void start() throws IOException, InterruptedException {
         NodeDescriptor descriptor = config.getDescriptor();
-        NodeMetrics metrics = new NodeMetrics(loopMetrics, storage, membership);
+        NodeMetrics metrics = new NodeMetrics(
+                loopMetrics, storage, membership, reason -> clients == null ? 0 : clients.getRefusalCount(reason));
         AdminApi api = new AdminApi(membership, controlLoop, this, metrics, faults);
         loops.start(storage);
         listenOnControlLoop(descriptor.address().port(), acceptor);

@@ -1,10 +1,12 @@
 package io.rondo.simulator;
 
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.simulator.core.Violation;
 import io.rondo.simulator.cql.CqlEvent;
 import io.rondo.simulator.ring.RingEvent;
 import io.rondo.simulator.run.Fault;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,8 +20,12 @@ import java.util.stream.Stream;
 
 /** Runs consecutive seeds in parallel, and adds up their results. */
 public final class Campaign {
-    /** The events that only a range move causes. */
-    private static final Set<Enum<?>> MOVE_EVENTS = Set.of(Event.EPOCH_DRAINED, Event.RANGE_DROPPED);
+    /** The events that only membership or a range move causes. */
+    private static final Set<Enum<?>> MOVE_EVENTS =
+            Set.of(Event.EPOCH_DRAINED, Event.RANGE_DROPPED, Failure.CLOCK_UNCONFIRMED);
+
+    private static final Failure[] ADMISSION_LIMITS =
+            EnumSet.range(Failure.UNAVAILABLE, Failure.PAUSED).toArray(Failure[]::new);
 
     private final Map<String, Long> eventCounts = new TreeMap<>();
     private final NavigableMap<Long, Violation> violationsBySeed = new TreeMap<>();
@@ -32,7 +38,8 @@ public final class Campaign {
         this.maxFailureCount = maxFailureCount;
         Stream<Enum<?>> requiredEvents = mode.hasCql()
                 ? Stream.of(CqlEvent.values())
-                : Stream.of(Event.values(), Fault.values(), RingEvent.values()).flatMap(Stream::of);
+                : Stream.of(Event.values(), ADMISSION_LIMITS, Fault.values(), RingEvent.values())
+                        .flatMap(Stream::of);
         requiredEvents
                 .filter(event -> mode.hasRingChanges() || !(event instanceof RingEvent || MOVE_EVENTS.contains(event)))
                 .forEach(event -> eventCounts.put(event.name(), 0L));

@@ -72,7 +72,7 @@ public final class AccessControl {
                 .exceptionally(_ -> roles.getSnapshot())
                 .thenCompose(snapshot -> runHash(() -> {
                     if (isAbandoned.getAsBoolean()) {
-                        throw CqlException.ofWriteFailure(Failure.OVERLOADED);
+                        throw CqlException.ofWriteFailure(Failure.PASSWORD_CHECKS);
                     }
                     return verify(name, password, snapshot);
                 }));
@@ -146,7 +146,7 @@ public final class AccessControl {
 
     private <T> CompletableFuture<T> runHash(Supplier<T> task) {
         if (!hashPermits.tryAcquire()) {
-            return CompletableFuture.failedFuture(CqlException.ofWriteFailure(Failure.OVERLOADED));
+            return CompletableFuture.failedFuture(CqlException.ofWriteFailure(Failure.PASSWORD_CHECKS));
         }
         return CompletableFuture.supplyAsync(task, hashExecutor).whenComplete((_, _) -> hashPermits.release());
     }

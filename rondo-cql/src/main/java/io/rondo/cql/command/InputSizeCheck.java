@@ -93,7 +93,7 @@ public final class InputSizeCheck implements Callback<ReadResult> {
     /** No write has been submitted, so a timeout leaves nothing in doubt. */
     @Override
     public void onFailure(Failure cause) {
-        failure.set(cause == Failure.TIMEOUT ? Failure.OVERLOADED : cause);
+        failure.set(cause == Failure.TIMEOUT ? Failure.SLOW_SIZE_CHECK : cause);
         finishRead();
     }
 

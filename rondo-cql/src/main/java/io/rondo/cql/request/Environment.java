@@ -10,12 +10,14 @@ import io.rondo.cql.system.SystemTables;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What statements need from the node.
  *
  * @param executor runs changes of the metadata, for which cheap requests may wait
+ * @param refusalCounts indexed by the ordinal of the reason
  * @param accessControl null if clients need not log in
  */
 record Environment(
@@ -27,4 +29,5 @@ record Environment(
         Executor executor,
         LowPriorityScheduler scheduler,
         ReadBudget readBudget,
+        AtomicLongArray refusalCounts,
         @Nullable AccessControl accessControl) {}

@@ -1,10 +1,11 @@
 package io.rondo.cql.request;
 
-import io.rondo.cql.CqlException;
+import io.rondo.cql.OverloadedException;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.priority.CostPredictor;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.priority.LowPriorityScheduler;
+import io.rondo.protocol.api.Failure;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Request} that counts its cost, and moves it to the {@link LowPriorityScheduler} once it is expensive. */
@@ -86,14 +87,16 @@ abstract class MeteredExecution implements Execution {
         }
         LowPriorityScheduler.Job newJob = scheduler.tryCreateJob(session.getFlow(kind), kind.getStartTimeout());
         if (newJob == null) {
-            fail(CqlException.overloaded("Too many expensive requests are queued on this node; nothing was applied"));
+            fail(new OverloadedException(Failure.EXPENSIVE_REQUESTS));
             return;
         }
         job = newJob;
         newJob.execute(wrapWithErrorHandler(() -> {
             if (newJob.isOverdue() || isCancelled()) {
-                throw CqlException.overloaded("The request waited behind other expensive requests for more than "
-                        + kind.getStartTimeout().toMillis() + " ms; nothing was applied");
+                throw new OverloadedException(
+                        Failure.EXPENSIVE_REQUESTS,
+                        "the request waited behind other expensive requests for more than "
+                                + kind.getStartTimeout().toMillis() + " ms");
             }
             step.run();
         }));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.OverloadedException;
 import io.rondo.cql.StaleSchemaException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.horizon.InheritedHorizon;
@@ -279,7 +280,7 @@ final class Request extends MeteredExecution {
         };
         // Drivers cannot decode an error with an unknown consistency level.
         int knownConsistency = consistency <= ConsistencyLevel.LOCAL_ONE ? consistency : ConsistencyLevel.QUORUM;
-        respond(Responses.toError(error, knownConsistency, environment.cluster()));
+        respond(Responses.toError(error, knownConsistency, environment));
     }
 
     @Override
@@ -343,8 +344,7 @@ final class Request extends MeteredExecution {
         }
         continueAfter(getReadReservation().resize(byteCount), isGranted -> {
             if (!isGranted || isCancelled()) {
-                throw CqlException.overloaded(
-                        "Too many large reads are in progress on this node; use paging, or fewer reads at a time");
+                throw new OverloadedException(Failure.RESULT_MEMORY);
             }
             if (isExpensive()) {
                 runAtLowPriority(fetch);

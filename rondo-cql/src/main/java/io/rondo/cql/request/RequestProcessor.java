@@ -32,12 +32,14 @@ import io.rondo.cql.system.Describer;
 import io.rondo.cql.system.SystemSchema;
 import io.rondo.cql.system.SystemTables;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.host.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,7 @@ public final class RequestProcessor {
                 executor,
                 scheduler,
                 ReadBudget.createDefault(executor),
+                new AtomicLongArray(Failure.values().length),
                 accessControl);
         schemaCommands = new SchemaCommands(environment);
         // Loading the parser and the system schema would otherwise stall an event loop at the first request.
@@ -133,9 +136,14 @@ public final class RequestProcessor {
         }
     }
 
+    /** The number of Overloaded errors with {@code reason} that clients were sent. */
+    public long getRefusalCount(Failure reason) {
+        return environment.refusalCounts().get(reason.ordinal());
+    }
+
     /** The response to a request that was refused before {@link #process}. */
     public Message toError(CqlException error) {
-        return Responses.toError(error, ConsistencyLevel.QUORUM, environment.cluster());
+        return Responses.toError(error, ConsistencyLevel.QUORUM, environment);
     }
 
     private void dispatch(Request request) {

@@ -10,6 +10,7 @@ import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
 import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.OverloadedException;
 import io.rondo.cql.ddl.AlreadyExistsException;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.term.FunctionFailureException;
@@ -25,8 +26,11 @@ final class Responses {
 
     private Responses() {}
 
-    /** The counts say that no replica answered, so that no driver's default policy resends after a timeout. */
-    static Message toError(CqlException error, int consistency, ClusterView cluster) {
+    /** Counts a refusal. The replica counts say that no replica answered, so that no driver's default policy resends after a timeout. */
+    static Message toError(CqlException error, int consistency, Environment environment) {
+        if (error instanceof OverloadedException refusal) {
+            environment.refusalCounts().incrementAndGet(refusal.getReason().ordinal());
+        }
         if (error instanceof AlreadyExistsException exists) {
             return new AlreadyExists(getMessage(error), exists.getKeyspace(), exists.getTable());
         }
@@ -36,6 +40,7 @@ final class Responses {
         if (error instanceof FunctionFailureException failure) {
             return new FunctionFailure(getMessage(error), "system", failure.getFunction(), failure.getArgumentTypes());
         }
+        ClusterView cluster = environment.cluster();
         int majority = cluster.getReplicationFactor() / 2 + 1;
         return switch (error.getCode()) {
             // By the count of live replicas, clients tell a lost majority from a late one.

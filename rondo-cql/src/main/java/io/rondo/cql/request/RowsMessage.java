@@ -29,7 +29,7 @@ public final class RowsMessage extends Message {
 
     /** The error for a client that cannot be sent these rows. Only a read may be reported as not applied. */
     public CqlException createOverloadError() {
-        return CqlException.ofWriteFailure(isWriteResult ? Failure.TIMEOUT : Failure.OVERLOADED);
+        return CqlException.ofWriteFailure(isWriteResult ? Failure.TIMEOUT : Failure.RESULT_MEMORY);
     }
 
     /** A message that stays valid. */

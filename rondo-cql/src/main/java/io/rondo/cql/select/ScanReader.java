@@ -95,7 +95,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
 
     @Override
     public void onFailure(Failure failure) {
-        if (failure == Failure.OVERLOADED && source.tryReduceReadAhead()) {
+        if (failure.isOverload() && source.tryReduceReadAhead()) {
             fetchMore();
         } else {
             execution.fail(CqlException.ofReadFailure(failure));

@@ -15,6 +15,7 @@ import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
@@ -35,6 +36,7 @@ public final class CatchUp {
     private final Scheduler scheduler;
     private final FailureDetector failureDetector;
     private final RoundTrips roundTrips;
+    private final Retransmitter retransmitter;
     private final Outbox outbox;
     private final Observer observer;
     private final RowStore rowStore;
@@ -56,6 +58,7 @@ public final class CatchUp {
             Scheduler scheduler,
             FailureDetector failureDetector,
             RoundTrips roundTrips,
+            Retransmitter retransmitter,
             Outbox outbox,
             Observer observer,
             RowStore rowStore,
@@ -70,6 +73,7 @@ public final class CatchUp {
         this.scheduler = scheduler;
         this.failureDetector = failureDetector;
         this.roundTrips = roundTrips;
+        this.retransmitter = retransmitter;
         this.outbox = outbox;
         this.observer = observer;
         this.rowStore = rowStore;
@@ -133,7 +137,7 @@ public final class CatchUp {
         session.stop();
         sessions.remove(session.getId());
         session.copy.nextAttemptMicros = scheduler.getNowMicros()
-                + roundTrips.getBackoffMicros(session.getTimeoutMicros(), session.copy.attemptCount);
+                + retransmitter.getDelayMicros(session.getTimeoutMicros(), session.copy.attemptCount);
     }
 
     void finishSession(CopySession session, CatchUpChunk lastChunk) {
@@ -179,6 +183,7 @@ public final class CatchUp {
                     scheduler,
                     failureDetector,
                     roundTrips,
+                    retransmitter,
                     outbox,
                     observer,
                     rowStore,

@@ -15,6 +15,7 @@ import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class CopySession {
     private final Scheduler scheduler;
     private final FailureDetector failureDetector;
     private final RoundTrips roundTrips;
+    private final Retransmitter retransmitter;
     private final Outbox outbox;
     private final Observer observer;
     private final RowStore rowStore;
@@ -56,6 +58,7 @@ final class CopySession {
             Scheduler scheduler,
             FailureDetector failureDetector,
             RoundTrips roundTrips,
+            Retransmitter retransmitter,
             Outbox outbox,
             Observer observer,
             RowStore rowStore,
@@ -70,6 +73,7 @@ final class CopySession {
         this.scheduler = scheduler;
         this.failureDetector = failureDetector;
         this.roundTrips = roundTrips;
+        this.retransmitter = retransmitter;
         this.outbox = outbox;
         this.observer = observer;
         this.rowStore = rowStore;
@@ -193,7 +197,7 @@ final class CopySession {
         }
         outbox.send(sourceNodeId, request);
         ring.getShards(request.range()).voters().stream().forEach(failureDetector::probeNode);
-        timer = scheduler.schedule(roundTrips.getBackoffMicros(getTimeoutMicros(), 10), this::onTimeout);
+        timer = scheduler.schedule(retransmitter.getMaxDelayMicros(getTimeoutMicros()), this::onTimeout);
     }
 
     /** A source that cannot resume gets the whole request timeout, because the next one would start over. */

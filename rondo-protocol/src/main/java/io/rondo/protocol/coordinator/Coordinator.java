@@ -1,6 +1,7 @@
 package io.rondo.protocol.coordinator;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.execution.Executor;
 import io.rondo.protocol.execution.Program;
@@ -14,27 +15,21 @@ import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.recovery.Resolver;
 import io.rondo.protocol.replica.RestartHandshake;
-import io.rondo.protocol.replica.StallDetector;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.FailureDetector;
-import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
-import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,22 +43,17 @@ public final class Coordinator {
     final Scheduler scheduler;
     final FailureDetector failureDetector;
     final RoundTrips roundTrips;
-    final FlowControl flowControl;
+    final Retransmitter retransmitter;
     final Outbox outbox;
     final Observer observer;
     final ReplicaState state;
     final Executor executor;
     final Resolver resolver;
     private final RestartHandshake handshake;
-    private final StallDetector stalls;
+    final Capacity capacity;
     private final Map<TxnId, Proposal> proposals = new HashMap<>();
     /** The highest fence or watermark that a replica has reported, by range. It matters when this node's clock is behind. */
     private final Int2LongMap knownFencesMicros = new Int2LongOpenHashMap();
-
-    /** The tokens on which replicas have recently refused a transaction as blocked. */
-    private final LongSet blockedTokens = new LongOpenHashSet();
-    /** The ranges for which replicas have recently had no memory. */
-    private final IntSet fullRanges = new IntOpenHashSet();
 
     public Coordinator(
             Identity self,
@@ -72,12 +62,12 @@ public final class Coordinator {
             Scheduler scheduler,
             FailureDetector failureDetector,
             RoundTrips roundTrips,
-            FlowControl flowControl,
+            Retransmitter retransmitter,
             Outbox outbox,
             Observer observer,
             ReplicaState state,
             RestartHandshake handshake,
-            StallDetector stalls,
+            Capacity capacity,
             Executor executor,
             Resolver resolver) {
         this.self = self;
@@ -86,12 +76,12 @@ public final class Coordinator {
         this.scheduler = scheduler;
         this.failureDetector = failureDetector;
         this.roundTrips = roundTrips;
-        this.flowControl = flowControl;
+        this.retransmitter = retransmitter;
         this.outbox = outbox;
         this.observer = observer;
         this.state = state;
         this.handshake = handshake;
-        this.stalls = stalls;
+        this.capacity = capacity;
         this.executor = executor;
         this.resolver = resolver;
     }
@@ -127,36 +117,6 @@ public final class Coordinator {
         Proposal proposal = new Proposal(this, new Definition(id, tokens, isMember, encoded), batch, listener);
         proposals.put(id, proposal);
         proposal.start(program);
-    }
-
-    /** Whether replicas would refuse a transaction on {@code token}, and with it the other commands of its batch. */
-    boolean isBlocked(long token, boolean isMultiToken) {
-        if (!blockedTokens.isEmpty() && blockedTokens.contains(token)) {
-            return true;
-        }
-        TokenState tokenState = state.findToken(token);
-        return tokenState != null
-                && tokenState.getRange().isCurrent()
-                && (tokenState.isBlocked() || (isMultiToken && stalls.detectStall(tokenState)));
-    }
-
-    /** Keeps commands on {@code token} out of batches for {@code durationMicros}. */
-    void markBlocked(long token, long durationMicros) {
-        if (blockedTokens.add(token)) {
-            scheduler.schedule(durationMicros, () -> blockedTokens.remove(token));
-        }
-    }
-
-    boolean isFull(long token) {
-        return !fullRanges.isEmpty() && fullRanges.contains(ring.getRange(token));
-    }
-
-    /** Refuses commands on the range of {@code token} for {@code durationMicros}. */
-    void markFull(long token, long durationMicros) {
-        int range = ring.getRange(token);
-        if (fullRanges.add(range)) {
-            scheduler.schedule(durationMicros, () -> fullRanges.remove(range));
-        }
     }
 
     void remove(TxnId id) {

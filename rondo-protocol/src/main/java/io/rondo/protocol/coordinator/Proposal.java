@@ -18,7 +18,7 @@ import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.recovery.AcceptRound;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
-import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Acceptance;
@@ -76,20 +76,17 @@ final class Proposal {
     private final long startMicros;
     private final Shards[] shards;
     private final VoteCount votes;
+    private final Retransmitter.Retry retry;
     private @Nullable TxnState txn;
 
     private @Nullable AcceptRound acceptRound;
     private Phase phase = Phase.VOTING;
     private Event path = Event.COMMAND_RECOVERED;
-    private Scheduler.Timer timer = Scheduler.Timer.NONE;
-
-    private long preAcceptMicros;
     private long commitMicros;
 
     /** When the next request times out or, once all have, when the proposal ends. */
     private long deadlineMicros;
 
-    private int timeoutCount;
     private boolean isRefusedPermanently;
     private boolean hasTimedOut;
     private boolean isChoiceScheduled;
@@ -108,7 +105,7 @@ final class Proposal {
         this.shards = coordinator.ring.getShards(definition.tokens(), id.getEpoch());
         this.votes = new VoteCount(definition, shards);
         this.startMicros = coordinator.scheduler.getNowMicros();
-        this.preAcceptMicros = startMicros;
+        this.retry = coordinator.retransmitter.createRetry(this::onTimeout);
     }
 
     /** Votes in the member shards and sends {@code PreAccept} without waiting for that vote's sync. */
@@ -145,10 +142,8 @@ final class Proposal {
         int index = votes.addRefusal(nodeId, refusal.token());
         if (index >= 0) {
             isRefusedPermanently |= !(refusal.reason() instanceof Refusal.NotReady);
-            if (refusal.reason() instanceof Refusal.Blocked reason && !isMajorityPossible(index)) {
-                coordinator.markBlocked(refusal.token(), reason.retryDelayMicros());
-            } else if (refusal.reason() instanceof Refusal.Full reason && !isMajorityPossible(index)) {
-                coordinator.markFull(refusal.token(), reason.retryDelayMicros());
+            if (!isMajorityPossible(index)) {
+                coordinator.capacity.recordRefusal(refusal);
             }
             evaluateVotes();
         }
@@ -198,9 +193,7 @@ final class Proposal {
 
     private void resendPreAccept() {
         PreAccept request = new PreAccept(definition, new long[0], getSchemaVersion());
-        long nowMicros = coordinator.scheduler.getNowMicros();
-        if (coordinator.outbox.resendToEach(getMissingVoters(), request, preAcceptMicros)) {
-            preAcceptMicros = nowMicros;
+        if (retry.resend(getMissingVoters(), request)) {
             votes.clearRefusals();
         }
     }
@@ -240,7 +233,7 @@ final class Proposal {
             if (votes.hasMajorityOnEveryToken()) {
                 sendAccept(Phase.ACCEPTING, votes.getHighestMicros());
                 return;
-            } else if (timeoutCount == 0) {
+            } else if (retry.getTimeoutCount() == 0) {
                 return;
             }
         }
@@ -255,7 +248,7 @@ final class Proposal {
         if (txn != null && mayUseQuorumPath && votes.hasFastQuorum()) {
             commitThroughJournal(txn);
         } else if (votes.hasMajorityOnEveryToken()) {
-            if (timeoutCount > 0
+            if (retry.getTimeoutCount() > 0
                     || !votes.holdsOnEveryToken(
                             index -> votes.isFastPathPossible(index, getPromptMask(index), mayUseQuorumPath))) {
                 sendAccept(Phase.ACCEPTING, votes.getHighestMicros());
@@ -294,10 +287,10 @@ final class Proposal {
     private void sendAccept(Phase nextPhase, long micros) {
         advanceTo(nextPhase);
         acceptRound = new AcceptRound(
-                coordinator.scheduler,
                 coordinator.outbox,
                 new Accept(id, definition.tokens(), new Acceptance(Ballot.ZERO, micros), definition),
                 shards);
+        retry.markSent();
         acceptRound.send();
     }
 
@@ -332,7 +325,6 @@ final class Proposal {
             listener.onEndAfterTimeout(batch);
             return;
         }
-        timeoutCount++;
         scheduleTimeout();
         if (!hasLiveMajority && blocksLiveToken() && (phase == Phase.ACCEPTING || phase == Phase.INVALIDATING)) {
             // Ballot zero is spent or preempted, and waiting would block the tokens that are still available.
@@ -341,30 +333,22 @@ final class Proposal {
             coordinator.resolver.resolveAbandoned(definition);
             return;
         }
-        if (hasLiveMajority
-                && !votes.holdsOnEveryToken(index -> !coordinator.flowControl.isCongested(
-                        shards[index], definition.tokens()[index]))) {
-            choosePath();
-            return;
-        }
         if (acceptRound != null && isUndecided()) {
-            acceptRound.resend();
+            acceptRound.resend(retry);
         }
         choosePath();
         if (phase == Phase.VOTING) {
             resendPreAccept();
         } else if (phase != Phase.FINISHED
                 && (phase == Phase.DECIDED ? !coordinator.executor.isExecuting(id) : isRefusedPermanently)
-                && timeoutCount > 1) {
+                && retry.getTimeoutCount() > 1) {
             coordinator.resolver.resolveOwn(definition, phase == Phase.DECIDED);
         }
     }
 
     private void scheduleTimeout() {
-        long delayMicros =
-                coordinator.roundTrips.getBackoffMicros(coordinator.roundTrips.getTimeoutMicros(shards), timeoutCount);
-        timer = coordinator.scheduler.schedule(
-                Math.min(delayMicros, deadlineMicros - coordinator.scheduler.getNowMicros()), this::onTimeout);
+        retry.schedule(
+                coordinator.roundTrips.getTimeoutMicros(shards), deadlineMicros - coordinator.scheduler.getNowMicros());
     }
 
     /** Requests that are within a tenth of their timeout expire too, which bounds the number of these calls. */
@@ -385,7 +369,7 @@ final class Proposal {
 
     private void finish() {
         advanceTo(Phase.FINISHED);
-        timer.cancel();
+        retry.cancel();
         coordinator.remove(id);
     }
 

@@ -1,23 +1,67 @@
 package io.rondo.protocol.coordinator;
 
+import io.rondo.protocol.admission.Bottleneck;
+import io.rondo.protocol.admission.Waiter;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.row.Span;
+import io.rondo.protocol.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /** A client command, from its admission until its transaction ends. */
-final class Request {
+final class Request implements Waiter {
     final Command command;
     final byte[] encoded;
     final Callback<byte[]> callback;
     final long arrivalMicros;
     boolean isRetry;
     boolean isAnswered;
+    private final Batcher batcher;
+    private Scheduler.Timer byteLease = Scheduler.Timer.NONE;
 
-    Request(Command command, Callback<byte[]> callback, long arrivalMicros) {
+    Request(Batcher batcher, Command command, Callback<byte[]> callback) {
+        this.batcher = batcher;
         this.command = command;
         this.encoded = command.encode();
         this.callback = callback;
-        this.arrivalMicros = arrivalMicros;
+        this.arrivalMicros = batcher.scheduler.getNowMicros();
+    }
+
+    @Override
+    public long getArrivalMicros() {
+        return arrivalMicros;
+    }
+
+    @Override
+    public @Nullable Bottleneck findBottleneck() {
+        return batcher.capacity.findWriteBottleneck(command.getTokens(), encoded.length, true);
+    }
+
+    @Override
+    public void resume() {
+        batcher.enqueueRequest(this);
+    }
+
+    @Override
+    public void fail(Failure failure) {
+        markAnswered();
+        batcher.observer.failRequest(callback, failure);
+    }
+
+    void succeed(byte[] result) {
+        markAnswered();
+        callback.onSuccess(result);
+    }
+
+    void leaseBytes() {
+        byteLease = batcher.admission.leaseBytes(encoded.length);
+    }
+
+    void releaseBytes() {
+        if (byteLease.isScheduled()) {
+            byteLease.runNow();
+        }
     }
 
     /** A read with a limit is only right on the stored rows, not on those that earlier commands of a batch changed. */
@@ -28,5 +72,11 @@ final class Request {
             }
         }
         return false;
+    }
+
+    private void markAnswered() {
+        isAnswered = true;
+        batcher.onAnswered();
+        releaseBytes();
     }
 }

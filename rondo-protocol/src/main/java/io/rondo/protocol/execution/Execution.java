@@ -11,7 +11,7 @@ import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Row;
-import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Timestamp;
@@ -48,7 +48,8 @@ final class Execution {
 
     private @Nullable Commit commit;
 
-    private Scheduler.Timer retry = Scheduler.Timer.NONE;
+    /** Created once rows are missing after the commit. */
+    private Retransmitter.@Nullable Retry retry;
 
     private @Nullable Evaluation evaluation;
 
@@ -57,7 +58,7 @@ final class Execution {
 
     private long inputBytes;
     private int missingCount;
-    private int retryCount;
+    private boolean hasRequestedRows;
     private boolean hasPrefetch;
     private boolean isFinished;
 
@@ -104,7 +105,7 @@ final class Execution {
     /** Called once, when the execution has finished or is cancelled. */
     void stop() {
         isFinished = true;
-        retry.cancel();
+        cancelRetry();
         if (hasPrefetch) {
             for (long token : program.getTokens()) {
                 rowSource.cancelPrefetch(id, token);
@@ -167,8 +168,8 @@ final class Execution {
     /** Discards the input. The first command also reads the tokens that it has no rows of, for their labels. */
     private void gatherRowsOfCommand(int nextIndex) {
         commandIndex = nextIndex;
-        retry.cancel();
-        retryCount = 0;
+        cancelRetry();
+        hasRequestedRows = false;
         Arrays.fill(isReadingLocally, false);
         Arrays.fill(triedMasks, 0);
         Commit decision = commit;
@@ -236,16 +237,29 @@ final class Execution {
                 return;
             }
         }
-        retry.cancel();
-        if (!isFinished && role != Role.COORDINATOR) {
-            retry = executor.scheduler.schedule(executor.settings.requestTimeoutMicros(), this::cancelUnlessReading);
-        } else if (!isFinished) {
-            long timeoutMicros =
-                    executor.roundTrips.getTimeoutMicros(executor.ring.getShards(program.getTokens(), id.getEpoch()));
-            retry = executor.scheduler.schedule(
-                    executor.roundTrips.getBackoffMicros(timeoutMicros, retryCount / 2), this::requestMissingRows);
+        if (!isFinished) {
+            scheduleRetry();
         }
-        retryCount++;
+        hasRequestedRows = true;
+    }
+
+    private void scheduleRetry() {
+        boolean isCoordinator = role == Role.COORDINATOR;
+        if (retry == null) {
+            retry = executor.retransmitter.createRetry(
+                    isCoordinator ? this::requestMissingRows : this::cancelUnlessReading);
+        }
+        retry.schedule(
+                isCoordinator
+                        ? executor.roundTrips.getTimeoutMicros(
+                                executor.ring.getShards(program.getTokens(), id.getEpoch()))
+                        : executor.settings.requestTimeoutMicros());
+    }
+
+    private void cancelRetry() {
+        if (retry != null) {
+            retry.cancel();
+        }
     }
 
     /** Asks another replica of {@code token} at once, unless all that are live have refused. */
@@ -266,7 +280,7 @@ final class Execution {
     /** A large read can queue for longer than a timeout, and the next execution would queue behind the others again. */
     private void cancelUnlessReading() {
         if (IntStream.range(0, inputs.length).anyMatch(index -> isReadingLocally[index])) {
-            retry = executor.scheduler.schedule(executor.settings.requestTimeoutMicros(), this::cancelUnlessReading);
+            scheduleRetry();
         } else {
             executor.cancel(id);
         }
@@ -294,7 +308,7 @@ final class Execution {
         }
         if (role != Role.REPLICA
                 && inputs[index] == null
-                && (!isReadable || (retryCount > 0 && !rowSource.isAdvancing(token)))) {
+                && (!isReadable || (hasRequestedRows && !rowSource.isAdvancing(token)))) {
             Shards shards = executor.ring.getShards(executor.ring.getRange(token));
             if (selectReader(token, shards, triedMasks[index]) == 0) {
                 triedMasks[index] = 0;

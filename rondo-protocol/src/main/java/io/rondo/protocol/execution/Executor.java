@@ -14,6 +14,7 @@ import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
@@ -42,6 +43,7 @@ public final class Executor {
     final Scheduler scheduler;
     final FailureDetector failureDetector;
     final RoundTrips roundTrips;
+    final Retransmitter retransmitter;
     final Outbox outbox;
     final Observer observer;
     private final CommandDecoder commandDecoder;
@@ -57,6 +59,7 @@ public final class Executor {
             Scheduler scheduler,
             FailureDetector failureDetector,
             RoundTrips roundTrips,
+            Retransmitter retransmitter,
             Outbox outbox,
             Observer observer,
             CommandDecoder commandDecoder,
@@ -69,6 +72,7 @@ public final class Executor {
         this.scheduler = scheduler;
         this.failureDetector = failureDetector;
         this.roundTrips = roundTrips;
+        this.retransmitter = retransmitter;
         this.outbox = outbox;
         this.observer = observer;
         this.commandDecoder = commandDecoder;

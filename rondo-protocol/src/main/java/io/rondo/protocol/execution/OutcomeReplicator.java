@@ -9,6 +9,7 @@ import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.txn.TxnId;
@@ -25,14 +26,22 @@ public final class OutcomeReplicator {
     private final Ring ring;
     private final Scheduler scheduler;
     private final RoundTrips roundTrips;
+    private final Retransmitter retransmitter;
     private final Outbox outbox;
     private final Observer observer;
     private final Map<TxnId, Replication> replications = new HashMap<>();
 
-    public OutcomeReplicator(Ring ring, Scheduler scheduler, RoundTrips roundTrips, Outbox outbox, Observer observer) {
+    public OutcomeReplicator(
+            Ring ring,
+            Scheduler scheduler,
+            RoundTrips roundTrips,
+            Retransmitter retransmitter,
+            Outbox outbox,
+            Observer observer) {
         this.ring = ring;
         this.scheduler = scheduler;
         this.roundTrips = roundTrips;
+        this.retransmitter = retransmitter;
         this.outbox = outbox;
         this.observer = observer;
     }
@@ -42,7 +51,7 @@ public final class OutcomeReplicator {
         TxnId id = outcome.id();
         if (!replications.containsKey(id)) {
             Shards[] shards = ring.getShards(outcome.tokens(), id.getEpoch());
-            long lifetimeMicros = roundTrips.getBackoffMicros(roundTrips.getTimeoutMicros(shards), 10) * 2;
+            long lifetimeMicros = retransmitter.getMaxDelayMicros(roundTrips.getTimeoutMicros(shards)) * 2;
             Scheduler.Timer expiry = scheduler.schedule(lifetimeMicros, () -> replications.remove(id));
             replications.put(id, new Replication(outcome, new Tally(outcome.tokens(), shards), expiry));
             outbox.deliverLocally(outcome);

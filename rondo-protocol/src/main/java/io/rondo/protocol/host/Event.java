@@ -10,6 +10,20 @@ public enum Event {
     COMMAND_RECOVERED,
     /** Client commands queued again because their transaction was invalidated. */
     COMMAND_RETRIED,
+    /** A multi-token command waited for another of this engine. */
+    COMMAND_BLOCKED,
+    /** A multi-token command joined the batches of contended commands. */
+    COMMAND_BATCHED,
+    /** A request began to wait for capacity. */
+    REQUEST_HELD,
+    /** A held request tried to start again. */
+    REQUEST_RESUMED,
+    /** A held request was refused. */
+    REQUEST_EXPIRED,
+    /** A request was refused at once, because of a standing queue for its replicas. */
+    REQUEST_SHED,
+    /** A replica that sheds requests told another coordinator to hold its own. */
+    BACKOFF_SENT,
     REQUEST_UNAVAILABLE,
     REQUEST_OVERLOADED,
     REQUEST_TIMED_OUT,
@@ -42,6 +56,10 @@ public enum Event {
     ROWS_READ_EARLY,
     /** An execution asked another engine for rows after the commit. */
     ROWS_REQUESTED,
+    /** A request was repeated, because its receiver had responded to a later ping. */
+    RETRANSMISSION_SENT,
+    /** A request timed out but was not repeated, because it may still be queued at its receiver. */
+    RETRANSMISSION_DEFERRED,
     FETCH_SENT,
     READ_LOCAL,
     READ_FORWARDED,

@@ -23,12 +23,15 @@ public interface Observer {
         countEvent(
                 switch (failure) {
                     case UNAVAILABLE -> Event.REQUEST_UNAVAILABLE;
-                    case OVERLOADED -> Event.REQUEST_OVERLOADED;
                     case TIMEOUT -> Event.REQUEST_TIMED_OUT;
                     case STALE_SCHEMA -> Event.REQUEST_STALE_SCHEMA;
+                    default -> Event.REQUEST_OVERLOADED;
                 });
         callback.onFailure(failure);
     }
+
+    /** A request is about to be held or refused for {@code reason}. */
+    default void onLimitReached(Failure reason) {}
 
     /** This engine proposes a transaction. */
     default void onProposed(TxnId id, long[] tokens, int commandCount) {}

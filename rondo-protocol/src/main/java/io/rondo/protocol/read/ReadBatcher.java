@@ -1,6 +1,6 @@
 package io.rondo.protocol.read;
 
-import io.rondo.protocol.Settings;
+import io.rondo.protocol.admission.AdmissionController;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
@@ -30,7 +30,7 @@ public final class ReadBatcher {
             @Nullable Request previous,
             int count) {}
 
-    private final Settings settings;
+    private final AdmissionController admission;
     private final Scheduler scheduler;
     private final Observer observer;
     private final ReplicaState state;
@@ -41,8 +41,9 @@ public final class ReadBatcher {
     /** The unanswered reads in batches. The reader limits only its own reads, each of which can be a batch. */
     private int batchedCount;
 
-    public ReadBatcher(Settings settings, Scheduler scheduler, Observer observer, ReplicaState state, Reader reader) {
-        this.settings = settings;
+    public ReadBatcher(
+            AdmissionController admission, Scheduler scheduler, Observer observer, ReplicaState state, Reader reader) {
+        this.admission = admission;
         this.scheduler = scheduler;
         this.observer = observer;
         this.state = state;
@@ -83,9 +84,7 @@ public final class ReadBatcher {
         }
         Batch batch = new Batch(last);
         batchedCount += last.count();
-        if (batchedCount > settings.maxRequests()) {
-            observer.failRequest(batch, Failure.OVERLOADED);
-        } else {
+        if (admission.tryAccept(batchedCount - 1, batch)) {
             observer.onEvent(Event.READ_MERGED, last.count() - 1);
             reader.read(batch.distinctSpans, batch);
         }

@@ -10,7 +10,7 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenDependencies;
@@ -20,15 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The second phase of the slow path and of recovery: has one value accepted in one ballot. */
 public final class AcceptRound {
-    private final Scheduler scheduler;
     private final Outbox outbox;
     private final Accept request;
     private final Tally accepted;
     private final Dependencies[] dependencies;
-    private long sentMicros;
 
-    public AcceptRound(Scheduler scheduler, Outbox outbox, Accept request, Shards[] shards) {
-        this.scheduler = scheduler;
+    public AcceptRound(Outbox outbox, Accept request, Shards[] shards) {
         this.outbox = outbox;
         this.request = request;
         this.accepted = new Tally(request.tokens(), shards);
@@ -37,16 +34,11 @@ public final class AcceptRound {
     }
 
     public void send() {
-        sentMicros = scheduler.getNowMicros();
         outbox.sendToEach(accepted.getMissingNodes(), request);
     }
 
-    /** Repeats the request to each replica that should have answered it by now. */
-    public void resend() {
-        long nowMicros = scheduler.getNowMicros();
-        if (outbox.resendToEach(accepted.getMissingNodes(), request, sentMicros)) {
-            sentMicros = nowMicros;
-        }
+    public void resend(Retransmitter.Retry retry) {
+        retry.resend(accepted.getMissingNodes(), request);
     }
 
     /**

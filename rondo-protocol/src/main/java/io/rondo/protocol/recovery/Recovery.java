@@ -137,7 +137,7 @@ final class Recovery {
     private void sendAccept(long micros) {
         Acceptance value = new Acceptance(request.ballot(), micros);
         acceptRound = new AcceptRound(
-                scheduler, outbox, new Accept(request.id(), request.tokens(), value, request.definition()), shards);
+                outbox, new Accept(request.id(), request.tokens(), value, request.definition()), shards);
         sentMicros = scheduler.getNowMicros();
         acceptRound.send();
     }

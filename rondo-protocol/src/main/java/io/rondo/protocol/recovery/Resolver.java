@@ -23,6 +23,7 @@ import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.ReplicaState;
@@ -111,6 +112,7 @@ public final class Resolver {
     private final Scheduler scheduler;
     private final FailureDetector failureDetector;
     private final RoundTrips roundTrips;
+    private final Retransmitter retransmitter;
     private final FlowControl flowControl;
     private final Outbox outbox;
     private final Observer observer;
@@ -129,6 +131,7 @@ public final class Resolver {
             Scheduler scheduler,
             FailureDetector failureDetector,
             RoundTrips roundTrips,
+            Retransmitter retransmitter,
             FlowControl flowControl,
             Outbox outbox,
             Observer observer,
@@ -143,6 +146,7 @@ public final class Resolver {
         this.scheduler = scheduler;
         this.failureDetector = failureDetector;
         this.roundTrips = roundTrips;
+        this.retransmitter = retransmitter;
         this.flowControl = flowControl;
         this.outbox = outbox;
         this.observer = observer;
@@ -384,7 +388,7 @@ public final class Resolver {
     private void postponeFetch(Resolution resolution) {
         long timeoutMicros = roundTrips.getTimeoutMicros(resolution.getShards());
         resolution.nextFetchMicros =
-                scheduler.getNowMicros() + roundTrips.getBackoffMicros(timeoutMicros, resolution.fetchCount++);
+                scheduler.getNowMicros() + retransmitter.getDelayMicros(timeoutMicros, resolution.fetchCount++);
     }
 
     void sendFetch(Shards shards, Fetch fetch) {
@@ -438,7 +442,7 @@ public final class Resolver {
         }
         long timeoutMicros = roundTrips.getTimeoutMicros(ring.getShards(tokens, id.getEpoch()));
         long backoffMicros =
-                roundTrips.getBackoffMicros(TIMEOUTS_PER_RECOVERY * timeoutMicros, resolution.recoveryCount++);
+                retransmitter.getDelayMicros(TIMEOUTS_PER_RECOVERY * timeoutMicros, resolution.recoveryCount++);
         resolution.nextRecoveryMicros = scheduler.getNowMicros() + backoffMicros + random.nextLong(backoffMicros);
         long origin = TxnId.createOrigin(self.getNodeId(), self.getIncarnation(), 0);
         Ballot ballot = new Ballot(++resolution.highestRound, origin, self.createSequence());

@@ -16,7 +16,6 @@ import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
-import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenEntry;
@@ -52,14 +51,14 @@ public final class Acceptor {
             Identity self,
             Settings settings,
             Ring ring,
-            Scheduler scheduler,
             Outbox outbox,
             Observer observer,
             LongSupplier schemaFence,
             ReplicaState state,
             RestartHandshake handshake,
             DecisionSource decisions,
-            StallDetector stalls) {
+            StallDetector stalls,
+            MemoryGuard memoryGuard) {
         this.self = self;
         this.settings = settings;
         this.ring = ring;
@@ -70,7 +69,7 @@ public final class Acceptor {
         this.handshake = handshake;
         this.decisions = decisions;
         this.stalls = stalls;
-        this.memoryGuard = new MemoryGuard(self, settings, ring, scheduler, state);
+        this.memoryGuard = memoryGuard;
     }
 
     public void onPreAccept(Address sender, PreAccept request) {
@@ -231,8 +230,9 @@ public final class Acceptor {
         }
         boolean isMultiToken = request.tokens().length > 1;
         TokenState tokenState = isMultiToken || range.hasExceptions() ? state.findToken(token) : null;
-        if (tokenState != null && (tokenState.isBlocked() || (isMultiToken && stalls.detectStall(tokenState)))) {
+        if (tokenState != null && (tokenState.isBlocked() || (isMultiToken && stalls.isStalled(tokenState)))) {
             observer.countEvent(Event.VOTE_BLOCKED);
+            stalls.resolveBlocker(token);
             long retryMicros =
                     tokenState.isBlocked() ? settings.barrierIntervalMicros() / 4 : stalls.getTimeoutMicros(tokenState);
             sendRefusal(sender, id, Ballot.ZERO, token, new Refusal.Blocked(retryMicros));

@@ -2,6 +2,7 @@ package io.rondo.protocol.replica;
 
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
@@ -40,6 +41,7 @@ public final class DependencyWaits {
     private final Ring ring;
     private final Scheduler scheduler;
     private final RoundTrips roundTrips;
+    private final Retransmitter retransmitter;
     private final ReplicaState state;
     private final Unblocker unblocker;
     private final Long2ObjectMap<TokenWaits> waitsByToken = new Long2ObjectOpenHashMap<>();
@@ -49,12 +51,14 @@ public final class DependencyWaits {
             Ring ring,
             Scheduler scheduler,
             RoundTrips roundTrips,
+            Retransmitter retransmitter,
             ReplicaState state,
             Unblocker unblocker) {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
         this.roundTrips = roundTrips;
+        this.retransmitter = retransmitter;
         this.state = state;
         this.unblocker = unblocker;
     }
@@ -95,8 +99,7 @@ public final class DependencyWaits {
         // one.
         long timeoutMicros = wait.getTimeoutMicros();
         long ageMicros = scheduler.getClusterMicros() - Timestamp.toClusterMicros(wait.getOldestBlockerMicros());
-        wait.timer = scheduler.schedule(
-                Math.clamp(MAX_AGE_IN_TIMEOUTS * timeoutMicros - ageMicros, 0, timeoutMicros), wait::onTimeout);
+        wait.retry.schedule(timeoutMicros, MAX_AGE_IN_TIMEOUTS * timeoutMicros - ageMicros);
     }
 
     boolean isAwaited(long token) {
@@ -148,8 +151,7 @@ public final class DependencyWaits {
         final @Nullable Timestamp bound;
         final Continuation continuation;
         final long deadlineMicros;
-        Scheduler.Timer timer = Scheduler.Timer.NONE;
-        int timeoutCount;
+        final Retransmitter.Retry retry = retransmitter.createRetry(this::onTimeout);
         boolean isExpired;
         boolean isFinished;
 
@@ -174,7 +176,7 @@ public final class DependencyWaits {
             boolean isSatisfied = isSatisfied(range, token, dependencies, bound);
             if (isSatisfied || isExpired || !range.isCurrent()) {
                 isFinished = true;
-                timer.cancel();
+                retry.cancel();
                 scheduler.defer(() -> continuation.resume(isSatisfied && range.isCurrent()));
             }
             return isFinished;
@@ -192,10 +194,10 @@ public final class DependencyWaits {
             }
             // While the token advances, committed blockers are only queued, and resolving them would add to the load.
             boolean isAdvancing = isAdvancing(token);
-            long delayMicros = isAdvancing
-                    ? group.advancingUntilMicros - scheduler.getNowMicros()
-                    : roundTrips.getBackoffMicros(getTimeoutMicros(), timeoutCount++ / 4);
-            timer = scheduler.schedule(delayMicros, this::onTimeout);
+            if (isAdvancing) {
+                retry.cancel();
+            }
+            retry.schedule(isAdvancing ? group.advancingUntilMicros - scheduler.getNowMicros() : getTimeoutMicros());
             if (dependencies.pending().size() < LARGE_DEPENDENCY_COUNT) {
                 resolveBlockers(isAdvancing);
             } else if (scheduler.getNowMicros() >= group.nextLargeResolutionMicros) {

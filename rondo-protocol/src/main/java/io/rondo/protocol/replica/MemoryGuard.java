@@ -3,6 +3,8 @@ package io.rondo.protocol.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
@@ -17,7 +19,9 @@ import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 
 /**
- * Bounds the bytes of unevicted transactions. A watermark stands still while no majority is current, although a majority
+ * Bounds the memory of a replica. It ignores new transactions while its disk stalls, and catches up later.
+ *
+ * <p>Unevicted transactions may take {@code maxStateBytes}. A watermark stands still while no majority is current, although a majority
  * may still vote. Such a range is full at a third of the limit, which leaves the rest to the others. See journal/catch-up.md.
  */
 public final class MemoryGuard {
@@ -31,10 +35,25 @@ public final class MemoryGuard {
     private final Ring ring;
     private final Scheduler scheduler;
     private final ReplicaState state;
+    private final Settings settings;
+    private final Journal journal;
+    private final RowStore rowStore;
     private final long maxBytes;
     private final long stallMicros;
+    private long lastDiskProgressMicros;
+    private boolean isDiskStalled;
 
-    public MemoryGuard(Identity self, Settings settings, Ring ring, Scheduler scheduler, ReplicaState state) {
+    public MemoryGuard(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            Journal journal,
+            RowStore rowStore,
+            ReplicaState state) {
+        this.settings = settings;
+        this.journal = journal;
+        this.rowStore = rowStore;
         this.self = self;
         this.ring = ring;
         this.scheduler = scheduler;
@@ -44,6 +63,24 @@ public final class MemoryGuard {
                 * Math.max(
                         settings.barrierIntervalMicros() + settings.maxLagMicros(),
                         MIN_EVICTION_PERIOD_IN_RETRIES * settings.minRetryMicros());
+    }
+
+    /** Whether so much of the journal is unsynced that no new transaction may add to it. */
+    public boolean isJournalBacklogged() {
+        return journal.getEndPosition() - journal.getSyncedPosition()
+                > settings.limits().maxUnsyncedBytes();
+    }
+
+    public boolean isRowStoreBacklogged() {
+        return rowStore.isBacklogged();
+    }
+
+    /** A short backlog is not a stall: coordinators then hold new writes, and those in flight should finish. */
+    public void updateDiskState(long nowMicros) {
+        if (!rowStore.isBacklogged()) {
+            lastDiskProgressMicros = nowMicros;
+        }
+        isDiskStalled = nowMicros - lastDiskProgressMicros > settings.requestTimeoutMicros() || isJournalBacklogged();
     }
 
     /** Whether this engine must not vote on a new transaction on {@code token}. */
@@ -69,10 +106,13 @@ public final class MemoryGuard {
     }
 
     /**
-     * Whether {@code message} would add a transaction to a full range that can do without it. What another replica has
+     * Whether {@code message} would add to a stalled disk, or to a full range that can do without it. What another replica has
      * witnessed must get in, since a barrier waits for it, and that replica's own limit bounds it.
      */
     public boolean shouldIgnore(int senderNodeId, Message message) {
+        if (isDiskStalled && message instanceof Message.ForTransaction) {
+            return true;
+        }
         // The margin admits the invalidation of a refused transaction, whose client then gets a definite error.
         long stateBytes = state.getStateBytes() - maxBytes / 4;
         if (stateBytes < maxBytes / 3

@@ -14,6 +14,7 @@ import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.AppliedTxn;
@@ -51,6 +52,7 @@ public final class RestartHandshake {
     private final Scheduler scheduler;
     private final FailureDetector failureDetector;
     private final RoundTrips roundTrips;
+    private final Retransmitter.Retry retry;
     private final Outbox outbox;
     private final Observer observer;
     private final ReplicaState state;
@@ -59,15 +61,13 @@ public final class RestartHandshake {
     /** By range, the shards last found ready. */
     private final @Nullable Shards[] readyShards;
 
-    private Scheduler.Timer retry = Scheduler.Timer.NONE;
-    private int attemptCount;
-
     public RestartHandshake(
             Identity self,
             Ring ring,
             Scheduler scheduler,
             FailureDetector failureDetector,
             RoundTrips roundTrips,
+            Retransmitter retransmitter,
             Outbox outbox,
             Observer observer,
             ReplicaState state,
@@ -78,6 +78,7 @@ public final class RestartHandshake {
         this.scheduler = scheduler;
         this.failureDetector = failureDetector;
         this.roundTrips = roundTrips;
+        this.retry = retransmitter.createRetry(this::sendNotices);
         this.outbox = outbox;
         this.observer = observer;
         this.state = state;
@@ -96,7 +97,6 @@ public final class RestartHandshake {
                 readyShards[range.getIndex()] = null;
             }
         }
-        attemptCount = 0;
         retry.cancel();
         sendNotices();
     }
@@ -194,7 +194,7 @@ public final class RestartHandshake {
             }
         }
         if (timeoutMicros > 0) {
-            retry = scheduler.schedule(roundTrips.getBackoffMicros(timeoutMicros, attemptCount++), this::sendNotices);
+            retry.schedule(timeoutMicros);
         }
     }
 }

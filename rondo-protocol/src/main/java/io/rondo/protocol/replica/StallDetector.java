@@ -4,6 +4,7 @@ import io.rondo.protocol.Settings;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.txn.Definition;
@@ -21,17 +22,21 @@ import org.jspecify.annotations.Nullable;
 public final class StallDetector {
     private static final int STALL_IN_TIMEOUTS = 4;
 
-    /** A stall lasts at least the request timeout divided by this. */
-    private static final int MIN_STALL_DIVISOR = 15;
-
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
     private final RoundTrips roundTrips;
+    private final ReplicaState state;
     private final DependencyWaits waits;
 
     public StallDetector(
-            Settings settings, Ring ring, Scheduler scheduler, RoundTrips roundTrips, DependencyWaits waits) {
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            RoundTrips roundTrips,
+            ReplicaState state,
+            DependencyWaits waits) {
+        this.state = state;
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
@@ -39,29 +44,39 @@ public final class StallDetector {
         this.waits = waits;
     }
 
-    /**
-     * Whether {@code token} has applied nothing for long, while a multi-token transaction was
-     * pending. That transaction is then resolved, because its coordinator may merely have failed.
-     */
-    public boolean detectStall(TokenState token) {
-        TxnId oldest = findOldestMultiTokenTxn(token);
-        if (oldest == null || !token.getRange().isCurrent()) {
-            return false;
+    /** Whether a new transaction on {@code token} would wait for one that may be stuck. */
+    public boolean isBlocked(long token, boolean isMultiToken) {
+        TokenState tokenState = findCurrentToken(token);
+        return tokenState != null && (tokenState.isBlocked() || (isMultiToken && isStalled(tokenState)));
+    }
+
+    /** The length of the chain on {@code token} that a barrier has passed, and that a new transaction could only extend. */
+    public int countPendingBelowFence(long token) {
+        TokenState tokenState = findCurrentToken(token);
+        return tokenState == null ? 0 : tokenState.countOverdue();
+    }
+
+    /** Resolves the oldest multi-token transaction on {@code token}, whose coordinator may merely have failed. */
+    public void resolveBlocker(long token) {
+        TokenState tokenState = findCurrentToken(token);
+        TxnId oldest = tokenState == null ? null : findOldestMultiTokenTxn(tokenState);
+        if (tokenState != null && oldest != null && !waits.isAwaited(token)) {
+            waits.await(tokenState.getRange(), token, new Dependencies(Timestamp.ZERO, List.of(oldest)), null, _ -> {});
         }
+    }
+
+    /** Whether {@code token} has applied nothing for long, while a multi-token transaction was pending. */
+    boolean isStalled(TokenState token) {
         long stallMicros = scheduler.getNowMicros() - token.getLastAdvanceMicros();
-        if (stallMicros < settings.requestTimeoutMicros() / MIN_STALL_DIVISOR
-                || stallMicros < STALL_IN_TIMEOUTS * getTimeoutMicros(token)) {
-            return false;
-        }
-        if (!waits.isAwaited(token.getToken())) {
-            waits.await(
-                    token.getRange(),
-                    token.getToken(),
-                    new Dependencies(Timestamp.ZERO, List.of(oldest)),
-                    null,
-                    _ -> {});
-        }
-        return true;
+        return stallMicros >= settings.limits().minStallMicros()
+                && token.getRange().isCurrent()
+                && findOldestMultiTokenTxn(token) != null
+                && stallMicros >= STALL_IN_TIMEOUTS * getTimeoutMicros(token);
+    }
+
+    private @Nullable TokenState findCurrentToken(long token) {
+        TokenState tokenState = state.findToken(token);
+        return tokenState != null && tokenState.getRange().isCurrent() ? tokenState : null;
     }
 
     /** The time after which a stall on {@code token} is worth examining again. */

@@ -1,5 +1,8 @@
 package io.rondo.protocol.ring;
 
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
 /**
  * The one or two replica sets that decide for a range. A set of voters is a bit mask over {@code voters}.
  *
@@ -19,6 +22,16 @@ public record Shards(NodeSet voters, int firstMask, int secondMask) {
 
     public int getMask(NodeSet nodes) {
         return getMask(voters, nodes);
+    }
+
+    public IntSet getNodeIds(int mask) {
+        IntSet nodeIds = new IntArraySet(voters.size());
+        for (int index = 0; index < voters.size(); index++) {
+            if ((mask & 1 << index) != 0) {
+                nodeIds.add(voters.get(index));
+            }
+        }
+        return nodeIds;
     }
 
     public int getFullMask() {

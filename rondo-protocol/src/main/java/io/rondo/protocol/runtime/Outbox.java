@@ -28,7 +28,6 @@ public final class Outbox {
     private final Journal journal;
     private final Scheduler scheduler;
     private final Peers peers;
-    private final FlowControl flowControl;
     private final long lazySyncMicros;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private Scheduler.Timer lazySync = Scheduler.Timer.NONE;
@@ -44,7 +43,6 @@ public final class Outbox {
             Ring ring,
             Scheduler scheduler,
             Peers peers,
-            FlowControl flowControl,
             BiConsumer<Address, Message> inbox) {
         this.self = self;
         this.ring = ring;
@@ -55,7 +53,6 @@ public final class Outbox {
         this.journal = host.journal();
         this.scheduler = scheduler;
         this.peers = peers;
-        this.flowControl = flowControl;
         this.lazySyncMicros = settings.minRetryMicros();
     }
 
@@ -81,14 +78,6 @@ public final class Outbox {
                 send(nodeIds.get(index), message);
             }
         }
-    }
-
-    /** Repeats a request of {@code sentMicros} to the nodes that {@link FlowControl#hasProcessed} it, and returns whether any has. */
-    public boolean resendToEach(IntSet nodeIds, Message message, long sentMicros) {
-        nodeIds.forEach(nodeId -> flowControl.requestAcknowledgement(nodeId, sentMicros));
-        nodeIds.removeIf(nodeId -> !flowControl.hasProcessed(nodeId, sentMicros));
-        sendToEach(nodeIds, message);
-        return !nodeIds.isEmpty();
     }
 
     /** Sends {@code message} to the voters of {@code shards} in {@code mask}. */

@@ -106,7 +106,7 @@ public final class Peers {
     private Peer addPeer(int nodeId) {
         Peer peer = new Peer(
                 nodeId,
-                new RequestWindow(settings.getMaxTimeoutMicros()),
+                new RequestWindow(settings.limits().windowRequests(), settings.getMaxTimeoutMicros()),
                 new RoundTripEstimator(settings.minRetryMicros(), settings.getMaxTimeoutMicros()));
         peersByNodeId = Arrays.copyOf(peersByNodeId, Math.max(peersByNodeId.length, nodeId + 1));
         peersByNodeId[nodeId] = peer;
@@ -114,8 +114,11 @@ public final class Peers {
     }
 
     private void advanceNextPing(Peer peer, long previousPingMicros) {
-        peer.nextPingMicros = Math.min(
-                peer.nextPingMicros, previousPingMicros + PING_INTERVAL_IN_TIMEOUTS * settings.minRetryMicros());
+        long dueMicros = previousPingMicros + PING_INTERVAL_IN_TIMEOUTS * settings.minRetryMicros();
+        if (dueMicros < peer.nextPingMicros) {
+            peer.nextPingMicros = dueMicros;
+            peer.pingTimer.cancel();
+        }
     }
 
     private void pingIfDue(Peer peer, long nowMicros) {

@@ -8,8 +8,6 @@ import java.util.ArrayDeque;
  * requests that a replica fails to every other node, and all their windows share the replica's queue.
  */
 final class RequestWindow {
-    /** A few tens of milliseconds of a peer's work, and 10,000 requests a second at a round trip of 80 ms. */
-    static final int MAX_CAPACITY = 1024;
 
     static final int MIN_CAPACITY = 8;
 
@@ -20,7 +18,9 @@ final class RequestWindow {
 
     private final long overdueMicros;
     private final ArrayDeque<PendingPing> pings = new ArrayDeque<>(2);
-    private int capacity = MAX_CAPACITY;
+    private final int maxCapacity;
+    private final int minCapacity;
+    private int capacity;
     private long lastDecreaseMicros = Long.MIN_VALUE;
     private long closedMicros = Long.MIN_VALUE;
     private long earliestPingMicros = Long.MIN_VALUE;
@@ -30,13 +30,16 @@ final class RequestWindow {
     private long acknowledgedCount;
 
     /** A ping that takes {@code overdueMicros} closes the window, and one that takes half of it shrinks the window. */
-    RequestWindow(long overdueMicros) {
+    RequestWindow(int maxCapacity, long overdueMicros) {
+        this.maxCapacity = maxCapacity;
+        this.minCapacity = Math.min(MIN_CAPACITY, maxCapacity);
+        this.capacity = maxCapacity;
         this.overdueMicros = overdueMicros;
     }
 
     /** Counts a request, and returns whether a ping should follow it. */
     boolean addRequest() {
-        return ++requestCount - pingedCount >= Math.max(MIN_CAPACITY, capacity / PINGS_PER_WINDOW);
+        return ++requestCount - pingedCount >= Math.max(minCapacity, capacity / PINGS_PER_WINDOW);
     }
 
     void addPing(long nowMicros) {
@@ -55,11 +58,11 @@ final class RequestWindow {
         isClosed &= sentMicros < closedMicros;
         long roundTripMicros = nowMicros - sentMicros;
         if (roundTripMicros < overdueMicros / 2) {
-            capacity = Math.min(MAX_CAPACITY, capacity + (roundTripMicros < overdueMicros / 8 ? capacity : 1));
+            capacity = Math.min(maxCapacity, capacity + (roundTripMicros < overdueMicros / 8 ? capacity : 1));
         } else if (sentMicros >= lastDecreaseMicros) {
             // Earlier pings describe the queue before the last decrease.
             lastDecreaseMicros = nowMicros;
-            capacity = (int) Math.max(MIN_CAPACITY, usedCount / 2);
+            capacity = (int) Math.max(minCapacity, usedCount / 2);
         }
     }
 
@@ -88,7 +91,7 @@ final class RequestWindow {
     boolean isFull(long nowMicros, boolean isReplica) {
         long pendingCount = requestCount - acknowledgedCount;
         if (isReplica) {
-            return pendingCount >= MAX_CAPACITY;
+            return pendingCount >= maxCapacity;
         }
         return isClosed || pendingCount >= capacity || getPingAgeMicros(nowMicros) > overdueMicros;
     }

@@ -55,16 +55,6 @@ public final class RoundTrips {
         return timeoutMicros;
     }
 
-    /** {@code timeoutMicros}, doubled for each earlier attempt up to a limit. */
-    public long getBackoffMicros(long timeoutMicros, int attemptCount) {
-        return Math.max(timeoutMicros, Math.min(timeoutMicros << Math.min(attemptCount, 10), maxTimeoutMicros / 2));
-    }
-
-    /** How long a request that has been held for {@code waitedMicros} waits before it is examined again. */
-    public long getPollMicros(long waitedMicros) {
-        return Math.max(minTimeoutMicros / 2, waitedMicros / 8);
-    }
-
     /** Whether {@code nodeId} answers much later than both a majority of {@code shards} and its distance explain. */
     public boolean isLagging(int nodeId, Shards shards) {
         Peer peer = peers.findPeer(nodeId);

@@ -33,7 +33,7 @@ public final class Scheduler {
             return task != null;
         }
 
-        void runNow() {
+        public void runNow() {
             Runnable dueTask = requireNonNull(task);
             task = null;
             dueTask.run();

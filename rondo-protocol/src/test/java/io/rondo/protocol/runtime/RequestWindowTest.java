@@ -7,14 +7,15 @@ import org.junit.jupiter.api.Test;
 
 class RequestWindowTest {
     private static final long OVERDUE_MICROS = 500_000;
+    private static final int MAX_CAPACITY = 1024;
 
-    private final RequestWindow window = new RequestWindow(OVERDUE_MICROS);
+    private final RequestWindow window = new RequestWindow(MAX_CAPACITY, OVERDUE_MICROS);
     private long nowMicros;
 
     @Test
     void capacityHalvesForEachSlowRoundTripAndReturnsAfterFastOnes() {
-        assertThat(runRoundTrip(OVERDUE_MICROS / 2)).isEqualTo(RequestWindow.MAX_CAPACITY);
-        assertThat(runRoundTrip(OVERDUE_MICROS / 2)).isEqualTo(RequestWindow.MAX_CAPACITY / 2);
+        assertThat(runRoundTrip(OVERDUE_MICROS / 2)).isEqualTo(MAX_CAPACITY);
+        assertThat(runRoundTrip(OVERDUE_MICROS / 2)).isEqualTo(MAX_CAPACITY / 2);
         for (int round = 0; round < 8; round++) {
             runRoundTrip(OVERDUE_MICROS / 2);
         }
@@ -24,7 +25,7 @@ class RequestWindowTest {
         for (int round = 0; round < 6; round++) {
             runRoundTrip(1_000);
         }
-        assertThat(runRoundTrip(1_000)).isEqualTo(RequestWindow.MAX_CAPACITY);
+        assertThat(runRoundTrip(1_000)).isEqualTo(MAX_CAPACITY);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.OverloadedException;
 import io.rondo.protocol.api.Failure;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -82,7 +83,7 @@ final class FrameReader {
                     streamId,
                     bodyLength > maxBodyLength
                             ? Frames.createTooLargeError(bodyLength, maxBodyLength)
-                            : CqlException.ofWriteFailure(Failure.OVERLOADED));
+                            : CqlException.ofWriteFailure(Failure.REQUEST_MEMORY));
             return true;
         }
         int frameLength = Frames.HEADER_LENGTH + (int) bodyLength;
@@ -142,8 +143,10 @@ final class FrameReader {
         compact();
         listener.onRefusedFrame(
                 streamId,
-                CqlException.overloaded("The request of %d bytes did not arrive within %d ms; nothing was applied"
-                        .formatted(bodyLength, frameTimeout.toMillis())));
+                new OverloadedException(
+                        Failure.SLOW_UPLOAD,
+                        "the request of %d bytes did not arrive within %d ms"
+                                .formatted(bodyLength, frameTimeout.toMillis())));
     }
 
     private void releaseReservation() {

@@ -24,7 +24,7 @@ final class PendingRequests {
     void add(int streamId, int frameBytes) {
         if (frameBytes > MAX_UNCOUNTED_FRAME_BYTES) {
             if (!nodeBytes.tryAcquire(frameBytes)) {
-                throw CqlException.ofWriteFailure(Failure.OVERLOADED);
+                throw CqlException.ofWriteFailure(Failure.REQUEST_MEMORY);
             }
             bytesByStreamId.addTo(streamId, frameBytes);
             byteCount += frameBytes;

@@ -4,6 +4,7 @@ import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.membership.MembershipConfig;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.protocol.Limits;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.storage.StorageOptions;
@@ -138,7 +139,8 @@ public record NodeConfig(
                 maxBatchCommands,
                 defaults.maxInputBytes(),
                 Math.min(defaults.maxStateBytes(), halfHeapBytes / loopCount),
-                streamingBytesPerSecond);
+                streamingBytesPerSecond,
+                Limits.createDefault(requestTimeoutMicros));
     }
 
     private static InetAddress parseAddress(String text) {

@@ -17,6 +17,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.rondo.membership.ClusterReport;
 import io.rondo.membership.Membership;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.storage.Storage;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Gathers the metrics of a node when they are scraped. Thread-safe. */
@@ -41,9 +43,12 @@ public final class NodeMetrics {
     private final List<LoopMetrics> loops;
     private final Storage storage;
     private final Membership membership;
+    private final ToLongFunction<Failure> refusalCounts;
     private final PrometheusRegistry jvmRegistry = new PrometheusRegistry();
 
-    public NodeMetrics(List<LoopMetrics> loops, Storage storage, Membership membership) {
+    public NodeMetrics(
+            List<LoopMetrics> loops, Storage storage, Membership membership, ToLongFunction<Failure> refusalCounts) {
+        this.refusalCounts = refusalCounts;
         this.loops = loops;
         this.storage = storage;
         this.membership = membership;
@@ -78,6 +83,16 @@ public final class NodeMetrics {
         for (Event event : Event.values()) {
             events.dataPoint(countEvent(event, Labels.of("event", toLowerCase(event))));
         }
+        CounterSnapshot.Builder refusals =
+                CounterSnapshot.builder().name("rondo_refusals").help("Overloaded errors sent to clients, by reason.");
+        for (Failure reason : Failure.values()) {
+            if (reason.isOverload()) {
+                refusals.dataPoint(CounterDataPointSnapshot.builder()
+                        .labels(Labels.of("reason", reason.getLabel()))
+                        .value((double) refusalCounts.applyAsLong(reason))
+                        .build());
+            }
+        }
         HistogramSnapshot.Builder latency = HistogramSnapshot.builder()
                 .name("rondo_request_duration_seconds")
                 .help("Time from routing a request to its answer.");
@@ -90,6 +105,7 @@ public final class NodeMetrics {
         return Stream.of(
                 transactions.build(),
                 events.build(),
+                refusals.build(),
                 latency.build(),
                 createHistogram("rondo_batch_size", "Commands in a transaction.", LoopMetrics::getBatchSizes),
                 createHistogram(

@@ -48,7 +48,7 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
         metrics = engineMetrics;
         callbackLoop = Objects.requireNonNullElse(EventLoop.findCurrent(), engineLoop);
         if (!engineLoop.offer(this)) {
-            refuse(Failure.OVERLOADED);
+            refuse(Failure.EVENT_LOOP_BACKLOG);
         }
     }
 
@@ -79,7 +79,7 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
         if (resultBytes == 0 || requireNonNull(resultsInTransit).tryAdd(resultBytes)) {
             result = response;
         } else {
-            failure = Failure.OVERLOADED;
+            failure = Failure.RESULT_MEMORY;
         }
         sendBack();
     }

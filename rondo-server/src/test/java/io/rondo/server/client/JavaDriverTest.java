@@ -286,7 +286,7 @@ class JavaDriverTest {
         };
         assertThatThrownBy(() -> session.execute(write)).isInstanceOf(WriteTimeoutException.class);
 
-        cluster.interceptor = (_, callback) -> callback.onFailure(Failure.OVERLOADED);
+        cluster.interceptor = (_, callback) -> callback.onFailure(Failure.REPLICAS_BUSY);
         assertThatThrownBy(() -> session.execute(write)).isInstanceOf(OverloadedException.class);
         cluster.interceptor = (_, callback) -> callback.onFailure(Failure.UNAVAILABLE);
         assertThatThrownBy(() -> session.execute(write)).isInstanceOf(UnavailableException.class);

@@ -2,6 +2,7 @@ package io.rondo.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Outcome;
@@ -43,6 +44,12 @@ final class EngineObserver implements Observer {
         }
         cluster.countEvent(event, count);
         cluster.reportStep(process.getMachine(), event);
+    }
+
+    @Override
+    public void onLimitReached(Failure reason) {
+        trace.log(loop, "has reached the limit", reason);
+        cluster.countEvent(reason, 1);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.rondo.simulator.core;
 
+import io.rondo.protocol.Limits;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.ring.Ranges;
 import java.util.List;
@@ -42,8 +43,9 @@ public record Parameters(
         long syncMicros = random.nextLogUniform(minDelayMicros, maxDelayMicros);
         long roundMicros = 2 * latencyMicros + syncMicros;
         long barrierIntervalMicros = roundMicros * random.nextLogUniform(5, 100);
+        long requestTimeoutMicros = roundMicros * random.nextLogUniform(100, 400);
         Settings settings = new Settings(
-                roundMicros * random.nextLogUniform(100, 400),
+                requestTimeoutMicros,
                 roundMicros * random.nextLogUniform(1, 8),
                 barrierIntervalMicros,
                 barrierIntervalMicros * random.nextLogUniform(1, 4),
@@ -56,7 +58,10 @@ public record Parameters(
                 latencyMicros % 4 == 0 ? 100 : Integer.MAX_VALUE,
                 // Reached in about every eighth run.
                 syncMicros % 8 == 0 ? 30_000 : Long.MAX_VALUE,
-                random.nextLogUniform(100_000_000, 10_000_000_000L) / roundMicros);
+                random.nextLogUniform(100_000_000, 10_000_000_000L) / roundMicros,
+                random.nextChance(0.25)
+                        ? createSmallLimits(requestTimeoutMicros, random)
+                        : Limits.createDefault(requestTimeoutMicros));
         return new Parameters(
                 nodeCount,
                 replicationFactor,
@@ -94,6 +99,24 @@ public record Parameters(
     /** How long the cluster may take for anything that must happen eventually. */
     public long getProgressTimeoutMicros() {
         return 50 * (settings.requestTimeoutMicros() + settings.barrierIntervalMicros() + settings.maxLagMicros());
+    }
+
+    /** Limits that the few clients of a run reach. */
+    private static Limits createSmallLimits(long requestTimeoutMicros, SeededRandom random) {
+        return new Limits(
+                /* maxWaitMicros= */ requestTimeoutMicros / random.nextInt(2, 5),
+                /* standingQueueMicros= */ requestTimeoutMicros / random.nextLogUniform(10, 400),
+                /* standingQueueLength= */ random.nextInt(1, 4),
+                /* windowRequests= */ (int) random.nextLogUniform(2, 32),
+                /* largeCommandBytes= */ (int) random.nextLogUniform(10, 200),
+                /* maxLargeBytes= */ (int) random.nextLogUniform(50, 1_000),
+                /* maxUnsyncedBytes= */ random.nextLogUniform(2_000, 100_000),
+                /* maxChainLength= */ random.nextInt(1, 4),
+                /* maxBlockedCommands= */ random.nextInt(1, 4),
+                /* leaseMicros= */ requestTimeoutMicros / random.nextLogUniform(3, 50),
+                /* longWaitMicros= */ requestTimeoutMicros / random.nextLogUniform(30, 200),
+                /* minStallMicros= */ requestTimeoutMicros / random.nextLogUniform(15, 100),
+                /* minPauseMicros= */ requestTimeoutMicros / random.nextLogUniform(6, 50));
     }
 
     private static List<Long> createTokens(Ranges ranges, int tokenCount, SeededRandom random) {

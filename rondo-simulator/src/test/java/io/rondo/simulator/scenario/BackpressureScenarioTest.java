@@ -27,7 +27,7 @@ class BackpressureScenarioTest {
     void longBacklogRefusesWriteDefinitely() {
         scenario.getMachine(1).setBacklogged(true);
         assertThat(scenario.awaitAnswer(scenario.append(1, TOKEN_A)))
-                .isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
+                .isEqualTo(new Operation.Answer.Failed(Failure.DISK_BACKLOG));
         scenario.getMachine(1).setBacklogged(false);
         scenario.finish();
     }

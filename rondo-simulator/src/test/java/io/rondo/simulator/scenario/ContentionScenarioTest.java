@@ -134,7 +134,7 @@ class ContentionScenarioTest {
         }
         Interception nearReads = scenario.observe(ofType(ReadRows.class).and(sentTo(1)));
         Interception farReads = scenario.observe(ofType(ReadRows.class).and(sentTo(2, 3)));
-        scenario.append(4, TOKEN_A, TOKEN_B);
+        scenario.append(4, TOKEN_A);
         scenario.runFor(200);
         scenario.awaitSuccess(scenario.append(4, TOKEN_A, TOKEN_B));
         assertThat(nearReads.hasPackets()).isTrue();

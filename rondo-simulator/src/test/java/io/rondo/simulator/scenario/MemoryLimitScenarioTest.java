@@ -35,7 +35,7 @@ class MemoryLimitScenarioTest {
         int overloadedCount = 0;
         for (int index = 0; index < 600; index++) {
             Operation.Answer answer = scenario.awaitAnswer(scenario.submit(coordinatorId, put));
-            overloadedCount += answer.equals(new Operation.Answer.Failed(Failure.OVERLOADED)) ? 1 : 0;
+            overloadedCount += answer.equals(new Operation.Answer.Failed(Failure.TRANSACTION_MEMORY)) ? 1 : 0;
             scenario.runFor(50 * MILLISECOND);
         }
 

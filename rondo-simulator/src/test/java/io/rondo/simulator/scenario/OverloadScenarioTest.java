@@ -116,7 +116,7 @@ class OverloadScenarioTest {
     void stalledTokenRefusesNewWritesAlone() {
         createBacklog(ofType(Rows.class), _ -> TOKEN_A);
         assertThat(scenario.awaitAnswer(scenario.append(1, TOKEN_A)))
-                .isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
+                .isEqualTo(new Operation.Answer.Failed(Failure.PARTITION_BLOCKED));
         scenario.awaitSuccess(scenario.append(1, TOKEN_A2));
         scenario.finish();
     }
@@ -129,7 +129,7 @@ class OverloadScenarioTest {
             scenario.awaitSuccess(scenario.submit(2, new Statement(Statement.Kind.PUT, TOKEN_A, 1, 4 << 20)));
         }
         assertThat(scenario.awaitAnswer(scenario.append(1, TOKEN_A2)))
-                .isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
+                .isEqualTo(new Operation.Answer.Failed(Failure.DISK_BACKLOG));
     }
 
     @Test
@@ -167,7 +167,7 @@ class OverloadScenarioTest {
         assertThat(writes.subList(writes.size() - 200, writes.size()))
                 .filteredOn(Operation::isAnswered)
                 .extracting(Operation::getAnswer)
-                .contains(new Operation.Answer.Failed(Failure.OVERLOADED));
+                .contains(new Operation.Answer.Failed(Failure.REPLICAS_BUSY));
     }
 
     /** Drivers send what a replica refuses to the other nodes, through which it would return at a higher cost. */

@@ -5,6 +5,7 @@ import static io.rondo.simulator.scenario.Packets.sentTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.Engine;
+import io.rondo.protocol.Limits;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
@@ -42,7 +43,7 @@ import java.util.stream.Stream;
 /**
  * A scripted run of the simulator. Every invariant of the protocol is checked throughout, and {@link #finish} adds the
  * final checks. A round trip with its sync takes 0.3 ms, a recovery starts after 10 to 50 ms, and a barrier after 200 to
- * 800 ms. Set the system property {@code rondo.trace} to print the trace.
+ * 800 ms. Set the system property {@code rondo.trace} to print the trace, and {@code rondo.seed} to vary the timing.
  */
 final class Scenario {
     static final long MILLISECOND = 1_000;
@@ -84,7 +85,7 @@ final class Scenario {
                 createSettings(maxStateBytes));
         environment = Environment.create(
                 parameters,
-                new SeededRandom(1),
+                new SeededRandom(Long.getLong("rondo.seed", 1)),
                 System.getProperty("rondo.trace") == null ? null : System.out::println);
         List<Placement> placements = Stream.of(replicasOfA, replicasOfB, replicasOfA)
                 .map(replicas -> Placement.createStable(1, replicas))
@@ -359,7 +360,8 @@ final class Scenario {
                 1_000,
                 MAX_INPUT_BYTES,
                 maxStateBytes,
-                1L << 30);
+                1L << 30,
+                Limits.createDefault(3 * SECOND));
     }
 
     private Operation send(int nodeId, Operation operation) {

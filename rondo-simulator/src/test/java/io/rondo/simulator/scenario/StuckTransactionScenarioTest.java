@@ -50,7 +50,7 @@ class StuckTransactionScenarioTest {
         for (int nodeId : new int[] {1, 8}) {
             Operation write = scenario.append(nodeId, TOKEN_A2, TOKEN_A);
             scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A2));
-            assertThat(scenario.awaitAnswer(write)).isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
+            assertThat(scenario.awaitAnswer(write)).isEqualTo(new Operation.Answer.Failed(Failure.PARTITION_BLOCKED));
         }
         assertThat(scenario.getEventCount(Event.VOTE_BLOCKED)).isPositive();
         scenario.finish();
@@ -68,7 +68,7 @@ class StuckTransactionScenarioTest {
         scenario.runFor(100 * MILLISECOND);
 
         scenario.awaitSuccess(scenario.append(2, TOKEN_A2));
-        assertThat(scenario.awaitAnswer(write)).isEqualTo(new Operation.Answer.Failed(Failure.OVERLOADED));
+        assertThat(scenario.awaitAnswer(write)).isEqualTo(new Operation.Answer.Failed(Failure.PARTITION_BLOCKED));
         scenario.finish();
     }
 

@@ -1,0 +1,52 @@
+package io.rondo.protocol;
+
+/**
+ * The thresholds of admission control, for one engine.
+ *
+ * @param maxWaitMicros the age at which a request that has not started is refused, because it would end in an indefinite timeout
+ * @param standingQueueMicros the duration from which a queue for busy replicas is overload, and no longer a burst
+ * @param standingQueueLength the length of such a queue at which further requests are refused at once
+ * @param windowRequests the unacknowledged requests to one peer
+ * @param largeCommandBytes the size above which a command counts toward {@code maxLargeBytes}
+ * @param maxLargeBytes the bytes of large commands in flight at which further ones wait
+ * @param maxUnsyncedBytes the unsynced bytes of the journal above which no new transaction may add to it
+ * @param maxChainLength the pending transactions below a token's fence at which further commands on it wait
+ * @param maxBlockedCommands the multi-token commands that wait for another on their tokens, at which no further ones start
+ * @param leaseMicros the time after which work in flight stops counting toward a limit that other tokens share
+ * @param longWaitMicros the wait for dependencies from which a transaction's tokens count as contended
+ * @param minStallMicros the shortest time without progress after which a token counts as blocked
+ * @param minPauseMicros the delay of a poll from which the engine counts as having been paused
+ */
+public record Limits(
+        long maxWaitMicros,
+        long standingQueueMicros,
+        int standingQueueLength,
+        int windowRequests,
+        int largeCommandBytes,
+        int maxLargeBytes,
+        long maxUnsyncedBytes,
+        int maxChainLength,
+        int maxBlockedCommands,
+        long leaseMicros,
+        long longWaitMicros,
+        long minStallMicros,
+        long minPauseMicros) {
+
+    /** Production values. A peer connection queues 8 MiB, and carries a large command and its outcome separately. */
+    public static Limits createDefault(long requestTimeoutMicros) {
+        return new Limits(
+                /* maxWaitMicros= */ requestTimeoutMicros * 2 / 3,
+                /* standingQueueMicros= */ requestTimeoutMicros / 3,
+                /* standingQueueLength= */ 1024,
+                /* windowRequests= */ 1024,
+                /* largeCommandBytes= */ 4 << 10,
+                /* maxLargeBytes= */ 2 << 20,
+                /* maxUnsyncedBytes= */ 64 << 20,
+                /* maxChainLength= */ 4,
+                /* maxBlockedCommands= */ 8,
+                /* leaseMicros= */ requestTimeoutMicros / 3,
+                /* longWaitMicros= */ requestTimeoutMicros / 30,
+                /* minStallMicros= */ requestTimeoutMicros / 15,
+                /* minPauseMicros= */ requestTimeoutMicros / 6);
+    }
+}

@@ -1,0 +1,211 @@
+package io.rondo.protocol.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.Limits;
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.Backoff;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.FailureDetector;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Scheduler;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/**
+ * Starts, holds or refuses each request of an engine. A request that {@link Capacity} finds a {@link Bottleneck} for waits in
+ * the queue of that bottleneck, oldest first, and is refused with its reason once waiting is futile. Only the head of a queue
+ * is examined, so a backlog costs no processor time. See journal/admission.md.
+ */
+public final class AdmissionController {
+    /** The pings of the coordinators that got a {@link Backoff} arrive this far apart, so they resume one at a time. */
+    private static final long PING_SPACING_MICROS = 1000;
+
+    private record Entry(Waiter waiter, long sequence) {
+        static final Comparator<Entry> ARRIVAL_ORDER = Comparator.<Entry>comparingLong(
+                        entry -> entry.waiter().getArrivalMicros())
+                .thenComparingLong(Entry::sequence);
+    }
+
+    private final class WaitQueue {
+        final Bottleneck bottleneck;
+        final Queue<Entry> entries = new PriorityQueue<>(Entry.ARRIVAL_ORDER);
+        final long createdMicros = scheduler.getNowMicros();
+        long lastArrivalMicros;
+
+        WaitQueue(Bottleneck bottleneck) {
+            this.bottleneck = bottleneck;
+        }
+    }
+
+    private final Identity self;
+    private final Settings settings;
+    private final Limits limits;
+    private final Scheduler scheduler;
+    private final FailureDetector failureDetector;
+    private final Outbox outbox;
+    private final Observer observer;
+    private final Capacity capacity;
+
+    /** A window opens with each pong, so an overload counts as lasting for this time after its last sign. */
+    private final long retentionMicros;
+
+    private final Map<Bottleneck, WaitQueue> queues = new LinkedHashMap<>();
+    private Scheduler.Timer pollTimer = Scheduler.Timer.NONE;
+    private long entryCount;
+    private long backoffUntilMicros = Long.MIN_VALUE;
+    private long lastScheduledPingMicros = Long.MIN_VALUE;
+
+    public AdmissionController(
+            Identity self,
+            Settings settings,
+            Scheduler scheduler,
+            FailureDetector failureDetector,
+            Outbox outbox,
+            Observer observer,
+            Capacity capacity) {
+        this.self = self;
+        this.settings = settings;
+        this.limits = settings.limits();
+        this.retentionMicros = limits.standingQueueMicros() / 3;
+        this.scheduler = scheduler;
+        this.failureDetector = failureDetector;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.capacity = capacity;
+    }
+
+    /** Returns true if a new request may join {@code unansweredCount} others, and otherwise refuses it. */
+    public boolean tryAccept(int unansweredCount, Callback<?> callback) {
+        if (unansweredCount < settings.maxRequests()) {
+            return true;
+        }
+        observer.onLimitReached(Failure.TOO_MANY_REQUESTS);
+        observer.failRequest(callback, Failure.TOO_MANY_REQUESTS);
+        return false;
+    }
+
+    /** Resumes {@code waiter} once {@code bottleneck} has ended and older requests have resumed, or refuses it. */
+    public void holdOrRefuse(Waiter waiter, Bottleneck bottleneck) {
+        observer.onLimitReached(bottleneck.reason());
+        if (bottleneck.isPersistent() || isExpired(waiter, bottleneck)) {
+            waiter.fail(bottleneck.reason());
+            return;
+        }
+        WaitQueue queue = queues.computeIfAbsent(bottleneck, WaitQueue::new);
+        queue.lastArrivalMicros = scheduler.getNowMicros();
+        if (isOverloaded(queue)) {
+            shedRequest(waiter, requireNonNull(bottleneck.shards()));
+            return;
+        }
+        observer.countEvent(Event.REQUEST_HELD);
+        queue.entries.add(new Entry(waiter, entryCount++));
+        schedulePoll();
+    }
+
+    /** The time at which {@code waiter} is refused unless it has started. */
+    public long getDeadlineMicros(Waiter waiter) {
+        return waiter.getArrivalMicros() + limits.maxWaitMicros();
+    }
+
+    /** Counts a command that starts. The bytes of a large one are released when the returned timer runs. */
+    public Scheduler.Timer leaseBytes(int commandBytes) {
+        long byteCount = capacity.estimateLargeBytes(commandBytes);
+        if (byteCount == 0) {
+            return Scheduler.Timer.NONE;
+        }
+        capacity.addLargeBytes(byteCount);
+        return scheduler.schedule(limits.leaseMicros(), () -> {
+            capacity.addLargeBytes(-byteCount);
+            WaitQueue queue = queues.get(Bottleneck.ofEngine(Failure.LARGE_WRITES));
+            if (queue != null) {
+                scheduler.defer(() -> advanceQueue(queue));
+            }
+        });
+    }
+
+    /**
+     * Stops a coordinator that is no replica while this replica sheds requests. Drivers send a refused request to one node after
+     * another, and it would return from each of them at several times its cost.
+     */
+    public void sendBackoffIfShedding(Address receiver) {
+        long nowMicros = scheduler.getNowMicros();
+        if (nowMicros < backoffUntilMicros) {
+            lastScheduledPingMicros = Math.min(
+                    Math.max(lastScheduledPingMicros + PING_SPACING_MICROS, nowMicros + settings.minRetryMicros()),
+                    nowMicros + settings.requestTimeoutMicros());
+            observer.countEvent(Event.BACKOFF_SENT);
+            outbox.send(receiver, new Backoff(lastScheduledPingMicros - nowMicros));
+        }
+    }
+
+    /** Other queues drain faster the longer they are, in batches, or all at once. */
+    private boolean isOverloaded(WaitQueue queue) {
+        return queue.bottleneck.reason() == Failure.REPLICAS_BUSY
+                && queue.entries.size() >= limits.standingQueueLength()
+                && scheduler.getNowMicros() - queue.createdMicros >= limits.standingQueueMicros();
+    }
+
+    private void shedRequest(Waiter waiter, Shards shards) {
+        if (shards.getBit(self.getNodeId()) != 0) {
+            backoffUntilMicros = scheduler.getNowMicros() + retentionMicros;
+        }
+        observer.countEvent(Event.REQUEST_SHED);
+        waiter.fail(Failure.REPLICAS_BUSY);
+    }
+
+    private void schedulePoll() {
+        if (!queues.isEmpty() && !pollTimer.isScheduled()) {
+            pollTimer = scheduler.schedule(settings.minRetryMicros() / 2, this::pollQueues);
+        }
+    }
+
+    private void pollQueues() {
+        long retainedMicros = scheduler.getNowMicros() - retentionMicros;
+        queues.values().removeIf(queue -> queue.entries.isEmpty() && queue.lastArrivalMicros < retainedMicros);
+        List.copyOf(queues.values()).forEach(this::advanceQueue);
+        schedulePoll();
+    }
+
+    private void advanceQueue(WaitQueue queue) {
+        while (!queue.entries.isEmpty()) {
+            Waiter waiter = queue.entries.element().waiter();
+            Bottleneck bottleneck = waiter.findBottleneck();
+            if (isExpired(waiter, queue.bottleneck)) {
+                queue.entries.remove();
+                observer.countEvent(Event.REQUEST_EXPIRED);
+                waiter.fail(queue.bottleneck.reason());
+            } else if (bottleneck == null) {
+                queue.entries.remove();
+                observer.countEvent(Event.REQUEST_RESUMED);
+                waiter.resume();
+                // The waiter takes its capacity in a deferred task, which must run before the next is examined.
+                scheduler.defer(() -> advanceQueue(queue));
+                return;
+            } else if (bottleneck.equals(queue.bottleneck)) {
+                capacity.startClearing(bottleneck);
+                return;
+            } else {
+                queue.entries.remove();
+                holdOrRefuse(waiter, bottleneck);
+            }
+        }
+    }
+
+    private boolean isExpired(Waiter waiter, Bottleneck bottleneck) {
+        return scheduler.getNowMicros() >= getDeadlineMicros(waiter)
+                || (bottleneck.reason() == Failure.UNAVAILABLE
+                        && failureDetector.isMajorityLost(
+                                requireNonNull(bottleneck.shards()), waiter.getArrivalMicros()));
+    }
+}

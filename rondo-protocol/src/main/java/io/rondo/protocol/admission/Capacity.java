@@ -1,0 +1,173 @@
+package io.rondo.protocol.admission;
+
+import io.rondo.protocol.Limits;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.backup.VoteHold;
+import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.replica.MemoryGuard;
+import io.rondo.protocol.replica.StallDetector;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.FailureDetector;
+import io.rondo.protocol.runtime.FlowControl;
+import io.rondo.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the cost of a request with what the engine and its peers have left. No query has an effect. */
+public final class Capacity {
+    /** {@link #meanGrowthBytes} follows about this many of the last transactions. */
+    private static final int GROWTH_SAMPLE_COUNT = 16;
+
+    /** An overloaded engine is late in every poll, so it detects a pause at most once in this many leases. */
+    private static final int LEASES_PER_PAUSE = 3;
+
+    private final Limits limits;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final FailureDetector failureDetector;
+    private final FlowControl flowControl;
+    private final MemoryGuard memoryGuard;
+    private final StallDetector stalls;
+    private final VoteHold voteHold;
+    private final LongSet reportedBlockedTokens = new LongOpenHashSet();
+    private final LongSet reportedFullRanges = new LongOpenHashSet();
+    private long largeBytesInFlight;
+
+    /** The bytes by which recent outcomes exceeded their commands. A short update of a large row writes all of it. */
+    private long meanGrowthBytes;
+
+    private long resumedMicros = Long.MIN_VALUE / 2;
+
+    public Capacity(
+            Limits limits,
+            Ring ring,
+            Scheduler scheduler,
+            FailureDetector failureDetector,
+            FlowControl flowControl,
+            MemoryGuard memoryGuard,
+            StallDetector stalls,
+            VoteHold voteHold) {
+        this.limits = limits;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.failureDetector = failureDetector;
+        this.flowControl = flowControl;
+        this.memoryGuard = memoryGuard;
+        this.stalls = stalls;
+        this.voteHold = voteHold;
+    }
+
+    public @Nullable Bottleneck findReadBottleneck(long token, Shards shards) {
+        boolean isCongested = flowControl.isCongested(shards, token);
+        // A read blocks nothing, so it starts despite a mere suspicion.
+        if (!hasLiveMajority(shards)
+                && (isCongested || failureDetector.isMajorityLost(shards, scheduler.getNowMicros()))) {
+            return Bottleneck.ofShards(Failure.UNAVAILABLE, shards);
+        }
+        return isCongested ? Bottleneck.ofShards(Failure.REPLICAS_BUSY, shards) : null;
+    }
+
+    /** {@code needsWindow} is false if the transaction replaces one that has finished, and so adds nothing to the peers' queues. */
+    public @Nullable Bottleneck findWriteBottleneck(long[] tokens, int commandBytes, boolean needsWindow) {
+        if (memoryGuard.isJournalBacklogged()) {
+            return new Bottleneck(Failure.DISK_BACKLOG, null, 0, true);
+        }
+        for (long token : tokens) {
+            Bottleneck bottleneck = findTokenBottleneck(token, tokens.length > 1, needsWindow);
+            if (bottleneck != null) {
+                return bottleneck;
+            }
+        }
+        if (voteHold.isActive()) {
+            return Bottleneck.ofEngine(Failure.PAUSED);
+        } else if (!scheduler.isClusterTimeConfirmed()) {
+            return Bottleneck.ofEngine(Failure.CLOCK_UNCONFIRMED);
+        } else if (memoryGuard.isRowStoreBacklogged()) {
+            return Bottleneck.ofEngine(Failure.DISK_BACKLOG);
+        } else if (largeBytesInFlight >= limits.maxLargeBytes() && estimateLargeBytes(commandBytes) > 0) {
+            return Bottleneck.ofEngine(Failure.LARGE_WRITES);
+        }
+        return null;
+    }
+
+    private @Nullable Bottleneck findTokenBottleneck(long token, boolean isMultiToken, boolean needsWindow) {
+        int range = ring.getRange(token);
+        Shards shards = ring.getShards(range);
+        if (reportedFullRanges.contains(range) || memoryGuard.isFull(token)) {
+            boolean isPersistent = reportedFullRanges.contains(range) || memoryGuard.isStalledAndFull(token);
+            return new Bottleneck(Failure.TRANSACTION_MEMORY, null, range, isPersistent);
+        } else if (!hasLiveMajority(shards)) {
+            return Bottleneck.ofShards(Failure.UNAVAILABLE, shards);
+        } else if (reportedBlockedTokens.contains(token) || stalls.isBlocked(token, isMultiToken)) {
+            return Bottleneck.ofToken(Failure.PARTITION_BLOCKED, token);
+        } else if (stalls.countPendingBelowFence(token) >= limits.maxChainLength()) {
+            return Bottleneck.ofToken(Failure.CONTENTION, token);
+        } else if (needsWindow && flowControl.isCongested(shards, token)) {
+            return Bottleneck.ofShards(Failure.REPLICAS_BUSY, shards);
+        }
+        return hasUnreadBacklog(shards) ? Bottleneck.ofShards(Failure.PAUSED, shards) : null;
+    }
+
+    /** Keeps further commands from a token on which replicas have refused a transaction, for as long as they ask. */
+    public void recordRefusal(Refusal refusal) {
+        if (refusal.reason() instanceof Refusal.Blocked reason) {
+            addTemporarily(reportedBlockedTokens, refusal.token(), reason.retryDelayMicros());
+        } else if (refusal.reason() instanceof Refusal.Full reason) {
+            addTemporarily(reportedFullRanges, ring.getRange(refusal.token()), reason.retryDelayMicros());
+        }
+    }
+
+    /** Records by how many bytes the writes of a command exceeded its own size. */
+    public void recordGrowth(long growthBytes) {
+        meanGrowthBytes += (Math.max(0, growthBytes) - meanGrowthBytes) / GROWTH_SAMPLE_COUNT;
+    }
+
+    /** Records a pause if the current poll, which was due at {@code dueMicros}, is late. */
+    public void recordPoll(long dueMicros) {
+        long nowMicros = scheduler.getNowMicros();
+        if (nowMicros - limits.minPauseMicros() > dueMicros
+                && nowMicros - resumedMicros > LEASES_PER_PAUSE * limits.leaseMicros()) {
+            resumedMicros = nowMicros;
+        }
+    }
+
+    /** Starts the work that ends {@code bottleneck}, unless that happens by itself. */
+    void startClearing(Bottleneck bottleneck) {
+        if (bottleneck.reason() == Failure.PARTITION_BLOCKED) {
+            stalls.resolveBlocker(bottleneck.key());
+        } else if (bottleneck.reason() == Failure.PAUSED && bottleneck.shards() != null) {
+            flowControl.requestAcknowledgements(bottleneck.shards(), resumedMicros);
+        }
+    }
+
+    /** The bytes with which a command counts while it is in flight, which is 0 unless it is large. */
+    long estimateLargeBytes(int commandBytes) {
+        long byteCount = commandBytes + meanGrowthBytes;
+        return byteCount > limits.largeCommandBytes() ? byteCount : 0;
+    }
+
+    void addLargeBytes(long byteCount) {
+        largeBytesInFlight += byteCount;
+    }
+
+    private boolean hasLiveMajority(Shards shards) {
+        return shards.hasMajority(failureDetector.getLiveMask(shards));
+    }
+
+    /**
+     * After a pause, votes would queue behind the peers' backlog while the proposal blocks its tokens on healthy replicas. A
+     * pong marks the end of that backlog. See journal/resumed-node.md.
+     */
+    private boolean hasUnreadBacklog(Shards shards) {
+        return scheduler.getNowMicros() - resumedMicros < limits.leaseMicros()
+                && !shards.hasMajority(flowControl.getProcessedMask(shards, resumedMicros));
+    }
+
+    private void addTemporarily(LongSet keys, long key, long durationMicros) {
+        if (keys.add(key)) {
+            scheduler.schedule(durationMicros, () -> keys.remove(key));
+        }
+    }
+}

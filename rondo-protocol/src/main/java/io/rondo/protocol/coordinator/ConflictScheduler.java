@@ -1,0 +1,195 @@
+package io.rondo.protocol.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rondo.protocol.Limits;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides whether a multi-token command runs alone, waits for another, or joins a batch. Transactions that share a token execute one
+ * after another. Single commands form many short chains, which advance in parallel. Batches form one chain, because each conflicts
+ * with all others, and that pays only if a batch has several commands on the same token. See journal/admission.md.
+ */
+final class ConflictScheduler {
+    /** A command is batched if this many others precede it on one token. */
+    private static final int BATCHED_CHAIN_LENGTH = 3;
+
+    /** The commands in one sample of {@link #meanRepeatCount}, which is about one batch. */
+    private static final int SAMPLE_COMMAND_COUNT = 64;
+
+    private static final int SMOOTHED_SAMPLE_COUNT = 8;
+
+    private final Batcher batcher;
+    private final Limits limits;
+    private final Scheduler scheduler;
+    private final CommandQueue batchQueue;
+
+    /** The commands that have not been examined, because {@code maxBlockedCommands} others are blocked. Oldest first. */
+    private final ArrayDeque<Request> backlog = new ArrayDeque<>();
+
+    /** The commands that wait for a claim to end, each with the timer that batches it instead. */
+    private final Map<Request, Scheduler.Timer> blocked = new LinkedHashMap<>();
+
+    /** For each token, the commands in a {@link CommandQueue} or in flight. */
+    private final Long2IntOpenHashMap claimCounts = new Long2IntOpenHashMap();
+
+    private final LongSet sampledTokens = new LongOpenHashSet();
+    private int sampledCommandCount;
+
+    /** How many tokens of a sample were repetitions of an earlier one. */
+    private double meanRepeatCount;
+
+    private int extendedClaimCount;
+    private boolean isAdvanceScheduled;
+
+    ConflictScheduler(Batcher batcher) {
+        this.batcher = batcher;
+        this.limits = batcher.settings.limits();
+        this.scheduler = batcher.scheduler;
+        this.batchQueue = new CommandQueue(batcher, 0, true);
+    }
+
+    int getWaitingCount() {
+        return backlog.size() + batchQueue.getWaitingCount();
+    }
+
+    /** Whether a command on {@code tokens} would join a chain of batches. */
+    boolean isContended(long[] tokens) {
+        return (isDense() || extendedClaimCount > 0) && shouldBatch(tokens);
+    }
+
+    void addRequest(Request request) {
+        sampleTokens(request.command.getTokens());
+        if (shouldBatch(request.command.getTokens())) {
+            batchRequest(request);
+        } else {
+            backlog.add(request);
+            examineBacklog();
+        }
+    }
+
+    /** Called when {@code request} leaves its queue. */
+    void releaseClaims(Request request) {
+        addClaims(request.command.getTokens(), -1);
+        if (!blocked.isEmpty() && !isAdvanceScheduled) {
+            isAdvanceScheduled = true;
+            scheduler.defer(this::startUnblockedRequests);
+        }
+    }
+
+    /** Batches the commands on {@code tokens} for a request timeout, because a long chain runs through other coordinators. */
+    void extendClaims(long[] tokens) {
+        extendedClaimCount++;
+        addClaims(tokens, BATCHED_CHAIN_LENGTH);
+        scheduler.schedule(batcher.settings.requestTimeoutMicros(), () -> {
+            extendedClaimCount--;
+            addClaims(tokens, -BATCHED_CHAIN_LENGTH);
+        });
+    }
+
+    private void examineBacklog() {
+        while (!backlog.isEmpty()) {
+            Request request = backlog.element();
+            long[] tokens = request.command.getTokens();
+            if (scheduler.getNowMicros() - request.arrivalMicros >= limits.standingQueueMicros()
+                    || shouldBatch(tokens)) {
+                batchRequest(request);
+            } else if (blocked.size() >= limits.maxBlockedCommands()) {
+                return;
+            } else if (isClaimed(tokens)) {
+                batcher.observer.countEvent(Event.COMMAND_BLOCKED);
+                blocked.put(request, scheduler.schedule(limits.longWaitMicros(), () -> {
+                    blocked.remove(request);
+                    batchRequest(request);
+                    examineBacklog();
+                }));
+            } else {
+                startAlone(request);
+            }
+            backlog.remove();
+        }
+    }
+
+    private void startUnblockedRequests() {
+        isAdvanceScheduled = false;
+        for (Request request : List.copyOf(blocked.keySet())) {
+            if (!isClaimed(request.command.getTokens())) {
+                requireNonNull(blocked.remove(request)).cancel();
+                startAlone(request);
+            }
+        }
+        examineBacklog();
+    }
+
+    private void startAlone(Request request) {
+        addClaims(request.command.getTokens(), 1);
+        new CommandQueue(batcher, 0, true).addRequest(request);
+    }
+
+    private void batchRequest(Request request) {
+        batcher.observer.countEvent(Event.COMMAND_BATCHED);
+        addClaims(request.command.getTokens(), 1);
+        batchQueue.addRequest(request);
+    }
+
+    private boolean shouldBatch(long[] tokens) {
+        for (long token : tokens) {
+            int claimCount = claimCounts.get(token);
+            if (claimCount > 0 && (isDense() || claimCount + countBlocked(token) >= BATCHED_CHAIN_LENGTH)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether recent commands have so few tokens that every second one of a batch would repeat a token. */
+    private boolean isDense() {
+        return meanRepeatCount >= SAMPLE_COMMAND_COUNT / 2;
+    }
+
+    private void sampleTokens(long[] tokens) {
+        for (long token : tokens) {
+            meanRepeatCount += sampledTokens.add(token) ? 0 : 1.0 / SMOOTHED_SAMPLE_COUNT;
+        }
+        if (++sampledCommandCount == SAMPLE_COMMAND_COUNT) {
+            sampledCommandCount = 0;
+            sampledTokens.clear();
+            meanRepeatCount -= meanRepeatCount / SMOOTHED_SAMPLE_COUNT;
+        }
+    }
+
+    private int countBlocked(long token) {
+        int count = 0;
+        for (Request request : blocked.keySet()) {
+            for (long other : request.command.getTokens()) {
+                count += other == token ? 1 : 0;
+            }
+        }
+        return count;
+    }
+
+    private boolean isClaimed(long[] tokens) {
+        for (long token : tokens) {
+            if (claimCounts.containsKey(token)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void addClaims(long[] tokens, int increment) {
+        for (long token : tokens) {
+            if (claimCounts.addTo(token, increment) == -increment) {
+                claimCounts.remove(token);
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.rondo.protocol.read;
+
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.ProbeReply;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TokenDependencies;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Probes a majority, waits for the dependencies, and reads this replica's rows. */
+final class LocalRead extends Read {
+    private final RangeState replica;
+    private final List<TokenDependencies> dependencies = new ArrayList<>(0);
+    private long observedMicros;
+    private boolean hasQuorum;
+
+    LocalRead(
+            Reader reader,
+            RangeState replica,
+            List<Span> spans,
+            boolean mayForward,
+            Callback<ReadResult> callback,
+            long arrivalMicros) {
+        super(reader, spans, mayForward, callback, arrivalMicros);
+        this.replica = replica;
+    }
+
+    @Override
+    void startAttempt() {
+        while (!shards.hasMajority(askedMask)) {
+            askNearestReplica();
+        }
+        countReply(reader.self.getNodeId(), reader.createProbeReply(replica, probe));
+    }
+
+    @Override
+    Message createRequest() {
+        return probe;
+    }
+
+    @Override
+    boolean hasQuorum() {
+        return hasQuorum;
+    }
+
+    @Override
+    boolean isOutdated() {
+        return !replica.isCurrent();
+    }
+
+    void countReply(int nodeId, ProbeReply reply) {
+        if (hasQuorum) {
+            return;
+        }
+        if (!replica.getComplete().covers(reply.watermark())) {
+            reader.watermarks.adopt(replica, reply.watermark());
+        }
+        observedMicros = Math.max(observedMicros, reply.completeMicros());
+        for (int index = 0; index < reply.dependencies().size(); index++) {
+            TokenDependencies element = reply.dependencies().get(index);
+            if (!reader.waits.isSatisfied(replica, element.token(), element.dependencies(), null)) {
+                dependencies.add(element);
+            }
+        }
+        repliedMask |= shards.getBit(nodeId);
+        hasQuorum = shards.hasMajority(repliedMask);
+        if (hasQuorum) {
+            awaitDependencies();
+        }
+    }
+
+    private void awaitDependencies() {
+        while (!dependencies.isEmpty()) {
+            TokenDependencies next = dependencies.removeLast();
+            if (!reader.waits.isSatisfied(replica, next.token(), next.dependencies(), null)) {
+                reader.waits.await(replica, next.token(), next.dependencies(), null, isSatisfied -> {
+                    if (isSatisfied && !isFinished) {
+                        awaitDependencies();
+                    } else {
+                        restart();
+                    }
+                });
+                return;
+            }
+        }
+        boolean isScan = probe.firstToken() != probe.lastToken();
+        Timestamp frontier = isScan ? null : reader.state.getFrontier(replica, probe.firstToken());
+        long committedMicros = frontier == null ? replica.getWatermark().getLowestMicros() : frontier.micros();
+        reader.state.readRows(replica, spans, this, pages -> {
+            if (pages == null) {
+                restart();
+                return;
+            }
+            long appliedMicros = isScan
+                    ? replica.getAppliedBoundMicros()
+                    : reader.state.getFrontier(replica, probe.firstToken()).micros();
+            long upperMicros =
+                    Math.max(Math.max(observedMicros, appliedMicros), reader.state.getCurrentMicros(replica));
+            succeed(new ReadResult(pages, committedMicros, upperMicros, frontier), Event.READ_LOCAL);
+        });
+    }
+}
