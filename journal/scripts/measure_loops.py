@@ -3,6 +3,7 @@
 
 A STEP is a string of options of `rondo bench`. These words in it are handled here: `cpu` and `alloc` write a profile of node 2 to
 DIRECTORY/STEP_INDEX.KIND, `ranks` prints latencies by the token's popularity, and pool=N sets the connections of a session.
+Words of the form @KEY=NUMBER,... are settings that alternate within the step; see loop_settings.py.
 """
 import argparse
 import json
@@ -14,6 +15,8 @@ import subprocess
 import time
 from collections import Counter
 from pathlib import Path
+
+import loop_settings
 
 SCRIPTS = Path(__file__).parent
 PROFILES = {"cpu": "event=cpu,interval=1ms", "alloc": "alloc=128k,total"}
@@ -56,11 +59,13 @@ def read_thread_counters(pids: list[str]) -> Counter[tuple[str, str]]:
 def run_step(index: int, step: str, pids: list[str], login_options: list[str]) -> None:
     words = step.split()
     prefix = arguments.directory / str(index)
-    options = [word for word in words if word not in (*PROFILES, "ranks") and not word.startswith("pool=")]
+    options = [word for word in words if word not in (*PROFILES, "ranks") and not word.startswith(("pool=", "@"))]
+    settings = [word[1:] for word in words if word.startswith("@")]
+    request_log = Path("/dev/shm/rondo-requests.csv")
     for option, default in (("--warm-up", "6"), ("--duration", "15"), ("--sessions", "2")):
         options += [] if option in options else [option, default]
     options += ["--skip-preload", "--read-versions"] if index else []
-    options += ["--request-log", f"{prefix}.csv"] if "ranks" in words else []
+    options += ["--request-log", str(request_log)] if "ranks" in words or settings else []
     seconds = int(options[options.index("--duration") + 1]) - 2
     pool_size = next((word[5:] for word in words if word.startswith("pool=")), "1")
     environment = os.environ | {"RONDO_JAVA_OPTIONS": f"-Ddatastax-java-driver.advanced.connection.pool.local.size={pool_size}"}
@@ -75,7 +80,7 @@ def run_step(index: int, step: str, pids: list[str], login_options: list[str]) -
                 jcmd = ["taskset", "-c", arguments.generator_cpus, os.environ["JAVA_HOME"] + "/bin/jcmd"]
                 subprocess.run([*jcmd, pids[1], "JVMTI.agent_load", arguments.profiler, request], check=True, capture_output=True)
             before = read_thread_counters(pids)
-            time.sleep(seconds)
+            turns = loop_settings.alternate_settings(settings or [""], pids, seconds)
             counters = read_thread_counters(pids) - before
     report = json.loads(Path(f"{prefix}.json").read_text())
     latencies = " ".join(
@@ -91,8 +96,10 @@ def run_step(index: int, step: str, pids: list[str], login_options: list[str]) -
     print("   run%/wait%/switches:", *(
         f"{group}={counters[group, 'run'] / 3e7 / seconds:.0f}/{counters[group, 'wait'] / 3e7 / seconds:.0f}/{counters[group, 'slices'] / 3 / seconds:.0f}"
         for group in groups), flush=True)
+    if settings:
+        loop_settings.print_results(turns, request_log)
     if "ranks" in words:
-        with open(f"{prefix}.csv") as requests:
+        with open(request_log) as requests:
             subprocess.run(["python3", SCRIPTS / "latency-by-rank.py"], stdin=requests, check=True)
 
 
@@ -106,6 +113,7 @@ def configure_login() -> list[str]:
 
 def main() -> None:
     arguments.directory.mkdir(parents=True, exist_ok=True)
+    loop_settings.apply_setting("", [])
     pinning = ["--cpus-per-node", str(arguments.cores), "--first-cpu", str(arguments.first_cpu)]
     try:
         run_cluster_command("start", "--base-address", arguments.address, *pinning, *arguments.start.split())
