@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares the peaks of several clusters on the same CPUs. Their generators take turns of 1.5 s, so that all see the same noise.
+"""Compares the peaks of several clusters on the same CPUs. Their generators take short turns, so that all see the same noise.
 
 A VARIANT is a launcher, followed by options of `rondo cluster start`. The first launcher also runs the generators.
 """
@@ -14,6 +14,9 @@ import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
 
+TURN_SECONDS = 0.25
+TURNS_PER_SAMPLE = 10
+
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("directory", type=Path)
 parser.add_argument("variants", nargs="+", metavar="VARIANT")
@@ -21,7 +24,7 @@ parser.add_argument("--cores", default="2")
 parser.add_argument("--first-cpu", default="0")
 parser.add_argument("--generator-cpus", default="6-7")
 parser.add_argument("--warm-up", type=int, default=35, help="seconds for each cluster")
-parser.add_argument("--rounds", type=int, default=16)
+parser.add_argument("--rounds", type=int, default=9)
 arguments = parser.parse_args()
 
 
@@ -40,16 +43,17 @@ class Cluster:
         self.pids = [path.read_text().strip() for path in directory.glob("node*/pid")]
         bench = f"bench --hosts {self.network}.1 --direct --players 30000 --sessions 2 --concurrency 2000 --duration 3600 --timeout-ms 600000"
         command = ["taskset", "-c", arguments.generator_cpus, arguments.variants[0].split()[0], *bench.split()]
-        log = directory / "bench.log"
+        log = arguments.directory / f"bench-{index}.log"
         self.generator = cleanup.enter_context(subprocess.Popen(command, stderr=cleanup.enter_context(log.open("w"))))
         cleanup.callback(self.generator.kill)
         while "warm-up" not in log.read_text() and self.generator.poll() is None:
             time.sleep(0.2)
         time.sleep(arguments.warm_up)
         self.generator.send_signal(signal.SIGSTOP)
+        self.counters = self.read_counters()
 
-    def read_counters(self) -> tuple[float, float, float]:
-        """The time, the number of requests, and the CPU time of the event loops."""
+    def read_counters(self) -> tuple[float, float]:
+        """The number of requests, and the CPU time of the event loops."""
         metrics = "".join(urllib.request.urlopen(f"http://{self.network}.{node}:9180/metrics").read().decode() for node in (1, 2, 3))
         request_count = sum(map(float, re.findall(r"^rondo_request\w*_seconds_count\S* (\S+)", metrics, re.M)))
         loop_nanos = 0
@@ -58,23 +62,29 @@ class Cluster:
                 loop_nanos += int((task / "schedstat").read_text().split()[0]) if (task / "comm").read_text().startswith("loop-") else 0
             except (FileNotFoundError, ProcessLookupError):
                 pass  # The thread has ended.
-        return time.monotonic(), request_count, loop_nanos / 1000
+        return request_count, loop_nanos / 1000
 
     def run_turn(self) -> None:
         self.generator.send_signal(signal.SIGCONT)
-        time.sleep(0.3)
-        before = self.read_counters()
-        time.sleep(1.1)
-        seconds, request_count, micros = (end - start for start, end in zip(before, self.read_counters()))
+        time.sleep(TURN_SECONDS)
         self.generator.send_signal(signal.SIGSTOP)
-        self.samples.append((request_count / seconds, micros / request_count))
+        time.sleep(0.02)
+
+    def record_sample(self) -> None:
+        before, self.counters = self.counters, self.read_counters()
+        request_count, micros = (end - start for start, end in zip(before, self.counters))
+        self.samples.append((request_count / TURN_SECONDS / TURNS_PER_SAMPLE, micros / max(1, request_count)))
 
 
 with ExitStack() as stack:
     clusters = [Cluster(index, variant, stack) for index, variant in enumerate(arguments.variants)]
-    for round_index in range(arguments.rounds):
-        for cluster in clusters[::-1] if round_index % 2 else clusters:
+    for _ in range(arguments.rounds):
+        for cluster in clusters * TURNS_PER_SAMPLE:
             cluster.run_turn()
+        for cluster in clusters:
+            cluster.record_sample()
+    for cluster in clusters:
+        del cluster.samples[0]  # It includes the idle time after the warm-up.
     for cluster in clusters:
         print(cluster.variant)
         for column, name in enumerate(("ops/s", "µs of the loops")):

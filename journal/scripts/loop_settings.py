@@ -71,8 +71,8 @@ def alternate_settings(settings: list[str], pids: list[str], seconds: int) -> li
     return turns
 
 
-def get_percentile(micros: list[int], percent: int) -> float:
-    return sorted(micros)[len(micros) * percent // 100] / 1000
+def get_percentile(micros: list[int], percent: float) -> float:
+    return sorted(micros)[int(len(micros) * percent / 100)] / 1000
 
 
 def print_results(turns: list[Turn], request_log: Path) -> None:
@@ -89,5 +89,7 @@ def print_results(turns: list[Turn], request_log: Path) -> None:
             (1e6 * (count := sum(map(len, turn.latencies.values()))) / (turn.end_micros - turn.start_micros), turn.cpu_micros / count,
              *(get_percentile(turn.latencies[operation], percent) for operation in ("read", "cas") for percent in (50, 99)))
             for turn in turns if turn.setting == setting and turn.latencies["cas"] and turn.latencies["read"]]
+        cas_micros = [micros for turn in turns if turn.setting == setting for micros in turn.latencies["cas"]]
         print("     {:.0f}/s cpu={:.1f} read={:.2f}/{:.2f} cas={:.2f}/{:.2f}".format(*map(statistics.median, zip(*rows))),
-              "({0:.1f} to {2:.1f})".format(*statistics.quantiles(row[-1] for row in rows)), setting, flush=True)
+              "({0:.1f} to {2:.1f})".format(*statistics.quantiles(row[-1] for row in rows)),
+              f"all_turns={get_percentile(cas_micros, 99):.1f}/{get_percentile(cas_micros, 99.9):.1f}", setting, flush=True)

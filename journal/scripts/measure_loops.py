@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Starts three pinned nodes, runs the main job once for each STEP, and prints throughput, latency and the threads' scheduling.
 
-A STEP is a string of options of `rondo bench`. These words in it are handled here: `cpu` and `alloc` write a profile of node 2 to
+A STEP is a string of options of `rondo bench`. These words in it are handled here: `cpu`, `alloc` and `jfr` write a profile of node 2 to
 DIRECTORY/STEP_INDEX.KIND, `ranks` prints latencies by the token's popularity, and pool=N sets the connections of a session.
 Words of the form @KEY=NUMBER,... are settings that alternate within the step; see loop_settings.py.
 """
@@ -19,7 +19,7 @@ from pathlib import Path
 import loop_settings
 
 SCRIPTS = Path(__file__).parent
-PROFILES = {"cpu": "event=cpu,interval=1ms", "alloc": "alloc=128k,total"}
+PROFILES = {"cpu": "event=cpu,interval=1ms", "alloc": "alloc=128k,total", "jfr": "event=cpu,interval=500us,jfr"}
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("launcher")

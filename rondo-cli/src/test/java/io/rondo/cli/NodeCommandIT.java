@@ -72,6 +72,24 @@ class NodeCommandIT {
         }
     }
 
+    /** The second run checks that each player still has the items and coins of the first. */
+    @Test
+    void enginesThatShareThreadsServeAndRecover(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            String bench =
+                    "bench --workload trade --players 200 --concurrency 8 --warm-up 0 --duration 1 --timeout-ms 30000 --hosts "
+                            + cluster.getHost(1);
+            cluster.run("start --profile small --loops 4 --ranges 64 --base-address " + cluster.getHost(1));
+            TestCluster.runSuccessfully(bench.split(" "));
+
+            cluster.run("kill --all");
+            cluster.run("start");
+
+            assertThat(TestCluster.runSuccessfully((bench + " --skip-preload").split(" ")))
+                    .containsPattern("Wrong answers: +none");
+        }
+    }
+
     @Test
     void startOmitsNodeThatHasLeftThroughAdminCommand(@TempDir Path directory) throws IOException {
         try (TestCluster cluster = new TestCluster(directory)) {

@@ -13,7 +13,6 @@ import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.client.ClientLimits;
-import io.rondo.server.loop.DeferredFlushHandler;
 import io.rondo.server.loop.Sockets;
 import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
@@ -96,7 +95,7 @@ final class ClientService {
                                     sslContext.newHandler(channel.alloc(), handshakeExecutor),
                                     unauthenticatedConnections);
                 }
-                channel.pipeline().addLast(new DeferredFlushHandler(), initializer);
+                channel.pipeline().addLast(initializer);
             }
         });
         var _ = loops.getControlLoop()

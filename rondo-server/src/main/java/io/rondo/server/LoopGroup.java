@@ -7,18 +7,35 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** The threads of a node: the engines' loops, and a control loop for membership, which may block on the disk. */
+/**
+ * The threads of a node: the engines' loops, and a control loop for membership, which may block on the disk. The number of engines is
+ * fixed with the data directory, so on a much smaller machine several of them share a loop.
+ */
 final class LoopGroup implements StorageHost {
+    /** The small nodes of {@code verify} declare one processor, and must still run their two engines concurrently. */
+    private static final int MIN_PROCESSOR_COUNT = 2;
+
     private final Consumer<Throwable> failureHandler;
     private final EventLoop controlLoop;
     private final List<EventLoop> engineLoops;
+    private final List<EventLoop> loopsByEngine;
 
-    LoopGroup(int engineLoopCount, Consumer<Throwable> failureHandler) {
+    LoopGroup(int engineCount, Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
         controlLoop = new EventLoop("control", failureHandler);
-        engineLoops = IntStream.range(0, engineLoopCount)
+        engineLoops = IntStream.range(
+                        0, countThreads(engineCount, Runtime.getRuntime().availableProcessors()))
                 .mapToObj(index -> new EventLoop("loop-" + index, failureHandler))
                 .toList();
+        loopsByEngine = IntStream.range(0, engineCount)
+                .mapToObj(index -> engineLoops.get(index % engineLoops.size()))
+                .toList();
+    }
+
+    /** Never fewer than the processors, since the kernel balances an uneven number of engines better than a fixed assignment. */
+    static int countThreads(int engineCount, int processorCount) {
+        int enginesPerThread = Math.max(1, engineCount / Math.max(MIN_PROCESSOR_COUNT, processorCount));
+        return Math.ceilDiv(engineCount, enginesPerThread);
     }
 
     EventLoop getControlLoop() {
@@ -29,9 +46,19 @@ final class LoopGroup implements StorageHost {
         return engineLoops;
     }
 
+    /** One element for each engine, so a loop can occur several times. */
+    List<EventLoop> getLoopsByEngine() {
+        return loopsByEngine;
+    }
+
     void start(Storage storage) {
-        for (int index = 0; index < engineLoops.size(); index++) {
-            engineLoops.get(index).start(storage.getCommitter(), storage.getDirectReader(index));
+        for (EventLoop loop : engineLoops) {
+            loop.start(
+                    storage.getCommitter(),
+                    IntStream.range(0, loopsByEngine.size())
+                            .filter(index -> loopsByEngine.get(index) == loop)
+                            .mapToObj(storage::getDirectReader)
+                            .toList());
         }
         controlLoop.start();
     }
@@ -45,12 +72,12 @@ final class LoopGroup implements StorageHost {
 
     @Override
     public void executeOnLoop(int loopIndex, Runnable task) {
-        engineLoops.get(loopIndex).execute(task);
+        loopsByEngine.get(loopIndex).execute(task);
     }
 
     @Override
     public void wakeLoop(int loopIndex) {
-        engineLoops.get(loopIndex).wake();
+        loopsByEngine.get(loopIndex).wake();
     }
 
     @Override

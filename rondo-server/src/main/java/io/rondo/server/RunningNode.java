@@ -164,7 +164,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         AdminApi api = new AdminApi(membership, controlLoop, this, metrics, faults);
         loops.start(storage);
         listenOnControlLoop(descriptor.address().port(), acceptor);
-        controlLoop.execute(() -> controlLoop.setPoller(membership::poll));
+        controlLoop.execute(() -> controlLoop.addPoller(membership::poll));
         listenOnControlLoop(descriptor.adminPort(), new HttpInitializer(api, tls == null ? null : tls.adminServer()));
         // The fault file may have changed while no port was open to announce that.
         faults.reload();
@@ -305,7 +305,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
             return;
         }
         EngineGroup.Environment environment = new EngineGroup.Environment(
-                loops.getEngineLoops(),
+                loops.getLoopsByEngine(),
                 storage,
                 observations,
                 membership,

@@ -320,7 +320,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private void scheduleFlush() {
         if (!isFlushScheduled) {
             isFlushScheduled = true;
-            loop.runAtFlush(flushTask);
+            loop.runAtClientFlush(flushTask);
         }
     }
 

@@ -4,7 +4,6 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.rondo.storage.Committer;
-import io.rondo.storage.linux.AioContext;
 import io.rondo.storage.linux.SystemCall;
 import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
@@ -48,11 +47,11 @@ public final class EventLoop implements Executor {
     private final Queue<Runnable> inputs = new MpscChunkedArrayQueue<>(QUEUE_CHUNK_LENGTH, MAX_QUEUED_INPUTS);
     private final Queue<Runnable> completions = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_LENGTH);
     private final Queue<Runnable> localTasks = new ArrayDeque<>();
-    private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+    private final Queue<Runnable> peerFlushTasks = new ArrayDeque<>();
+    private final Queue<Runnable> clientFlushTasks = new ArrayDeque<>();
     private final List<EventLoop> pendingWakeups = new ArrayList<>();
-    private @Nullable Committer committer;
-    private @Nullable DirectReader rowReader;
-    private LongSupplier poller = () -> Long.MAX_VALUE;
+    private final List<LongSupplier> pollers = new ArrayList<>();
+    private DiskRequests disk = new DiskRequests(null, List.of());
 
     /** @param failureHandler stops the node; called on this loop */
     public EventLoop(String name, Consumer<Throwable> failureHandler) {
@@ -61,7 +60,7 @@ public final class EventLoop implements Executor {
         io = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory()) {
             @Override
             protected boolean canBlock() {
-                return inputs.isEmpty() && completions.isEmpty() && localTasks.isEmpty();
+                return !hasQueuedTasks();
             }
         };
     }
@@ -87,11 +86,10 @@ public final class EventLoop implements Executor {
         thread.start();
     }
 
-    /** Starts a loop that takes part in the journal's commits and reads its own rows, if it runs on epoll. */
-    public void start(Committer journalCommitter, DirectReader directReader) {
+    /** Starts a loop that takes part in the journal's commits and reads its engines' rows, if it runs on epoll. */
+    public void start(Committer journalCommitter, List<DirectReader> directReaders) {
         if (io.isCompatible(CompletionSignal.class)) {
-            committer = journalCommitter;
-            rowReader = directReader;
+            disk = new DiskRequests(journalCommitter, directReaders);
         }
         start();
     }
@@ -102,12 +100,12 @@ public final class EventLoop implements Executor {
     }
 
     /**
-     * Sets the state machine. Call on this loop.
+     * Adds a state machine. Call on this loop.
      *
      * @param poller runs in every iteration, and returns the monotonic time at which it must run again
      */
-    public void setPoller(LongSupplier poller) {
-        this.poller = poller;
+    public void addPoller(LongSupplier poller) {
+        pollers.add(poller);
     }
 
     /** Queues a task that must not be lost. The caller bounds the number of such tasks. Thread-safe. */
@@ -123,7 +121,12 @@ public final class EventLoop implements Executor {
 
     /** Runs {@code task} once, at the end of the current iteration. Call on this loop. */
     public void runAtFlush(Runnable task) {
-        flushTasks.add(task);
+        peerFlushTasks.add(task);
+    }
+
+    /** Like {@link #runAtFlush}, but later, since peers and the disk should not wait for the writes to hundreds of clients. */
+    public void runAtClientFlush(Runnable task) {
+        clientFlushTasks.add(task);
     }
 
     /** Makes the loop run an iteration. Thread-safe. */
@@ -162,46 +165,48 @@ public final class EventLoop implements Executor {
 
     private void runIterations() throws IOException {
         SystemCall.PRCTL.call(PR_SET_TIMERSLACK, TIMER_SLACK_NANOS);
-        int signalDescriptor = committer == null ? AioContext.NO_EVENT_DESCRIPTOR : CompletionSignal.register(io);
+        disk.registerSignal(io);
         Pacer pacer = new Pacer(System.nanoTime());
         long waitNanos = NO_WAIT;
         while (!io.isShuttingDown()) {
             io.run(waitNanos);
             long startNanos = System.nanoTime();
             int taskCount = completions.size() + inputs.size() + localTasks.size();
-            runQueuedTasks(completions);
-            runQueuedTasks(inputs);
-            if (committer != null) {
-                committer.reapCommit();
-            }
-            if (rowReader != null) {
-                rowReader.reapReads();
-            }
-            long deadlineMicros = pollUntilIdle();
-            wakeOtherLoops();
-            while (!flushTasks.isEmpty()) {
-                flushTasks.remove().run();
+            long deadlineMicros = runTasksAndPoll();
+            // What has arrived meanwhile shares this iteration's writes, and need not wait for the next one's reads.
+            disk.reapCommit();
+            if (hasQueuedTasks()) {
+                deadlineMicros = runTasksAndPoll();
             }
             wakeOtherLoops();
-            if (committer != null) {
-                committer.submitCommit(signalDescriptor);
-            }
-            if (rowReader != null) {
-                rowReader.submitReads(signalDescriptor);
-            }
+            runUntilEmpty(peerFlushTasks);
+            disk.submitRequests();
+            runUntilEmpty(clientFlushTasks);
+            wakeOtherLoops();
             LockSupport.parkNanos(pacer.finishIteration(startNanos, System.nanoTime(), taskCount));
             long waitMicros = Math.min(deadlineMicros - getMonotonicMicros(), MAX_WAIT_MICROS);
             waitNanos = waitMicros > 0 ? waitMicros * 1000 : NO_WAIT;
         }
     }
 
-    /** Polling can queue local tasks, such as answers and messages to the own engine, which join this iteration. */
-    private long pollUntilIdle() {
+    private boolean hasQueuedTasks() {
+        return !(inputs.isEmpty() && completions.isEmpty() && localTasks.isEmpty());
+    }
+
+    /** Returns the monotonic time of the next poll. Polling can queue local tasks, such as answers and messages to the own engine, which join this iteration. */
+    private long runTasksAndPoll() {
+        runQueuedTasks(completions);
+        runQueuedTasks(inputs);
+        disk.reapCommit();
+        disk.reapReads();
         long deadlineMicros;
         int pollCount = 0;
         do {
             runQueuedTasks(localTasks);
-            deadlineMicros = poller.getAsLong();
+            deadlineMicros = Long.MAX_VALUE;
+            for (int index = 0; index < pollers.size(); index++) {
+                deadlineMicros = Math.min(deadlineMicros, pollers.get(index).getAsLong());
+            }
         } while (!localTasks.isEmpty() && ++pollCount < MAX_POLLS_PER_ITERATION);
         return deadlineMicros;
     }
@@ -214,6 +219,12 @@ public final class EventLoop implements Executor {
                 return;
             }
             task.run();
+        }
+    }
+
+    private static void runUntilEmpty(Queue<Runnable> queue) {
+        while (!queue.isEmpty()) {
+            queue.remove().run();
         }
     }
 

@@ -32,12 +32,13 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** The engines of a node, one on each event loop, and the delivery of messages to them. Thread-safe. */
+/** The engines of a node, each on an event loop, and the delivery of messages to them. Thread-safe. */
 public final class EngineGroup implements EngineTransport.Receiver {
     /**
      * What the engines of a node share.
      *
-     * @param observers one for each loop
+     * @param loops that of each engine; engines may share one
+     * @param observers one for each engine
      */
     public record Environment(
             List<EventLoop> loops,
@@ -91,22 +92,29 @@ public final class EngineGroup implements EngineTransport.Receiver {
 
     /** Replays all journals in parallel, and starts the scrub, which compares one chunk per loop and interval. */
     public CompletableFuture<?> start(long scrubIntervalMicros) {
+        List<EventLoop> distinctLoops = loops.stream().distinct().toList();
         // No engine may send to another before that one's loop is inside this task.
-        Phaser barrier = new Phaser(loops.size());
-        return supplyOnEachLoop(index -> {
-            barrier.arriveAndAwaitAdvance();
-            Engine engine = engines.get(index);
-            engine.start();
-            EventLoop loop = loops.get(index);
-            loop.setPoller(engine::poll);
-            var _ = loop.getIo()
-                    .scheduleWithFixedDelay(
-                            () -> loop.execute(engine::scrubNextChunk),
-                            scrubIntervalMicros,
-                            scrubIntervalMicros,
-                            TimeUnit.MICROSECONDS);
-            return engine;
-        });
+        Phaser barrier = new Phaser(distinctLoops.size());
+        return CompletableFuture.allOf(distinctLoops.stream()
+                .map(loop -> loop.supply(() -> {
+                    barrier.arriveAndAwaitAdvance();
+                    IntStream.range(0, loops.size())
+                            .filter(index -> loops.get(index) == loop)
+                            .forEach(index -> startEngine(engines.get(index), loop, scrubIntervalMicros));
+                    return loop;
+                }))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static void startEngine(Engine engine, EventLoop loop, long scrubIntervalMicros) {
+        engine.start();
+        loop.addPoller(engine::poll);
+        var _ = loop.getIo()
+                .scheduleWithFixedDelay(
+                        () -> loop.execute(engine::scrubNextChunk),
+                        scrubIntervalMicros,
+                        scrubIntervalMicros,
+                        TimeUnit.MICROSECONDS);
     }
 
     public List<EngineTransport> getTransports() {

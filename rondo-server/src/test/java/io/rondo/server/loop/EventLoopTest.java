@@ -29,19 +29,36 @@ class EventLoopTest {
     @Test
     void iterationRunsTasksThenPollsThenFlushes() {
         List<String> steps = new CopyOnWriteArrayList<>();
-        first.setPoller(() -> {
+        first.addPoller(() -> {
             steps.add("poll");
             return Long.MAX_VALUE;
         });
         first.execute(() -> {
             steps.add("task 1");
+            first.runAtClientFlush(() -> steps.add("client flush"));
             first.runAtFlush(() -> steps.add("flush"));
         });
         assertThat(first.offer(() -> steps.add("task 2"))).isTrue();
         first.start();
 
-        await().until(() -> steps.contains("flush"));
-        assertThat(steps).startsWith("task 1", "task 2", "poll", "flush");
+        await().until(() -> steps.contains("client flush"));
+        assertThat(steps).startsWith("task 1", "task 2", "poll", "flush", "client flush");
+    }
+
+    @Test
+    void taskThatArrivesDuringAnIterationPrecedesItsFlush() {
+        List<String> steps = new CopyOnWriteArrayList<>();
+        first.execute(() -> {
+            first.runAtFlush(() -> steps.add("flush"));
+            CompletableFuture.runAsync(
+                            () -> first.execute(() -> steps.add("late task")), task -> new Thread(task).start())
+                    .join();
+        });
+
+        first.start();
+
+        await().until(() -> steps.size() == 2);
+        assertThat(steps).containsExactly("late task", "flush");
     }
 
     @Test
@@ -61,7 +78,7 @@ class EventLoopTest {
         AtomicInteger pollCount = new AtomicInteger();
         CountDownLatch isDue = new CountDownLatch(1);
         long deadlineMicros = EventLoop.getMonotonicMicros() + 300_000;
-        first.setPoller(() -> {
+        first.addPoller(() -> {
             pollCount.incrementAndGet();
             if (EventLoop.getMonotonicMicros() < deadlineMicros) {
                 return deadlineMicros;
@@ -69,6 +86,7 @@ class EventLoopTest {
             isDue.countDown();
             return Long.MAX_VALUE;
         });
+        first.addPoller(() -> Long.MAX_VALUE);
         first.start();
 
         assertThat(isDue.await(30, TimeUnit.SECONDS)).isTrue();
