@@ -10,7 +10,7 @@ import re
 import statistics
 import struct
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -29,6 +29,7 @@ class Turn:
     end_micros: float
     cpu_micros: float
     latencies: defaultdict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
+    cold_cas_micros: list[int] = field(default_factory=list)
 
 
 def set_scheduling(thread_id: int, policy: int, nice: int, slice_micros: int) -> None:
@@ -79,17 +80,22 @@ def print_results(turns: list[Turn], request_log: Path) -> None:
     """Prints medians over each setting's turns, and for the p99 of CAS, their quartiles."""
     starts = [turn.start_micros for turn in turns]
     with request_log.open() as lines:
-        for line in itertools.islice(lines, 1, None):
-            due_micros, operation, _, latency_micros, _ = line.split(",")
+        # These lines are of the warm-up.
+        hot_tokens = dict(Counter(line.split(",")[2] for line in itertools.islice(lines, 50_000)).most_common(100))
+        for line in lines:
+            due_micros, operation, token, latency_micros, _ = line.split(",")
             turn = turns[bisect.bisect(starts, int(due_micros)) - 1]
             if turn.start_micros <= int(due_micros) < turn.end_micros:
                 turn.latencies[operation].append(int(latency_micros))
+                if operation == "cas" and token not in hot_tokens:
+                    turn.cold_cas_micros.append(int(latency_micros))
     for setting in dict.fromkeys(turn.setting for turn in turns):
         rows = [
             (1e6 * (count := sum(map(len, turn.latencies.values()))) / (turn.end_micros - turn.start_micros), turn.cpu_micros / count,
+             *(get_percentile(turn.cold_cas_micros, percent) for percent in (50, 99)),
              *(get_percentile(turn.latencies[operation], percent) for operation in ("read", "cas") for percent in (50, 99)))
-            for turn in turns if turn.setting == setting and turn.latencies["cas"] and turn.latencies["read"]]
+            for turn in turns if turn.setting == setting and turn.cold_cas_micros and turn.latencies["read"]]
         cas_micros = [micros for turn in turns if turn.setting == setting for micros in turn.latencies["cas"]]
-        print("     {:.0f}/s cpu={:.1f} read={:.2f}/{:.2f} cas={:.2f}/{:.2f}".format(*map(statistics.median, zip(*rows))),
+        print("     {:.0f}/s cpu={:.1f} cold_cas={:.2f}/{:.2f} read={:.2f}/{:.2f} cas={:.2f}/{:.2f}".format(*map(statistics.median, zip(*rows))),
               "({0:.1f} to {2:.1f})".format(*statistics.quantiles(row[-1] for row in rows)),
               f"all_turns={get_percentile(cas_micros, 99):.1f}/{get_percentile(cas_micros, 99.9):.1f}", setting, flush=True)
