@@ -77,6 +77,9 @@ define_mutations! {
     UnsyncedPromise => "three",
     UnsyncedAcceptance => "three",
     NoVoteNotWitnessed => "three five two-shard",
+    OpenVoteGainsNoDependency => "three",
+    OpenAfterCommitRecord => "three",
+    OpenAfterAcceptance => "three",
     AcceptTimestampNotWitnessed => "three",
     SlowPathUsesVoteDependencies => "three",
     VoteAfterPromise => "three",
@@ -120,7 +123,7 @@ pub struct Config {
     pub has_execution: bool,
     /// True: report only violations that a client can observe (result, order, real time, progress).
     pub is_client_visible_only: bool,
-    pub mutations: u64,
+    pub mutations: u128,
 }
 
 pub const SCENARIOS: &str =

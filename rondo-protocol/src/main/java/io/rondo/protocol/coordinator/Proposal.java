@@ -115,7 +115,7 @@ final class Proposal {
                 long token = definition.tokens()[index];
                 TokenEntry entry = coordinator.state.castMemberVote(
                         requireNonNull(coordinator.state.findRangeOfToken(token)), id, token);
-                votes.setMemberDependencies(index, entry.getTokenState().getDependencies(id, id.micros()));
+                votes.setMemberEntry(index, entry);
                 txn = entry.getTxn();
             }
         }

@@ -4,6 +4,7 @@ import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.ring.Tally;
+import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Dependencies;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -20,6 +21,7 @@ final class VoteCount {
     private final Tally voted;
     private final Tally votedYes;
     private final Dependencies[] dependencies;
+    private final @Nullable TokenEntry[] memberEntries;
     private @Nullable Tally refused;
     private long highestMicros;
 
@@ -32,12 +34,13 @@ final class VoteCount {
         this.votedYes = new Tally(definition.tokens(), shards);
         this.dependencies = new Dependencies[shards.length];
         Arrays.fill(dependencies, Dependencies.NONE);
+        this.memberEntries = new TokenEntry[shards.length];
         this.highestMicros = definition.id().micros();
     }
 
-    /** Notes the dependencies of the coordinator's own vote on the token at {@code index}. */
-    void setMemberDependencies(int index, Dependencies own) {
-        dependencies[index] = own;
+    /** Notes the coordinator's own vote on the token at {@code index}. */
+    void setMemberEntry(int index, TokenEntry entry) {
+        memberEntries[index] = entry;
     }
 
     /** Counts the coordinator's own votes, once they are synced. */
@@ -82,7 +85,15 @@ final class VoteCount {
         return highestMicros;
     }
 
+    /** Closes the dependencies of the coordinator's own votes. */
     Commit createFastCommit() {
+        for (int index = 0; index < shards.length; index++) {
+            TokenEntry entry = memberEntries[index];
+            if (entry != null) {
+                dependencies[index] = dependencies[index].merge(entry.closeMemberVote());
+            }
+        }
+
         return new Commit(definition, definition.id().micros(), List.of(dependencies));
     }
 

@@ -356,11 +356,15 @@ public final class ReplicaState {
     }
 
     /**
-     * Votes yes if the proposed timestamp is above all others on the token, and otherwise no with a higher one. A timestamp far in the
-     * past gets a no too: the clock of a suspended coordinator has stopped, and its cells would expire early.
+     * Votes yes if the proposed timestamp is above all others on the token but those of open proposals, and otherwise no with a higher
+     * one. A timestamp far in the past gets a no too: the clock of a suspended coordinator has stopped, and its cells would expire early.
      */
     public TokenEntry castVote(RangeState range, TxnId id, long token) {
-        long voteMicros = Math.max(id.micros(), getHighestMicros(token) + 1);
+        TokenState tokenState = findToken(token);
+        long precedingMicros = tokenState == null
+                ? indexes.frontiers.getLastApplied(token).micros()
+                : tokenState.orderBeforeOpenProposals(id);
+        long voteMicros = Math.max(id.micros(), precedingMicros + 1);
         long currentMicros = getCurrentMicros(range);
         TokenEntry entry = witness(range, id, token);
         entry.voteMicros = voteMicros < currentMicros - settings.requestTimeoutMicros() ? currentMicros : voteMicros;
@@ -375,6 +379,9 @@ public final class ReplicaState {
         checkState(id.micros() > getHighestMicros(token), "%s is proposed below a witnessed timestamp", id);
         TokenEntry entry = witness(range, id, token);
         entry.voteMicros = id.micros();
+        entry.memberDependencies = entry.token.getDependencies(id, id.micros());
+        entry.isMemberVoteOpen = true;
+
         return entry;
     }
 

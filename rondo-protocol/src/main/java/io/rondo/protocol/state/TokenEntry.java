@@ -1,5 +1,6 @@
 package io.rondo.protocol.state;
 
+import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnRef;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,11 @@ public final class TokenEntry {
     final TxnState txn;
     final TokenState token;
     long voteMicros = NO_VOTE;
+
+    /** The dependencies of the coordinator's own vote. They never leave the engine, so they can grow until it commits. */
+    Dependencies memberDependencies = Dependencies.NONE;
+
+    boolean isMemberVoteOpen;
 
     @Nullable
     TokenOutcome outcome;
@@ -48,6 +54,17 @@ public final class TokenEntry {
 
     public long getVoteMicros() {
         return voteMicros;
+    }
+
+    /** The final dependencies of the coordinator's own vote, for a fast path. Later votes are above this transaction. */
+    public Dependencies closeMemberVote() {
+        isMemberVoteOpen = false;
+        return memberDependencies;
+    }
+
+    /** Whether this replica has given nobody dependencies for the transaction, and the only ones that it holds can still grow. */
+    boolean hasOpenDependencies() {
+        return isMemberVoteOpen && txn.hasOnlyVotes();
     }
 
     /** The outcome on this token, from its arrival until it is applied. */

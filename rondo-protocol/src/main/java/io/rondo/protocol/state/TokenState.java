@@ -122,6 +122,23 @@ public final class TokenState {
         return range.getTxnCount() >= MAX_ENTRIES_OF_EXCEPTION;
     }
 
+    /**
+     * Orders {@code id} before the later proposals of this engine whose dependencies are open, and returns the timestamp that it must
+     * exceed to follow all other transactions.
+     */
+    long orderBeforeOpenProposals(TxnId id) {
+        long closedMicros = lastApplied.micros();
+        for (TokenEntry entry = firstPending; entry != null; entry = entry.nextPending) {
+            if (!entry.hasOpenDependencies()) {
+                closedMicros = Math.max(closedMicros, entry.txn.witnessedMicros);
+            } else if (id.micros() <= entry.txn.id.micros()) {
+                entry.memberDependencies =
+                        entry.memberDependencies.merge(new Dependencies(Timestamp.ZERO, List.of(id)));
+            }
+        }
+        return closedMicros;
+    }
+
     void raiseLastApplied(Timestamp timestamp) {
         lastApplied = Timestamp.max(lastApplied, timestamp);
     }
