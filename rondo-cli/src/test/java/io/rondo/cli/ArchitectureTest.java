@@ -108,7 +108,8 @@ class ArchitectureTest {
     void onlyProofOfReplicationConstructsAReplicatedOutcome() {
         noClasses()
                 .that()
-                .haveNameNotMatching(".*\\.(Evaluation|Apply|OutcomeReplicator|TxnState|AppliedOutcomes|OutcomeCodec)")
+                .haveNameNotMatching(
+                        ".*\\.(Evaluation|Apply|ApplyDelta|OutcomeReplicator|TxnState|AppliedOutcomes|OutcomeCodec)")
                 .should()
                 .callConstructorWhere(DescribedPredicate.<JavaAccess<?>>describe(
                         "claims replication",

@@ -31,6 +31,7 @@ import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.ApplyDelta;
 import io.rondo.protocol.message.Backoff;
 import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.BarrierReply;
@@ -107,6 +108,8 @@ import io.rondo.protocol.state.CachePrefetcher;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.ScrubCursor;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Definition;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -367,6 +370,7 @@ public final class Engine implements Database {
         switch (message) {
             case Probe probe -> prefetcher.addToken(probe.firstToken(), false);
             case PreAccept preAccept -> prefetcher.addToken(preAccept.tokens()[0], false);
+            case ApplyDelta delta -> prefetcher.addToken(delta.tokens()[0], true);
             case Apply apply -> prefetcher.addToken(apply.part().token(), true);
             default -> {}
         }
@@ -521,11 +525,8 @@ public final class Engine implements Database {
                 acceptor.onPreAccept(sender, preAccept);
                 rowSource.onPreAccept(sender, preAccept);
             }
-            case Outcome outcome -> {
-                learner.onOutcome(sender, outcome);
-                executor.cancel(outcome.id());
-                announceDecision(outcome);
-            }
+            case ApplyDelta delta -> onApplyDelta(sender, delta);
+            case Outcome outcome -> onOutcome(sender, outcome);
             case Commit commit -> {
                 learner.onCommit(commit);
                 announceDecision(commit);
@@ -609,6 +610,21 @@ public final class Engine implements Database {
         admission.sendBackoffIfShedding(sender);
         healthCheck.reportIfOutlier(sender, ping);
         outbox.send(sender, new Pong(ping.sentMicros()));
+    }
+
+    /** Without the definition, this replica has the outcome already, or treats the message as lost. */
+    private void onApplyDelta(Address sender, ApplyDelta delta) {
+        TxnState txn = state.findTxn(delta.id());
+        Definition definition = txn == null ? null : txn.getDefinition();
+        if (definition != null) {
+            onOutcome(sender, delta.decode(definition));
+        }
+    }
+
+    private void onOutcome(Address sender, Outcome outcome) {
+        learner.onOutcome(sender, outcome);
+        executor.cancel(outcome.id());
+        announceDecision(outcome);
     }
 
     private void announceDecision(Message.ForTransaction decision) {

@@ -97,7 +97,11 @@ class CommitterTest implements StorageHost {
             positions[index] = appendRecord(storage, loopIndex, index);
             runLoopUntil(storage, loopIndex, () -> journal.getSyncedPosition() == journal.getEndPosition());
             List<byte[]> records = new ArrayList<>();
-            journal.read(new long[] {positions[index / 2], positions[index]}, Integer.MAX_VALUE, records::addAll);
+            journal.read(
+                    new long[] {positions[index / 2], positions[index]},
+                    Integer.MAX_VALUE,
+                    (position, reader) -> reader.apply(position),
+                    records::addAll);
             runLoopUntil(storage, loopIndex, () -> !records.isEmpty());
             assertThat(records.getFirst()).isEqualTo(createRecord(loopIndex, index / 2));
             assertThat(records.getLast()).isEqualTo(createRecord(loopIndex, index));

@@ -116,8 +116,13 @@ public final class ObservingJournal implements Journal {
     }
 
     @Override
-    public void read(long[] positions, int byteLimit, Consumer<List<byte[]>> callback) {
-        journal.read(positions, byteLimit, callback);
+    public void addBoundary(long position) {
+        journal.addBoundary(position);
+    }
+
+    @Override
+    public <T> void read(long[] positions, int byteLimit, RecordDecoder<T> decoder, Consumer<List<T>> callback) {
+        journal.read(positions, byteLimit, decoder, callback);
     }
 
     private static boolean isObservation(ByteBuf record) {

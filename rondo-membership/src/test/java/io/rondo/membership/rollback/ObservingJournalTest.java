@@ -57,7 +57,10 @@ class ObservingJournalTest {
         public void requestSync() {}
 
         @Override
-        public void read(long[] positions, int byteLimit, Consumer<List<byte[]>> callback) {
+        public void addBoundary(long position) {}
+
+        @Override
+        public <T> void read(long[] positions, int byteLimit, RecordDecoder<T> decoder, Consumer<List<T>> callback) {
             throw new UnsupportedOperationException();
         }
     }

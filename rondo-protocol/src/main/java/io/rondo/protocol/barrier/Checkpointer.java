@@ -58,7 +58,7 @@ public final class Checkpointer {
             return;
         }
         observer.countEvent(Event.CHECKPOINT);
-        checkpointPosition = journal.getEndPosition();
+        checkpointPosition = state.startCheckpoint();
         advanceLimit(new Mark(nodeBytes, checkpointPosition));
         catchUpSource.trimSessions(limitPosition);
         hasRelocated = false;

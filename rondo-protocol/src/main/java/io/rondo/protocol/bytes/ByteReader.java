@@ -106,6 +106,10 @@ public final class ByteReader {
         return Arrays.copyOfRange(bytes, start, offset);
     }
 
+    public void readRaw(byte[] target, int targetOffset, int byteCount) {
+        System.arraycopy(bytes, consumeBytes(byteCount), target, targetOffset, byteCount);
+    }
+
     public byte[] readBytes() {
         return readRaw(readVarint());
     }
@@ -172,7 +176,8 @@ public final class ByteReader {
         return new ByteReader(inverted);
     }
 
-    static long getFixed(byte[] source, int start, int byteCount) {
+    /** The two's complement number of {@code byteCount} bytes at {@code start}. */
+    public static long getFixed(byte[] source, int start, int byteCount) {
         if (byteCount == Long.BYTES) {
             return (long) LONG.get(source, start);
         }

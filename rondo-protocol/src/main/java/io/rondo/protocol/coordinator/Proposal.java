@@ -123,7 +123,7 @@ final class Proposal {
             coordinator.state.saveVotes(txn, definition);
             coordinator.outbox.runAfterSync(this::countOwnVotes);
         }
-        long[] readerNodeIds = coordinator.executor.prepare(id, program, shards);
+        long[] readerNodeIds = coordinator.executor.prepare(id, program, shards, votes::hasVotedOnFirstToken);
         NodeSet voters = NodeSet.EMPTY;
         for (Shards element : shards) {
             voters = voters.union(element.voters());

@@ -76,6 +76,10 @@ final class VoteCount {
         refused = null;
     }
 
+    boolean hasVotedOnFirstToken(int nodeId) {
+        return (voted.getMask(0) & shards[0].getBit(nodeId)) != 0;
+    }
+
     IntSet getMissingNodes() {
         return voted.getMissingNodes();
     }

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one execution. It keeps only the last write to each key, so a batch on a hot row yields one write. */
@@ -71,14 +71,17 @@ final class BatchWorkspace implements Workspace {
         return ring.getLossMicros(token);
     }
 
-    /** An upper bound of the bytes of the values that {@link #forEachWrite} visits. */
+    /** An upper bound of the bytes of the values of {@link #getWrites}. */
     long getWrittenBytes() {
         return writtenBytes;
     }
 
-    /** Visits writes that, in this order, have the effect of all that were made. */
-    void forEachWrite(Consumer<Write> visitor) {
-        intervalDeletes.forEach(visitor);
-        keyWrites.forEach((_, write) -> visitor.accept(write));
+    /** Writes that, in this order, have the effect of all that were made. */
+    List<Write> getWrites() {
+        if (intervalDeletes.isEmpty()) {
+            return List.copyOf(keyWrites.values());
+        }
+        return Stream.concat(intervalDeletes.stream(), keyWrites.values().stream())
+                .toList();
     }
 }

@@ -1,6 +1,8 @@
 package io.rondo.protocol.execution;
 
 import io.rondo.protocol.api.Command;
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.codec.DeltaCodec;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Outcome;
@@ -22,6 +24,8 @@ final class Evaluation {
 
     /** The same for the written rows: a short command that changes one column rewrites the whole row. */
     private static final int MAX_WRITTEN_BYTES = 32 << 20;
+
+    private static final int MAX_WRITTEN_PER_COMMAND_BYTE = 8;
 
     private final Program program;
     private final Commit commit;
@@ -65,18 +69,29 @@ final class Evaluation {
     }
 
     /** @param inputs an element for each token, of which only the label is used */
-    Outcome createOutcome(List<TokenRows> inputs) {
+    Outcome createOutcome(List<TokenRows> inputs, ByteWriter deltaBuffer) {
         long[] tokens = program.getTokens();
+        if (tokens.length == 1) {
+            return createApply(new Effect(tokens[0], inputs.getFirst().label(), workspace.getWrites()), deltaBuffer);
+        }
         List<List<Write>> writesByToken = Program.createLists(tokens.length);
-        workspace.forEachWrite(write -> writesByToken
-                .get(Arrays.binarySearch(tokens, Keys.getToken(write.key())))
-                .add(write));
+        for (Write write : workspace.getWrites()) {
+            writesByToken
+                    .get(Arrays.binarySearch(tokens, Keys.getToken(write.key())))
+                    .add(write);
+        }
         List<Effect> effects = new ArrayList<>(tokens.length);
         for (int index = 0; index < tokens.length; index++) {
             effects.add(new Effect(tokens[index], inputs.get(index).label(), writesByToken.get(index)));
         }
-        return tokens.length == 1
-                ? new Apply(new TokenOutcome(commit.id(), commit.micros(), effects.getFirst(), results))
-                : new StoreOutcome(commit.id(), commit.micros(), tokens, effects, results);
+        return new StoreOutcome(commit.id(), commit.micros(), tokens, effects, results);
+    }
+
+    /** A delta can save no more than the bytes of the commands, so it is left out if the writes are much larger. */
+    private Apply createApply(Effect effect, ByteWriter deltaBuffer) {
+        TokenOutcome part = new TokenOutcome(commit.id(), commit.micros(), effect, results);
+        boolean hasDelta = workspace.getWrittenBytes()
+                <= MAX_WRITTEN_PER_COMMAND_BYTE * commit.definition().countBytes();
+        return new Apply(part, hasDelta ? DeltaCodec.encodePart(deltaBuffer, part, commit.definition()) : null);
     }
 }

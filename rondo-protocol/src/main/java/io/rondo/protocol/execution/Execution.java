@@ -20,6 +20,7 @@ import io.rondo.protocol.txn.TxnId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class Execution {
     private final int[] triedMasks;
     private final int[] refusedMasks;
 
+    private IntPredicate hasVoted = _ -> false;
     private @Nullable Commit commit;
 
     /** Created once rows are missing after the commit. */
@@ -79,7 +81,8 @@ final class Execution {
     }
 
     /** Implements {@link Executor#prepare}. */
-    long[] readEarly(Shards[] shards) {
+    long[] prepare(Shards[] shards, IntPredicate hasVoted) {
+        this.hasVoted = hasVoted;
         long[] tokens = program.getTokens();
         long[] readerNodeIds = new long[tokens.length];
         for (int index = 0; index < tokens.length; index++) {
@@ -348,7 +351,7 @@ final class Execution {
         }
         evaluation.runCommands(rows, commandIndex == Program.ALL_COMMANDS ? Integer.MAX_VALUE : 1);
         if (evaluation.isComplete()) {
-            finish(decision, evaluation.createOutcome(rows));
+            finish(decision, evaluation.createOutcome(rows, executor.deltaBuffer));
         } else {
             gatherRowsOfCommand(commandIndex + 1);
         }
@@ -362,10 +365,11 @@ final class Execution {
             return;
         }
         executor.outbox.deliverLocally(outcome);
-        // A coordinator without the rows cannot get them any more, and the outcome may be evicted before it asks.
-        if (role != Role.REPLICA || !decision.definition().isMember()[0]) {
-            executor.outbox.broadcast(
-                    role == Role.COORDINATOR && outcome instanceof Apply apply ? apply.withoutResults() : outcome);
+        if (role == Role.COORDINATOR && outcome instanceof Apply apply) {
+            executor.outbox.broadcastApply(apply, hasVoted);
+        } else if (role != Role.REPLICA || !decision.definition().isMember()[0]) {
+            // A coordinator without the rows cannot get them any more, and the outcome may be evicted before it asks.
+            executor.outbox.broadcast(outcome);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.rondo.protocol.execution;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.CommandDecoder;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.execution.Execution.Role;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Commit;
@@ -23,6 +24,7 @@ import io.rondo.protocol.txn.TokenRows;
 import io.rondo.protocol.txn.TxnId;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * Decides which engine starts an {@link Execution} of a transaction. The coordinator normally runs it alone, on rows that it
@@ -50,6 +52,7 @@ public final class Executor {
     final ReplicaState state;
     final RowSource rowSource;
     final OutcomeReplicator replicator;
+    final ByteWriter deltaBuffer = new ByteWriter();
     private final Map<TxnId, Execution> executions = new HashMap<>();
 
     public Executor(
@@ -84,12 +87,13 @@ public final class Executor {
     /**
      * Starts to read the input of a transaction that this engine is proposing.
      *
+     * @param hasVoted whether a node has voted on the first token
      * @return for each token, the node that should send its rows with its vote, or 0
      */
-    public long[] prepare(TxnId id, Program program, Shards[] shards) {
+    public long[] prepare(TxnId id, Program program, Shards[] shards, IntPredicate hasVoted) {
         Execution execution = new Execution(this, id, program, Role.COORDINATOR);
         executions.put(id, execution);
-        return execution.readEarly(shards);
+        return execution.prepare(shards, hasVoted);
     }
 
     public void onCommit(Commit commit) {

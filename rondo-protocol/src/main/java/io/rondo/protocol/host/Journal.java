@@ -3,6 +3,7 @@ package io.rondo.protocol.host;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * One engine's write-ahead log. A position is a byte offset in that log: positive, increasing, and valid until the
@@ -25,13 +26,25 @@ public interface Journal {
         void readRecord(long position, ByteBuf record);
     }
 
+    /** Decodes a record, on any thread. {@code records} reads it, and those that it refers to, by position. */
+    @FunctionalInterface
+    interface RecordDecoder<T> {
+        T decode(long position, LongFunction<byte[]> records);
+    }
+
     /** Passes every retained record to {@code reader} in order. Called only before the first append. */
     void replay(RecordReader reader);
 
     /** Buffers a record and returns its position. */
     long append(RecordWriter writer);
 
-    /** The position of the next record. */
+    /**
+     * Declares that the records from {@code position} on refer to no earlier one, but may refer to each other. The log is then cut only at
+     * such boundaries. A replay must declare them again.
+     */
+    void addBoundary(long position);
+
+    /** A lower bound of the position of the next record. Inside a {@link RecordWriter}, it is the position of that record. */
     long getEndPosition();
 
     /** The bytes that all engines of the node have appended, counted from any origin. */
@@ -48,7 +61,7 @@ public interface Journal {
      * a non-empty prefix of {@code positions}, and ends with the record that reaches {@code byteLimit}. A later
      * {@link #release} does not affect the read.
      */
-    void read(long[] positions, int byteLimit, Consumer<List<byte[]>> callback);
+    <T> void read(long[] positions, int byteLimit, RecordDecoder<T> decoder, Consumer<List<T>> callback);
 
     /**
      * Declares that the engine needs no record below {@code position}. The journal deletes such records, oldest first,

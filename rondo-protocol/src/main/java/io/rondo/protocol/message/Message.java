@@ -19,7 +19,16 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
 
     /** Concerns one transaction on some of its tokens. */
     sealed interface ForTransaction extends ForTokens
-            permits Accept, Commit, Invalidate, Outcome, OutcomeQuery, PreAccept, ReadCommandRows, ReadRows, Recover {
+            permits Accept,
+                    ApplyDelta,
+                    Commit,
+                    Invalidate,
+                    Outcome,
+                    OutcomeQuery,
+                    PreAccept,
+                    ReadCommandRows,
+                    ReadRows,
+                    Recover {
         TxnId id();
 
         @Override

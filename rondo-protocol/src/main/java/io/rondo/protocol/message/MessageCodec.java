@@ -58,6 +58,7 @@ public final class MessageCodec {
             new Type(RepairRequest.class, RepairRequest::readFrom),
             new Type(RepairReply.class, RepairReply::readFrom),
             new Type(ScrubReply.class, ScrubReply::readFrom),
+            new Type(ApplyDelta.class, ApplyDelta::readFrom),
             new Type(Outlier.class, Outlier::readFrom),
             new Type(Eviction.class, Eviction::readFrom));
 

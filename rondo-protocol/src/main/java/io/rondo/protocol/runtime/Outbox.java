@@ -5,6 +5,8 @@ import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.ApplyDelta;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
@@ -14,6 +16,7 @@ import io.rondo.protocol.ring.Shards;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 
 /** The output path. It holds each {@link Message.Durable} until the journal has synced all that came before it. */
 public final class Outbox {
@@ -29,6 +32,7 @@ public final class Outbox {
     private final Scheduler scheduler;
     private final Peers peers;
     private final long lazySyncMicros;
+
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private Scheduler.Timer lazySync = Scheduler.Timer.NONE;
     private final SyncTimer syncTimer = new SyncTimer();
@@ -109,6 +113,21 @@ public final class Outbox {
             observer.onInvalidated(decision.id());
         }
         deliverLocally(decision);
+    }
+
+    /** Like {@link #broadcast} for the coordinator. The voters that satisfy {@code hasDefinition} get a delta. */
+    public void broadcastApply(Apply apply, IntPredicate hasDefinition) {
+        ApplyDelta delta = apply.delta() == null ? null : new ApplyDelta(apply.id(), apply.tokens(), apply.delta());
+        int range = ring.getRange(apply.part().token());
+        NodeSet nodeIds = ring.getBarrierShards(range).voters();
+        for (int index = 0; index < nodeIds.size(); index++) {
+            int nodeId = nodeIds.get(index);
+            if (nodeId != self.getNodeId() || !self.ownsRange(range)) {
+                boolean acceptsDelta =
+                        hasDefinition.test(nodeId) && getMessageVersion(nodeId) >= ApplyDelta.FIRST_VERSION;
+                send(nodeId, delta != null && acceptsDelta ? delta : apply.withoutResults());
+            }
+        }
     }
 
     /** Sends a decision or an outcome to the other engines that replicate or coordinate the transaction. */

@@ -3,10 +3,13 @@ package io.rondo.protocol.state;
 import static io.rondo.protocol.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.Settings;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.codec.DeltaCodec;
 import io.rondo.protocol.codec.RowCodec;
 import io.rondo.protocol.codec.TxnCodec;
+import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowStore;
@@ -22,8 +25,11 @@ import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +61,14 @@ final class JournalRecords {
     /** Unapplied transactions that a lagging replica has evicted. Their decisions are not journaled, so a replay would keep them. */
     private static final int EVICTION = 17;
 
+    /** The short form of an {@code APPLIED} record: the distance to the {@code VOTE} record, and the outcome relative to its definition. */
+    private static final int APPLIED_DELTA = 20;
+
+    /** No later record refers to one before this. */
+    private static final int BOUNDARY = 21;
+
+    private static final int BOUNDARIES_PER_CHECKPOINT = 16;
+
     private final Journal journal;
     private final RowStore rowStore;
     private final Observer observer;
@@ -62,7 +76,15 @@ final class JournalRecords {
     private final ByteWriter recordBuffer = new ByteWriter();
     private final Journal.RecordWriter recordCopier = recordBuffer::copyTo;
 
-    JournalRecords(Journal journal, RowStore rowStore, Observer observer, ReplicaIndexes indexes) {
+    private final long boundaryIntervalBytes;
+    /** During a replay, the definitions of the {@code VOTE} records to which a later record may refer. */
+    private final Long2ObjectMap<Definition> definitionsByPosition = new Long2ObjectOpenHashMap<>();
+
+    private long boundaryPosition;
+    private long nextBoundaryPosition;
+
+    JournalRecords(Settings settings, Journal journal, RowStore rowStore, Observer observer, ReplicaIndexes indexes) {
+        this.boundaryIntervalBytes = settings.checkpointBytes() / BOUNDARIES_PER_CHECKPOINT;
         this.journal = journal;
         this.rowStore = rowStore;
         this.observer = observer;
@@ -71,14 +93,37 @@ final class JournalRecords {
 
     void appendTransaction(TxnState txn) {
         Definition definition = txn.isDefinitionJournaled ? null : txn.definition;
+        long position;
         if (definition != null && definition.tokens().length == 1 && txn.hasOnlyVotes()) {
-            TxnCodec.writeDefinition(
-                    recordBuffer.writeByte(VOTE).writeVarint(txn.entries[0].voteMicros - txn.id.micros()), definition);
+            position = appendVote(txn.entries[0], definition);
         } else {
             writeTransaction(recordBuffer.writeByte(TRANSACTION), txn, definition);
+            position = appendRecordBuffer(recordCopier);
         }
         txn.isDefinitionJournaled = txn.definition != null;
-        indexes.setFirstPosition(txn, Math.min(txn.firstPosition, appendRecordBuffer()));
+        indexes.setFirstPosition(txn, Math.min(txn.firstPosition, position));
+    }
+
+    private long appendVote(TokenEntry entry, Definition definition) {
+        if (journal.getEndPosition() >= nextBoundaryPosition) {
+            appendBoundary();
+        }
+        TxnCodec.writeDefinition(
+                recordBuffer
+                        .writeByte(VOTE)
+                        .writeVarint(entry.voteMicros - definition.id().micros()),
+                definition);
+
+        entry.votePosition = appendRecordBuffer(recordCopier);
+        return entry.votePosition;
+    }
+
+    /** Returns a position at which a replay may start. */
+    long appendBoundary() {
+        boundaryPosition = append(buffer -> buffer.writeByte(BOUNDARY));
+        nextBoundaryPosition = boundaryPosition + boundaryIntervalBytes;
+        journal.addBoundary(boundaryPosition);
+        return boundaryPosition;
     }
 
     /** Must follow the record of the watermark that covers {@code entries}, which are of one range. */
@@ -104,10 +149,19 @@ final class JournalRecords {
         buffer.writeList(txn.getStoredOutcomes(), (output, outcome) -> outcome.writeTo(output));
     }
 
-    /** Appends {@code part} and writes its rows. */
-    long appendApplied(TokenOutcome part) {
-        OutcomeCodec.writePart(recordBuffer.writeByte(APPLIED), part);
-        long position = appendRecordBuffer();
+    /** Appends {@code part} and writes its rows. The record may refer to that of the vote of {@code entry}. */
+    long appendApplied(TokenOutcome part, @Nullable TokenEntry entry) {
+        long position;
+        if (entry != null && entry.outcomeDelta != null && entry.votePosition > boundaryPosition) {
+            recordBuffer.writeRaw(entry.outcomeDelta).writeByteArrays(part.results());
+            position = appendRecordBuffer(output -> {
+                Wire.writeVarint(output.writeByte(APPLIED_DELTA), journal.getEndPosition() - entry.votePosition);
+                recordBuffer.copyTo(output);
+            });
+        } else {
+            OutcomeCodec.writePart(recordBuffer.writeByte(APPLIED), part);
+            position = appendRecordBuffer(recordCopier);
+        }
         writeRows(position, part.effect().writes());
         return position;
     }
@@ -119,9 +173,15 @@ final class JournalRecords {
         });
     }
 
-    static TokenOutcome decodeApplied(byte[] record) {
-        ByteReader buffer = new ByteReader(record);
+    static TokenOutcome decodeApplied(long position, LongFunction<byte[]> records) {
+        ByteReader buffer = new ByteReader(records.apply(position));
         int type = buffer.readByte();
+        if (type == APPLIED_DELTA) {
+            ByteReader vote = new ByteReader(records.apply(position - buffer.readVarlong()));
+            checkState(vote.readByte() == VOTE, "the record at position %s refers to no vote", position);
+            var _ = vote.readVarlong();
+            return readDelta(buffer, TxnCodec.readDefinition(vote));
+        }
         checkState(type == APPLIED || type == RELOCATED, "expected an applied outcome, but found record type %s", type);
         return OutcomeCodec.readPart(buffer);
     }
@@ -179,7 +239,14 @@ final class JournalRecords {
             switch (type) {
                 case VOTE -> replayVote(position, buffer.readVarlong(), TxnCodec.readDefinition(buffer));
                 case TRANSACTION -> replayTransaction(position, buffer);
-                case APPLIED, RELOCATED -> replayApplied(position, buffer, type == APPLIED);
+                case APPLIED -> replayApplied(position, OutcomeCodec.readPart(buffer));
+                case APPLIED_DELTA ->
+                    replayApplied(position, readDelta(buffer, removeDefinition(position - buffer.readVarlong())));
+                case RELOCATED -> replayRelocated(position, buffer);
+                case BOUNDARY -> {
+                    journal.addBoundary(position);
+                    definitionsByPosition.clear();
+                }
                 case RANGE -> replayRange(buffer);
                 case EVICTION -> replayEviction(buffer.readList(TxnCodec::readRef));
                 case ROWS -> replayRows(position, buffer.readList(RowCodec::readWrite));
@@ -191,20 +258,22 @@ final class JournalRecords {
                     throw new IllegalStateException("unknown journal record type " + type + " at position " + position);
             }
         });
+        definitionsByPosition.clear();
     }
 
     private long append(Consumer<ByteWriter> encoder) {
         encoder.accept(recordBuffer);
-        return appendRecordBuffer();
+        return appendRecordBuffer(recordCopier);
     }
 
-    private long appendRecordBuffer() {
-        long position = journal.append(recordCopier);
+    private long appendRecordBuffer(Journal.RecordWriter writer) {
+        long position = journal.append(writer);
         recordBuffer.clear();
         return position;
     }
 
     private void replayVote(long position, long microsAboveProposal, Definition definition) {
+        definitionsByPosition.put(position, definition);
         long token = definition.tokens()[0];
         TokenEntry entry = indexes.getOrCreateEntry(getRangeOfToken(token), definition.id(), token);
         entry.voteMicros = definition.id().micros() + microsAboveProposal;
@@ -256,15 +325,27 @@ final class JournalRecords {
         indexes.removeFinishedEntries(txn);
     }
 
-    private void replayApplied(long position, ByteReader buffer, boolean shouldWriteRows) {
+    private static TokenOutcome readDelta(ByteReader buffer, Definition definition) {
+        return DeltaCodec.readPart(buffer, definition).withResults(buffer.readList(ByteReader::readBytes));
+    }
+
+    private Definition removeDefinition(long votePosition) {
+        Definition definition = definitionsByPosition.remove(votePosition);
+        checkState(definition != null, "a record refers to position %s, which has no vote", votePosition);
+        return definition;
+    }
+
+    private void replayApplied(long position, TokenOutcome part) {
+        indexes.markApplied(getRangeOfToken(part.token()), part, position);
+        writeRows(position, part.effect().writes());
+    }
+
+    private void replayRelocated(long position, ByteReader buffer) {
         TokenOutcome part = OutcomeCodec.readPart(buffer);
         RangeState range = getRangeOfToken(part.token());
         indexes.markApplied(range, part, position);
         if (buffer.isReadable() && buffer.readBoolean()) {
             indexes.setVotePosition(range, part.id(), part.token(), position);
-        }
-        if (shouldWriteRows) {
-            writeRows(position, part.effect().writes());
         }
     }
 

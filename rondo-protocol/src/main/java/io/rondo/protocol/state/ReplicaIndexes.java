@@ -182,6 +182,9 @@ final class ReplicaIndexes {
                 entry.outcome = outcome.findPart(entry.token.token);
                 if (entry.outcome != null) {
                     hasNewPart = true;
+                    // An outcome that waits for a copy keeps no delta, which the memory estimate does not count.
+                    entry.outcomeDelta =
+                            outcome instanceof Apply apply && entry.token.range.isCurrent() ? apply.delta() : null;
                     raisePayloadBytes(
                             txn, Write.countBytes(entry.outcome.effect().writes()));
                 }

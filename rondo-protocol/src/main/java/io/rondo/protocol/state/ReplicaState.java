@@ -84,7 +84,7 @@ public final class ReplicaState {
         this.journal = journal;
         this.rowStore = rowStore;
         this.indexes = new ReplicaIndexes(ring.getRanges());
-        this.records = new JournalRecords(journal, rowStore, observer, indexes);
+        this.records = new JournalRecords(settings, journal, rowStore, observer, indexes);
     }
 
     public void replayJournal() {
@@ -302,11 +302,8 @@ public final class ReplicaState {
             callback.accept(List.of());
             return;
         }
-        outbox.runAfterSync(() -> journal.read(
-                positions,
-                settings.chunkBytes(),
-                encoded -> callback.accept(
-                        encoded.stream().map(JournalRecords::decodeApplied).toList())));
+        outbox.runAfterSync(
+                () -> journal.read(positions, settings.chunkBytes(), JournalRecords::decodeApplied, callback));
     }
 
     // Transactions
@@ -436,7 +433,7 @@ public final class ReplicaState {
                 "%s is applied out of order on token %s",
                 entry.txn,
                 part.token());
-        long position = records.appendApplied(part);
+        long position = records.appendApplied(part, entry);
         indexes.markApplied(entry, part, position);
         if (entry.token.firstPending != null) {
             entry.token.lastAdvanceMicros = scheduler.getNowMicros();
@@ -603,7 +600,7 @@ public final class ReplicaState {
             }
         }
         for (TokenOutcome part : applied.parts()) {
-            indexes.markApplied(range, part, records.appendApplied(part));
+            indexes.markApplied(range, part, records.appendApplied(part, null));
             reportIfReplicationAssumed(part.id(), findTxn(part.id()));
         }
     }
@@ -629,6 +626,11 @@ public final class ReplicaState {
     }
 
     // Checkpoints
+
+    /** Returns the position of the checkpoint's first record. */
+    public long startCheckpoint() {
+        return records.appendBoundary();
+    }
 
     public void saveRange(RangeState range) {
         records.appendRange(range);

@@ -1,5 +1,6 @@
 package io.rondo.protocol.state;
 
+import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnRef;
@@ -15,6 +16,12 @@ public final class TokenEntry {
     final TxnState txn;
     final TokenState token;
     long voteMicros = NO_VOTE;
+
+    /** The position of the short vote record, to which the record of the outcome can refer, or 0. */
+    long votePosition;
+
+    /** The {@linkplain Apply#delta delta} of {@link #outcome}. */
+    byte @Nullable [] outcomeDelta;
 
     /** The dependencies of the coordinator's own vote. They never leave the engine, so they can grow until it commits. */
     Dependencies memberDependencies = Dependencies.NONE;

@@ -17,4 +17,8 @@ public record TokenOutcome(TxnId id, long micros, Effect effect, List<byte[]> re
     public Timestamp getTimestamp() {
         return id.toTimestamp(micros);
     }
+
+    public TokenOutcome withResults(List<byte[]> newResults) {
+        return new TokenOutcome(id, micros, effect, newResults);
+    }
 }

@@ -176,7 +176,10 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     }
 
     @Override
-    public void read(long[] positions, int byteLimit, Consumer<List<byte[]>> callback) {
+    public void addBoundary(long position) {}
+
+    @Override
+    public <T> void read(long[] positions, int byteLimit, RecordDecoder<T> decoder, Consumer<List<T>> callback) {
         throw new UnsupportedOperationException("a run without faults must not read the journal");
     }
 

@@ -61,6 +61,49 @@ class CommitScenarioTest {
     }
 
     @Test
+    void concurrentProposalsOfAllReplicasCommitUnanimously() {
+        List<Interception> proposals = new ArrayList<>();
+        List<Operation> writes = new ArrayList<>();
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            proposals.add(scenario.block(ofType(PreAccept.class).and(sentBy(nodeId))));
+            writes.add(scenario.append(nodeId, TOKEN_A));
+            scenario.runFor(50);
+        }
+        Interception votes = scenario.block(ofType(Vote.class));
+        for (Interception proposal : proposals) {
+            proposal.release();
+            scenario.runFor(400);
+        }
+        assertThat(votes.getPayloads())
+                .hasSize(6)
+                .allMatch(payload -> payload instanceof Vote vote
+                        && vote.votes().getFirst().micros() == vote.id().micros());
+        votes.release();
+        writes.forEach(scenario::awaitSuccess);
+        assertThat(scenario.getEventCount(Event.COMMAND_FAST)).isEqualTo(3);
+        scenario.finish();
+    }
+
+    @Test
+    void coordinatorVotesAboveItsProposalOnceTheCommitRecordIsWritten() {
+        Interception earlierProposal = scenario.block(ofType(PreAccept.class).and(sentBy(3)));
+        scenario.block(ofType(PreAccept.class).and(sentTo(3)));
+        scenario.append(3, TOKEN_A);
+        scenario.runFor(50);
+        scenario.getMachine(1).setExtraSyncMicros(MILLISECOND / 2);
+        scenario.append(1, TOKEN_A);
+        scenario.runFor(MILLISECOND / 2);
+        scenario.block(ofType(PreAccept.class).and(sentTo(2)));
+        Interception votes = scenario.observe(ofType(Vote.class).and(sentBy(1)));
+        earlierProposal.release();
+        scenario.runUntil(votes::hasPackets);
+        assertThat(votes.getPayloads())
+                .allMatch(payload -> payload instanceof Vote vote
+                        && vote.votes().getFirst().micros() > vote.id().micros());
+        scenario.finish();
+    }
+
+    @Test
     void quorumCommitStaysHiddenUntilItsRecordIsSynced() {
         Interception revelations = scenario.observe(decisions());
         Operation write = scenario.loseCoordinatorVote();

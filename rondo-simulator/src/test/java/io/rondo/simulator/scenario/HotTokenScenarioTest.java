@@ -16,6 +16,7 @@ import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Promise;
 import io.rondo.protocol.message.ReadRows;
+import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
@@ -41,10 +42,12 @@ class HotTokenScenarioTest {
     void coordinatorThatAbandonsKeepsCommitOfRecovery() {
         Interception decisions = scenario.block(Packets.decisions());
         Interception acceptances = scenario.block(sentTo(1).and(ofType(Accepted.class)));
+        Interception ownRecovery = scenario.block(sentBy(1).and(ofType(Recover.class)));
         startSlowPath(acceptances);
         scenario.read(3, TOKEN_A);
         scenario.runUntil(decisions::hasPackets);
         scenario.block(involving(3).or(sentTo(1).and(sentBy(5, 6))));
+        ownRecovery.remove();
         acceptances.remove();
         Interception promises = scenario.observe(sentTo(1).and(sentBy(2)).and(ofType(Promise.class)));
         scenario.runUntil(promises::hasPackets);

@@ -2,6 +2,7 @@ package io.rondo.simulator.scenario;
 
 import static io.rondo.simulator.scenario.Packets.ofType;
 import static io.rondo.simulator.scenario.Packets.sentBy;
+import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.SECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
@@ -134,7 +135,8 @@ class OverloadScenarioTest {
 
     @Test
     void batchOfShortCommandsWithLargeRowsIsSplit() {
-        Interception outcomes = scenario.observe(ofType(Apply.class));
+        scenario.block(ofType(Vote.class).and(sentBy(3)));
+        Interception outcomes = scenario.observe(ofType(Apply.class).and(sentTo(3)));
         List<Operation> writes = IntStream.rangeClosed(1, 12)
                 .mapToObj(rowIndex -> scenario.submit(1, new Statement(Statement.Kind.PUT, TOKEN_A, rowIndex, 4 << 20)))
                 .toList();

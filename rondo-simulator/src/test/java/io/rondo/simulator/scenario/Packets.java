@@ -1,5 +1,7 @@
 package io.rondo.simulator.scenario;
 
+import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.ApplyDelta;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Outcome;
@@ -27,8 +29,11 @@ final class Packets {
         return sentBy(nodeId).or(sentTo(nodeId)).and(packet -> !packet.sender().equals(packet.receiver()));
     }
 
+    /** An {@link ApplyDelta} counts as the {@link Apply} that it encodes. */
     static Predicate<Packet> ofType(Class<?>... types) {
-        return packet -> Stream.of(types).anyMatch(type -> type.isInstance(packet.payload()));
+        return packet -> Stream.of(types)
+                .anyMatch(type -> type.isInstance(packet.payload())
+                        || (packet.payload() instanceof ApplyDelta && type.isAssignableFrom(Apply.class)));
     }
 
     /** Every packet that reveals a decision. */

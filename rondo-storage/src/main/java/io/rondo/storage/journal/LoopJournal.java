@@ -1,5 +1,7 @@
 package io.rondo.storage.journal;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rondo.protocol.host.Journal;
@@ -9,6 +11,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -34,6 +39,7 @@ public final class LoopJournal implements Journal {
     // Guarded by this.
     private final ByteBuf queue = Unpooled.buffer(INITIAL_BUFFER_BYTES);
     private final LongArrayList activeReadPositions = new LongArrayList();
+    private final NavigableSet<Long> boundaries = new TreeSet<>();
     private long queuePosition;
     private long releasedPosition;
     private long pendingReleasePosition;
@@ -143,16 +149,21 @@ public final class LoopJournal implements Journal {
     }
 
     @Override
-    public void read(long[] positions, int byteLimit, Consumer<List<byte[]>> callback) {
+    public synchronized void addBoundary(long position) {
+        boundaries.add(position);
+    }
+
+    @Override
+    public <T> void read(long[] positions, int byteLimit, RecordDecoder<T> decoder, Consumer<List<T>> callback) {
         long[] readPositions = positions.clone();
         long lowestPosition = findLowestReadablePosition(readPositions);
         pinRecords(lowestPosition);
         host.executeRead(() -> {
             try {
-                List<byte[]> records = readRecords(readPositions, byteLimit);
+                List<T> records = readRecords(readPositions, byteLimit, decoder);
                 host.executeOnLoop(loopIndex, () -> callback.accept(records));
-            } catch (IOException e) {
-                journal.fail(e);
+            } catch (UncheckedIOException e) {
+                journal.fail(requireNonNull(e.getCause()));
             } finally {
                 unpinRecords(lowestPosition);
             }
@@ -171,17 +182,12 @@ public final class LoopJournal implements Journal {
         return lowestPosition;
     }
 
-    private List<byte[]> readRecords(long[] positions, int byteLimit) throws IOException {
+    private <T> List<T> readRecords(long[] positions, int byteLimit, RecordDecoder<T> decoder) {
         RecordCursor cursor = new RecordCursor(segments.getUsedSegments(), loopIndex, RANDOM_READ_BYTES);
-        List<byte[]> records = new ArrayList<>();
-        long byteCount = 0;
+        List<T> records = new ArrayList<>();
         for (long position : positions) {
-            ByteBuffer payload = cursor.readRecord(position);
-            byte[] record = new byte[payload.remaining()];
-            payload.get(record);
-            records.add(record);
-            byteCount += record.length;
-            if (byteCount >= byteLimit) {
+            records.add(decoder.decode(position, cursor::copyRecord));
+            if (cursor.getCopiedBytes() >= byteLimit) {
                 break;
             }
         }
@@ -229,6 +235,13 @@ public final class LoopJournal implements Journal {
     /** The lowest position that the engine or a read in progress may need. */
     synchronized long getNeededPosition() {
         return Math.min(releasedPosition, activeReadPositions.longStream().min().orElse(Long.MAX_VALUE));
+    }
+
+    /** Where the log must start in order to keep {@code position}. Forgets the earlier boundaries. */
+    synchronized long roundDownToBoundary(long position) {
+        long startPosition = Objects.requireNonNullElse(boundaries.floor(position), position);
+        boundaries.headSet(startPosition).clear();
+        return startPosition;
     }
 
     /** Moves the queued records, if any, to a chunk of {@code frame}, and returns the position after them. */

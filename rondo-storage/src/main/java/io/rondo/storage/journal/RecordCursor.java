@@ -1,6 +1,7 @@
 package io.rondo.storage.journal;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +12,30 @@ final class RecordCursor {
     private final int loopIndex;
     private final int bufferBytes;
     private int segmentIndex;
+    private long copiedBytes;
     private @Nullable SegmentReader reader;
 
     RecordCursor(List<Segment> segments, int loopIndex, int bufferBytes) {
         this.segments = segments;
         this.loopIndex = loopIndex;
         this.bufferBytes = bufferBytes;
+    }
+
+    byte[] copyRecord(long position) {
+        try {
+            ByteBuffer payload = readRecord(position);
+            byte[] record = new byte[payload.remaining()];
+            payload.get(record);
+            copiedBytes += record.length;
+            return record;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The total length of the results of {@link #copyRecord}. */
+    long getCopiedBytes() {
+        return copiedBytes;
     }
 
     /** Returns the payload in a heap buffer that is valid until the next read. */

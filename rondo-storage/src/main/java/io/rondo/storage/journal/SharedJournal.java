@@ -212,7 +212,8 @@ public final class SharedJournal implements Closeable {
                     .toArray();
             for (int loopIndex = 0; loopIndex < loops.length; loopIndex++) {
                 long position = Math.min(neededPositions[loopIndex], flushTracker.getUnflushedPosition(loopIndex));
-                startPositions[loopIndex] = Math.max(startPositions[loopIndex], position);
+                startPositions[loopIndex] =
+                        Math.max(startPositions[loopIndex], loops[loopIndex].roundDownToBoundary(position));
             }
             List<Segment> freeSegments = segments.findSegmentsBelow(startPositions);
             if (!freeSegments.isEmpty() || !segments.hasSpareSegment()) {

@@ -32,7 +32,8 @@ class SharedJournalTest {
                 .read(
                         positions,
                         byteLimit,
-                        records -> records.forEach(record -> result.add(new String(record, UTF_8))));
+                        (position, records) -> new String(records.apply(position), UTF_8),
+                        result::addAll);
         return result;
     }
 
@@ -105,6 +106,18 @@ class SharedJournalTest {
         assertThat(fixture.flushRequestCount).isPositive();
         fixture.reopen();
         assertThat(fixture.replay(0)).hasSize(21);
+    }
+
+    @Test
+    void logIsCutAtTheBoundaryBeforeTheFirstUnflushedRecord() throws IOException {
+        appendAndRelease(0, 10);
+        fixture.getLoop(0).addBoundary(fixture.appendAndSync(0, "boundary"));
+        appendAndRelease(0, 20);
+        fixture.unflushedPositions[0] = fixture.appendAndSync(0, "unflushed");
+        fixture.getLoop(0).addBoundary(fixture.appendAndSync(0, "later boundary"));
+        appendAndRelease(0, 20);
+        fixture.reopen();
+        assertThat(fixture.replay(0).values()).startsWith("boundary");
     }
 
     @Test

@@ -1,0 +1,139 @@
+package io.rondo.protocol.codec;
+
+import static io.rondo.protocol.Invariants.checkState;
+
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.Effect;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TokenOutcome;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Encodes the outcome of a single-token transaction relative to its definition. A written value usually is a copy of bytes of a
+ * command, between a short prefix and suffix, so only the location of that copy is stored. The results are left out. See journal/outcome-deltas.md.
+ */
+public final class DeltaCodec {
+    private static final int MIN_COPY_BYTES = 32;
+
+    /** The search reads the commands at most this often, however many writes there are. */
+    private static final int MAX_SEARCH_PASSES = 3;
+
+    private static final int NO_COPY = 0;
+
+    private final ByteWriter buffer;
+    private final List<byte[]> commands;
+    private long remainingSearchBytes;
+
+    // The search continues after the previous copy, because writes and commands often have the same order.
+    private int commandIndex;
+    private int commandOffset;
+
+    private DeltaCodec(ByteWriter buffer, Definition definition) {
+        this.buffer = buffer;
+        this.commands = definition.commands();
+        this.remainingSearchBytes = MAX_SEARCH_PASSES * definition.countBytes();
+    }
+
+    /** Uses {@code buffer} as scratch space. */
+    public static byte[] encodePart(ByteWriter buffer, TokenOutcome part, Definition definition) {
+        buffer.clear();
+        Timestamp predecessor = part.effect().predecessor();
+        buffer.writeVarint(part.micros() - part.id().micros());
+        buffer.writeVarint(part.micros() - predecessor.micros());
+        buffer.writeVarint(predecessor.origin()).writeVarint(predecessor.sequence());
+        List<Write> writes = part.effect().writes();
+        buffer.writeVarint(writes.size());
+        DeltaCodec encoder = new DeltaCodec(buffer, definition);
+        for (int index = 0; index < writes.size(); index++) {
+            Write write = writes.get(index);
+            if (!(write instanceof Write.Put put && encoder.writeIfCopied(put))) {
+                RowCodec.writeWrite(buffer.writeVarint(NO_COPY), write);
+            }
+        }
+        return buffer.toArray();
+    }
+
+    public static TokenOutcome readPart(ByteReader buffer, Definition definition) {
+        checkState(definition.tokens().length == 1, "%s has several tokens, but a delta", definition.id());
+        long micros = definition.id().micros() + buffer.readVarlong();
+        Timestamp predecessor =
+                new Timestamp(micros - buffer.readVarlong(), buffer.readVarlong(), buffer.readVarlong());
+        List<Write> writes = buffer.readList(input -> readWrite(input, definition));
+        return new TokenOutcome(
+                definition.id(), micros, new Effect(definition.tokens()[0], predecessor, writes), List.of());
+    }
+
+    private static Write readWrite(ByteReader buffer, Definition definition) {
+        int copyLength = buffer.readVarint();
+        if (copyLength == NO_COPY) {
+            return RowCodec.readWrite(buffer);
+        }
+        byte[] command = definition.commands().get(buffer.readVarint());
+        int copyOffset = Objects.checkFromIndexSize(buffer.readVarint(), copyLength, command.length);
+        int prefixLength = buffer.readCount();
+        int suffixLength = buffer.readCount();
+        byte[] value = new byte[prefixLength + copyLength + suffixLength];
+        buffer.readRaw(value, 0, prefixLength);
+        System.arraycopy(command, copyOffset, value, prefixLength, copyLength);
+        buffer.readRaw(value, prefixLength + copyLength, suffixLength);
+        return new Write.Put(buffer.readBytes(), value);
+    }
+
+    /** Searches the commands for the middle of the value. Writes {@code put} and returns true if that finds a long enough copy. */
+    private boolean writeIfCopied(Write.Put put) {
+        byte[] value = put.value();
+        if (value.length < MIN_COPY_BYTES) {
+            return false;
+        }
+        int middleOffset = value.length / 2;
+        long middle = ByteReader.getFixed(value, middleOffset, Long.BYTES);
+        while (remainingSearchBytes > 0) {
+            byte[] command = commands.get(commandIndex);
+            int offset = commandOffset;
+            while (offset <= command.length - Long.BYTES
+                    && ByteReader.getFixed(command, offset, Long.BYTES) != middle) {
+                offset++;
+            }
+            remainingSearchBytes -= offset - commandOffset + 1;
+            commandOffset = offset + 1;
+            if (offset > command.length - Long.BYTES) {
+                commandIndex = (commandIndex + 1) % commands.size();
+                commandOffset = 0;
+                continue;
+            }
+            int lengthBefore = countEqualBytesBefore(value, middleOffset, command, offset);
+            int lengthAfter = Arrays.mismatch(value, middleOffset, value.length, command, offset, command.length);
+            int copyLength = lengthBefore + (lengthAfter < 0 ? value.length - middleOffset : lengthAfter);
+            if (copyLength >= MIN_COPY_BYTES) {
+                writeCopy(put, middleOffset - lengthBefore, offset - lengthBefore, copyLength);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void writeCopy(Write.Put put, int prefixLength, int copyOffset, int copyLength) {
+        int suffixLength = put.value().length - prefixLength - copyLength;
+        buffer.writeVarint(copyLength).writeVarint(commandIndex).writeVarint(copyOffset);
+        buffer.writeVarint(prefixLength).writeVarint(suffixLength);
+        buffer.writeRaw(put.value(), 0, prefixLength).writeRaw(put.value(), prefixLength + copyLength, suffixLength);
+        buffer.writeBytes(put.key());
+        commandOffset = copyOffset + copyLength;
+    }
+
+    /** The length of the common suffix of two prefixes, rounded down to a multiple of 8. */
+    private static int countEqualBytesBefore(byte[] first, int firstEnd, byte[] second, int secondEnd) {
+        int count = Long.BYTES;
+        while (count <= Math.min(firstEnd, secondEnd)
+                && ByteReader.getFixed(first, firstEnd - count, Long.BYTES)
+                        == ByteReader.getFixed(second, secondEnd - count, Long.BYTES)) {
+            count += Long.BYTES;
+        }
+        return count - Long.BYTES;
+    }
+}
