@@ -48,7 +48,7 @@ public final class NodeSet {
     }
 
     public NodeSet union(NodeSet other) {
-        if (other.containsAll(this)) {
+        if (nodeIds.length == 0 || other.containsAll(this)) {
             return other;
         }
         return containsAll(other)

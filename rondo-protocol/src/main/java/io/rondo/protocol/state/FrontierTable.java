@@ -25,6 +25,11 @@ final class FrontierTable {
         return isEmpty(offset) ? Timestamp.ZERO : readTimestamp(offset);
     }
 
+    long getLastAppliedMicros(long token) {
+        int offset = findOffset(token);
+        return isEmpty(offset) ? 0 : fields[offset + MICROS];
+    }
+
     /** For {@link CachePrefetcher}. */
     long loadSlot(long token) {
         int offset = getHomeOffset(token);

@@ -89,11 +89,6 @@ public final class RangeState {
         return entryCount + applied.size();
     }
 
-    /** Whether {@code id} is applied to {@code token} and not evicted. */
-    public boolean hasApplied(TxnId id, long token) {
-        return id.micros() < appliedBoundMicros && applied.contains(id, token);
-    }
-
     public @Nullable AppliedTxn findApplied(TxnId id, long token) {
         return id.micros() < appliedBoundMicros ? applied.find(id, token) : null;
     }

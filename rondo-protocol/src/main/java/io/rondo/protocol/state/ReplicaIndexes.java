@@ -85,6 +85,13 @@ final class ReplicaIndexes {
         return txn == null ? null : txn.findEntry(token);
     }
 
+    /** Most transactions are above their token's frontier, which spares the {@link AppliedLog} its index. */
+    boolean hasApplied(RangeState range, TxnId id, long token) {
+        return id.micros() < range.appliedBoundMicros
+                && id.micros() <= frontiers.getLastAppliedMicros(token)
+                && range.applied.contains(id, token);
+    }
+
     TokenEntry getOrCreateEntry(RangeState range, TxnId id, long token) {
         TxnState txn = txns.get(id);
         if (txn == null) {
@@ -101,7 +108,7 @@ final class ReplicaIndexes {
             tokens.put(token, tokenState);
         }
         entry = new TokenEntry(txn, tokenState);
-        entry.isApplied = range.hasApplied(id, token);
+        entry.isApplied = hasApplied(range, id, token);
         txn.entries = txn.entries.length == 0 ? new TokenEntry[1] : Arrays.copyOf(txn.entries, txn.entries.length + 1);
         txn.entries[txn.entries.length - 1] = entry;
         range.addEntry(entry);

@@ -138,9 +138,7 @@ public final class ReplicaState {
     /** The highest timestamp on {@code token} of an unevicted transaction that is applied or has an entry, or 0. */
     public long getHighestMicros(long token) {
         TokenState tokenState = indexes.tokens.get(token);
-        return tokenState != null
-                ? tokenState.highestMicros
-                : indexes.frontiers.getLastApplied(token).micros();
+        return tokenState != null ? tokenState.highestMicros : indexes.frontiers.getLastAppliedMicros(token);
     }
 
     /** What a read of {@code token} must wait for, or null if that is only the watermark. */
@@ -156,7 +154,7 @@ public final class ReplicaState {
     /** Whether this engine has applied {@code id} to {@code token} and not evicted it. */
     public boolean hasApplied(TxnId id, long token) {
         RangeState range = findRangeOfToken(token);
-        return range != null && range.hasApplied(id, token);
+        return range != null && indexes.hasApplied(range, id, token);
     }
 
     /** The commit timestamp of {@code id}, if this engine has it in memory. */
@@ -185,7 +183,7 @@ public final class ReplicaState {
         }
         TxnState txn = findTxn(id);
         TokenEntry entry = txn == null ? null : txn.findEntry(token);
-        if (entry != null ? entry.isApplied : range.hasApplied(id, token)) {
+        if (entry != null ? entry.isApplied : indexes.hasApplied(range, id, token)) {
             return false;
         }
         if (txn == null || !txn.isDecided()) {
@@ -201,7 +199,7 @@ public final class ReplicaState {
 
     /** Whether {@code id} is in memory on {@code token}, applied or not. */
     public boolean hasWitnessed(RangeState range, TxnId id, long token) {
-        return indexes.findEntry(id, token) != null || range.hasApplied(id, token);
+        return indexes.findEntry(id, token) != null || indexes.hasApplied(range, id, token);
     }
 
     /** Whether {@code range} holds a notice of a later incarnation of the coordinator of {@code id}. */
@@ -329,7 +327,7 @@ public final class ReplicaState {
             RangeState range = findRangeOfToken(token);
             if (range != null
                     && id.micros() >= range.getWatermarkMicros(token)
-                    && !range.hasApplied(id, token)
+                    && !indexes.hasApplied(range, id, token)
                     && !ring.predatesLoss(id, token)) {
                 txn = witness(range, id, token).txn;
             }
@@ -359,7 +357,7 @@ public final class ReplicaState {
     public TokenEntry castVote(RangeState range, TxnId id, long token) {
         TokenState tokenState = findToken(token);
         long precedingMicros = tokenState == null
-                ? indexes.frontiers.getLastApplied(token).micros()
+                ? indexes.frontiers.getLastAppliedMicros(token)
                 : tokenState.orderBeforeOpenProposals(id);
         long voteMicros = Math.max(id.micros(), precedingMicros + 1);
         long currentMicros = getCurrentMicros(range);
