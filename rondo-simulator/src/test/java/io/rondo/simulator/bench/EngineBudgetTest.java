@@ -15,7 +15,7 @@ class EngineBudgetTest {
         // The budget holds without escape analysis too, so that it does not depend on the progress of the JIT compiler.
         assertThat(costs[EngineBenchmark.COST_NAMES.indexOf("bytes allocated")]).isLessThan(4_500);
         assertThat(costs[EngineBenchmark.COST_NAMES.indexOf("messages")]).isBetween(3.0, 3.7);
-        assertThat(costs[EngineBenchmark.COST_NAMES.indexOf("bytes sent")]).isBetween(150.0, 600.0);
-        assertThat(costs[EngineBenchmark.COST_NAMES.indexOf("bytes journaled")]).isBetween(250.0, 730.0);
+        assertThat(costs[EngineBenchmark.COST_NAMES.indexOf("bytes sent")]).isBetween(150.0, 430.0);
+        assertThat(costs[EngineBenchmark.COST_NAMES.indexOf("bytes journaled")]).isBetween(250.0, 425.0);
     }
 }
