@@ -167,8 +167,6 @@ public final class Engine implements Database {
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private long nextPollMicros = Long.MAX_VALUE;
 
-    
-
     public Engine(Host host, Settings settings, Topology topology) {
         observer = host.observer();
         Journal journal = host.journal();

@@ -43,6 +43,9 @@ public final class AdmissionController {
         final long createdMicros = scheduler.getNowMicros();
         long lastArrivalMicros;
 
+        /** Whether a waiter has resumed, and not yet taken its capacity. */
+        boolean isResuming;
+
         WaitQueue(Bottleneck bottleneck) {
             this.bottleneck = bottleneck;
         }
@@ -178,7 +181,7 @@ public final class AdmissionController {
     }
 
     private void advanceQueue(WaitQueue queue) {
-        while (!queue.entries.isEmpty()) {
+        while (!queue.isResuming && !queue.entries.isEmpty()) {
             Waiter waiter = queue.entries.element().waiter();
             Bottleneck bottleneck = waiter.findBottleneck();
             if (isExpired(waiter, queue.bottleneck)) {
@@ -190,7 +193,11 @@ public final class AdmissionController {
                 observer.countEvent(Event.REQUEST_RESUMED);
                 waiter.resume();
                 // The waiter takes its capacity in a deferred task, which must run before the next is examined.
-                scheduler.defer(() -> advanceQueue(queue));
+                queue.isResuming = true;
+                scheduler.defer(() -> {
+                    queue.isResuming = false;
+                    advanceQueue(queue);
+                });
                 return;
             } else if (bottleneck.equals(queue.bottleneck)) {
                 capacity.startClearing(bottleneck);
