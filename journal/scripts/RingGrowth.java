@@ -6,7 +6,7 @@ import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.ring.NodeSet;
 
 /**
- * Usage: java -cp 'LIB/*' RingGrowth.java ZONE_COUNT NODE_COUNT...
+ * Usage: java -cp 'LIB/*' RingGrowth.java ZONES NODES...
  *
  * <p>Plans a ring of 4,096 ranges for each node count in turn, and prints the busiest event loop of any node, the peers and the runs.
  */
