@@ -30,8 +30,8 @@ the first seek that passes the block by. With rows of 200 bytes, one flipped bit
 sparse keys of a flush. Those files therefore have an index of whole keys, which ends the interval at the block's last token.
 
 Damage outside the data blocks falls back to deleting the file, and in level 0 to replacing the database. The scrub never found such damage, because RocksDB
-reads those parts only when it opens a file, so it waited for the next restart. The store now opens each file again in turn, and compacts one that fails. Of 60 flips
-outside the data blocks, 38 had cost rows at the next start, and now none does. A damaged Bloom filter is not found: RocksDB ignores it, and reads more blocks.
+reads those parts only when it opens a file, so it waited for the next restart. Of 60 flips there, 38 cost rows. The first remedy opened each file again in turn, and compacted one that failed.
+That needs the index in RocksDB's memory, and stopped being reliable when indexes moved to a small cache. The store now compares those parts with its lookups' copy, and writes back what differs.
 
 ## What the order must guarantee
 

@@ -75,11 +75,10 @@ final class DatabaseDirectory {
     /** Whether a table file exists with its full length. */
     boolean isComplete(SstFileMetaData description) throws IOException {
         Path file = getTableFile(description);
-        if (!DurableFiles.exists(file)) {
-            return false;
-        }
         try (FileChannel channel = FileChannel.open(file)) {
             return channel.size() == description.size();
+        } catch (NoSuchFileException _) {
+            return false;
         }
     }
 

@@ -251,8 +251,7 @@ final class GuardedDatabase implements AutoCloseable {
         return null;
     }
 
-    /** Whether a file is damaged in a part that RocksDB reads when it opens it. */
-    boolean isUnopenable(SstFileMetaData file) throws IOException {
+    private boolean isUnopenable(SstFileMetaData file) throws IOException {
         if (directory.hasDamagedSequence(file)) {
             return true;
         }
@@ -269,6 +268,7 @@ final class GuardedDatabase implements AutoCloseable {
             removeFile(description, "it is missing or truncated");
             return;
         }
+        restoreMetadata(description);
         if (directory.hasDamagedSequence(description)) {
             removeFile(description, "its global sequence number is damaged");
             return;
@@ -285,6 +285,14 @@ final class GuardedDatabase implements AutoCloseable {
             } else if (findNamedFile(description.fileName()) != null) {
                 throw translateException(e);
             }
+        }
+    }
+
+    /** Repairs damage outside the data blocks that has arisen since the file was opened. That costs no row. */
+    synchronized void restoreMetadata(SstFileMetaData description) throws IOException {
+        if (directory.isComplete(description) && tables.restoreMetadata(description)) {
+            LOGGER.error("{} was damaged outside its rows, and is repaired", directory.getTableFile(description));
+            removalCount.incrementAndGet();
         }
     }
 

@@ -38,7 +38,7 @@ final class RowDatabase implements AutoCloseable {
     RowDatabase(RowStoreOptions options, RowStoreHost host, boolean isNew) throws IOException {
         directory = new DatabaseDirectory(options.directory());
         guarded = GuardedDatabase.open(directory, options, host, isNew);
-        fileScrubber = new TableFileScrubber(directory, guarded);
+        fileScrubber = new TableFileScrubber(guarded);
         recoveredFileNumber = guarded.execute(RowDatabase::findHighestFileNumber);
     }
 

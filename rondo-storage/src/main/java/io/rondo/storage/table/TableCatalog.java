@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstFileMetaData;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +63,24 @@ public final class TableCatalog implements AutoCloseable {
             }
         } catch (IOException _) {
             return false;
+        }
+    }
+
+    /** Repairs the index, filter, properties and footer of an open file from memory, and returns whether they were damaged. */
+    public boolean restoreMetadata(SstFileMetaData description) throws IOException {
+        if (currentSet == null) {
+            return false;
+        }
+        TableSet set = retainCurrentSet();
+        try {
+            TableFile file = set.streamMembers()
+                    .filter(member -> member.name().endsWith(description.fileName()))
+                    .findAny()
+                    .map(TableSet.Member::file)
+                    .orElse(null);
+            return file != null && file.restoreMetadata();
+        } finally {
+            set.release();
         }
     }
 

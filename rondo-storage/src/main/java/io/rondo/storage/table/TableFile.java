@@ -10,7 +10,9 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +32,7 @@ final class TableFile implements AutoCloseable {
             "rocksdb.index.value.is.delta.encoded", "\1",
             "rocksdb.prefix.extractor.name", "rocksdb.FixedPrefix." + Keys.TOKEN_LENGTH);
 
+    private final Path path;
     private final FileChannel channel;
     private final int directDescriptor;
     private final Arena arena;
@@ -40,13 +43,17 @@ final class TableFile implements AutoCloseable {
     /** For the start of each range tombstone, the highest end of those that start there or earlier. */
     private final NavigableMap<byte[], byte[]> tombstoneEnds = new TreeMap<>(Keys.ORDER);
 
+    /** The bytes of everything but the data blocks, as they were when their checksums matched. */
+    private final Map<Long, MemorySegment> metadataByOffset = new HashMap<>();
+
     TableFile(Path path) throws IOException {
+        this.path = path;
         channel = FileChannel.open(path);
         directDescriptor = DirectIo.openForReading(path);
         arena = Arena.ofShared();
         try (Arena temporaryArena = Arena.ofConfined()) {
             long footerOffset = channel.size() - Footer.LENGTH;
-            footer = Footer.decode(readBytes(footerOffset, Footer.LENGTH, temporaryArena), footerOffset);
+            footer = Footer.decode(readMetadata(footerOffset, Footer.LENGTH), footerOffset);
             Map<String, byte[]> directory = decodeNames(readBlock(footer.directory(), temporaryArena));
             checkProperties(decodeNames(readBlock(findBlock(directory, "rocksdb.properties"), temporaryArena)));
             index = readBlock(findBlock(directory, "rocksdb.index"), arena);
@@ -99,8 +106,40 @@ final class TableFile implements AutoCloseable {
     }
 
     private MemorySegment readBlock(BlockHandle block, Arena blockArena) throws IOException {
-        MemorySegment storedBytes = readBytes(block.offset(), block.getEndOffset() - block.offset(), blockArena);
+        MemorySegment storedBytes = readMetadata(block.offset(), block.getEndOffset() - block.offset());
         return footer.unpackBlock(block, storedBytes, blockArena, Integer.MAX_VALUE);
+    }
+
+    private MemorySegment readMetadata(long offset, long length) throws IOException {
+        MemorySegment bytes = readBytes(offset, length, arena);
+        metadataByOffset.put(offset, bytes);
+        return bytes;
+    }
+
+    /** Writes back whatever has changed in the file outside its data blocks, and returns whether anything had. */
+    boolean restoreMetadata() throws IOException {
+        boolean isDamaged = false;
+        for (Map.Entry<Long, MemorySegment> part : metadataByOffset.entrySet()) {
+            try (Arena temporaryArena = Arena.ofConfined()) {
+                if (readBytes(part.getKey(), part.getValue().byteSize(), temporaryArena)
+                                .mismatch(part.getValue())
+                        >= 0) {
+                    isDamaged = true;
+                    writeBytes(part.getKey(), part.getValue().asByteBuffer());
+                }
+            }
+        }
+        return isDamaged;
+    }
+
+    private void writeBytes(long offset, ByteBuffer bytes) throws IOException {
+        try (FileChannel output = FileChannel.open(path, StandardOpenOption.WRITE, StandardOpenOption.DSYNC)) {
+            while (bytes.hasRemaining()) {
+                output.write(bytes, offset + bytes.position());
+            }
+        } catch (NoSuchFileException _) {
+            // A compaction has deleted the file.
+        }
     }
 
     /** Blocks, and reads through the page cache. */

@@ -241,10 +241,15 @@ class RowDamageTest {
         write(List.of(new Write.DeleteInterval(createKey(300), createKey(700))));
         writeRows(3);
         writeRows(7);
+        fixture.crash();
+        fixture.runTasks();
         List<Path> files = listTableFiles();
         Path file = files.get(random.nextInt(files.size()));
         flipBit(file, random.nextLong(readDataLength(file), Files.size(file)));
 
+        if (random.nextBoolean()) {
+            fixture.readPage(Span.ofInterval(createKey(0), createKey(TOKEN_COUNT)));
+        }
         files.forEach(_ -> fixture.store.scrubFiles());
         fixture.runTasks();
         fixture.crash();
