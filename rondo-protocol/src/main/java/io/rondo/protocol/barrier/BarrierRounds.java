@@ -155,11 +155,24 @@ public final class BarrierRounds {
             List<TxnRef> witnessed = isMatch
                     ? range.findUnfinished(barrier.micros())
                     : range.findWitnessed(id -> id.micros() < barrier.micros() || id.getEpoch() < barrier.epoch());
-            BarrierScope scope = isMatch ? barrier.scope() : barrier.scope().withoutDigest();
             outbox.send(
                     sender,
-                    new BarrierReply(scope, barrier.micros(), range.getFenceMicros(), range.getWatermark(), witnessed));
+                    new BarrierReply(
+                            barrier.scope(),
+                            barrier.micros(),
+                            range.getFenceMicros(),
+                            range.getWatermark(),
+                            omitSettled(witnessed, barrier.scope().digest())));
         }
+    }
+
+    /** Only a replica that is complete up to the start of {@code digest} uses the result. Without a current majority, far more is unevicted. */
+    private static List<TxnRef> omitSettled(List<TxnRef> witnessed, @Nullable AppliedDigest digest) {
+        return digest == null
+                ? witnessed
+                : witnessed.stream()
+                        .filter(ref -> ref.id().micros() >= digest.fromMicros())
+                        .toList();
     }
 
     public void onReply(Address sender, BarrierReply reply) {

@@ -7,6 +7,7 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.MessageCodec;
@@ -59,6 +60,25 @@ class CatchUpScenarioTest {
         assertThat(scenario.getEventCount(Event.SNAPSHOT_RESUMED)).isEqualTo(1);
         assertThat(scenario.getEventCount(Event.CATCH_UP_FROM_SNAPSHOT)).isEqualTo(1);
         assertThat(scenario.getEventCount(Event.SNAPSHOT_BYTES)).isLessThan(TOKEN_BYTES + ROW_BYTES);
+        scenario.finish();
+    }
+
+    @Test
+    void barriersStaySmallWhileNoMajorityIsCurrent() {
+        exceedHistory();
+        scenario.block(Packets.ofType(CatchUpRequest.class));
+        scenario.restart(3);
+        scenario.runFor(SECOND);
+        scenario.crash(1);
+        writeSmallRows(300, 10 * MILLISECOND);
+        Interception replies = scenario.observe(Packets.ofType(BarrierReply.class));
+        writeSmallRows(100, 10 * MILLISECOND);
+
+        assertThat(replies.getPayloads().stream()
+                        .mapToInt(reply -> ((BarrierReply) reply).witnessed().size())
+                        .max()
+                        .orElseThrow())
+                .isLessThan(100);
         scenario.finish();
     }
 
