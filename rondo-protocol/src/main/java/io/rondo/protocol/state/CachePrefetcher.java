@@ -42,7 +42,7 @@ public final class CachePrefetcher {
         long sum = 0;
         for (int index = 0; index < tokenCount; index++) {
             RangeState range = indexes.rangesByIndex[indexes.ranges.getRange(tokens[index])];
-            sum += indexes.frontiers.loadSlot(tokens[index]) + (range == null ? 0 : range.loadFields());
+            sum += indexes.tokens.loadSlot(tokens[index]) + (range == null ? 0 : range.loadFields());
         }
         for (int index = 0; index < writtenTokenCount; index++) {
             RangeState range = indexes.rangesByIndex[indexes.ranges.getRange(writtenTokens[index])];

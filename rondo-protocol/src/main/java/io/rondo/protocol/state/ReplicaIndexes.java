@@ -20,8 +20,6 @@ import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -42,9 +40,9 @@ final class ReplicaIndexes {
     final long[] earlierWritePositions;
 
     final List<RangeState> heldRanges = new ArrayList<>();
-    final Long2ObjectMap<TokenState> tokens = new Long2ObjectOpenHashMap<>();
+
     final Map<TxnId, TxnState> txns = new HashMap<>();
-    final FrontierTable frontiers = new FrontierTable();
+    final TokenTable tokens = new TokenTable();
     final RecoveryBounds recoveryBounds = new RecoveryBounds();
     ScrubCursor scrubCursor = ScrubCursor.createAtStart(0);
 
@@ -88,7 +86,7 @@ final class ReplicaIndexes {
     /** Most transactions are above their token's frontier, which spares the {@link AppliedLog} its index. */
     boolean hasApplied(RangeState range, TxnId id, long token) {
         return id.micros() < range.appliedBoundMicros
-                && id.micros() <= frontiers.getLastAppliedMicros(token)
+                && id.micros() <= tokens.getLastAppliedMicros(token)
                 && range.applied.contains(id, token);
     }
 
@@ -102,11 +100,7 @@ final class ReplicaIndexes {
         if (entry != null) {
             return entry;
         }
-        TokenState tokenState = tokens.get(token);
-        if (tokenState == null) {
-            tokenState = new TokenState(token, range, frontiers.getLastApplied(token));
-            tokens.put(token, tokenState);
-        }
+        TokenState tokenState = tokens.getOrCreateState(range, token);
         entry = new TokenEntry(txn, tokenState);
         entry.isApplied = hasApplied(range, id, token);
         txn.entries = txn.entries.length == 0 ? new TokenEntry[1] : Arrays.copyOf(txn.entries, txn.entries.length + 1);
@@ -237,7 +231,7 @@ final class ReplicaIndexes {
         token.removePending(entry);
         Timestamp timestamp = part.getTimestamp();
         token.raiseLastApplied(timestamp);
-        frontiers.raiseLastApplied(token.token, timestamp);
+        tokens.raiseLastApplied(token.token, timestamp);
         range.appliedBoundMicros = Math.max(range.appliedBoundMicros, part.micros() + 1);
         range.oldestPosition = Math.min(range.oldestPosition, position);
         if (txn.getStatus() == TxnStatus.REPLICATED) {
@@ -334,7 +328,7 @@ final class ReplicaIndexes {
             }
         }
         appliedCount -= range.applied.size();
-        range.applied.evictBelow(bound, frontiers::evictThrough);
+        range.applied.evictBelow(bound, tokens::evictThrough);
         appliedCount += range.applied.size();
         updateOldestPosition(range);
     }
@@ -343,7 +337,7 @@ final class ReplicaIndexes {
     private void removeEntry(TokenEntry entry) {
         entry.token.range.removeEntry(entry);
         if (--entry.token.entryCount == 0) {
-            tokens.remove(entry.token.token);
+            tokens.removeState(entry.token.token);
         }
         TxnState txn = entry.txn;
         entryBytes -= ENTRY_BYTES;

@@ -111,7 +111,7 @@ public final class ReplicaState {
     }
 
     public @Nullable TokenState findToken(long token) {
-        return indexes.tokens.get(token);
+        return indexes.tokens.findState(token);
     }
 
     public @Nullable TxnState findTxn(TxnId id) {
@@ -132,22 +132,22 @@ public final class ReplicaState {
     }
 
     public Timestamp getFrontier(RangeState range, long token) {
-        return range.getFrontier(token, indexes.frontiers.getLastApplied(token));
+        return range.getFrontier(token, indexes.tokens.getLastApplied(token));
     }
 
     /** The highest timestamp on {@code token} of an unevicted transaction that is applied or has an entry, or 0. */
     public long getHighestMicros(long token) {
-        TokenState tokenState = indexes.tokens.get(token);
-        return tokenState != null ? tokenState.highestMicros : indexes.frontiers.getLastAppliedMicros(token);
+        TokenState tokenState = indexes.tokens.findState(token);
+        return tokenState != null ? tokenState.highestMicros : indexes.tokens.getLastAppliedMicros(token);
     }
 
     /** What a read of {@code token} must wait for, or null if that is only the watermark. */
     public @Nullable Dependencies findReadDependencies(long token) {
-        TokenState tokenState = indexes.tokens.get(token);
+        TokenState tokenState = indexes.tokens.findState(token);
         if (tokenState != null) {
             return tokenState.getDependencies(null, Long.MAX_VALUE);
         }
-        Timestamp lastApplied = indexes.frontiers.getLastApplied(token);
+        Timestamp lastApplied = indexes.tokens.getLastApplied(token);
         return lastApplied.isBound() ? null : new Dependencies(lastApplied, List.of());
     }
 
@@ -357,7 +357,7 @@ public final class ReplicaState {
     public TokenEntry castVote(RangeState range, TxnId id, long token) {
         TokenState tokenState = findToken(token);
         long precedingMicros = tokenState == null
-                ? indexes.frontiers.getLastAppliedMicros(token)
+                ? indexes.tokens.getLastAppliedMicros(token)
                 : tokenState.orderBeforeOpenProposals(id);
         long voteMicros = Math.max(id.micros(), precedingMicros + 1);
         long currentMicros = getCurrentMicros(range);
