@@ -94,12 +94,43 @@ Idle gossip grew from 945 to 963 bytes per node and second at 100 nodes (`Gossip
 The simulator's `CLUSTER_TIME` check finds both patches at seed 2. [`upgrade-after-wrong-clocks`](scripts/upgrade-after-wrong-clocks) left a range of a real 0.4.0 cluster a year ahead: it refused a new
 request ID, and a TTL of 5 s did not expire. After a rolling upgrade both worked, a backup succeeded, and a row with a TTL of a day in another range was still there. Before rebasing, a batch over both ranges expired that row; now it does not.
 
-## Open defect: two groups confirm different times
+## Two groups confirm different times
 
-Two groups of nodes can each confirm a cluster time, of which only one counts an outage. When they meet, the later time wins, and cells that the other group has written lose up to the length of that outage.
+Two groups of nodes could each confirm a cluster time, of which only one counted an outage. When they met, the later time won, and cells that the other group had written lost up to the length of that outage.
 
 - A partition that divides zones, with one side powered off for 600 s, made cluster time jump by 600 s with one, two, three and four zones.
 - `simulate --ring-changes --cql --seed 45902` at `4f3a9d4` fails `EXPIRY`, as the only one of 12,000 seeds. Three nodes had resumed without counting 7 s. Six more then started together, and cluster time jumped by those 7 s.
   By the code, they had heard from three zones among themselves, and so resumed by their own evidence.
 
-Waiting longer for running peers would narrow only the second case. A cluster-wide quorum would stop ranges that have a majority. A time for each range, agreed by its replicas, would fix both, and needs a protocol change.
+The rules above counted zones, and zones are not what commits. A side that has rebooted cannot tell whether the other is dead or running, so it cannot know the time. Something has to give:
+
+| Option | Verdict |
+|---|---|
+| The earlier time wins | Cells that the other side has seen expire would return, unless every read that sees an expiry also rewrites the row. |
+| The later side stands still until the other arrives | Transactions across the sides would wait for the length of the outage. |
+| Time runs only with a majority of the metadata range | Leases would stop expiring in every partition, and the standing side would have to step later. |
+| A time for each range | Exact and always available, but a transaction then has a time for each token, which commands, copies and backups must agree on. |
+| A TTL that starts once the time is settled | A lease from the first seconds would last until the next sweep. |
+| Lengthen such a TTL by what the wall clocks show | A lease would last for the whole outage, and slow clocks would still shorten it. |
+| Only a time that is known not to be behind starts a TTL (chosen) | Writes with a TTL are refused while all reachable machines have rebooted and some range has no majority. Nothing else is. |
+
+Only the last was built. It has [two quorums](../docs/membership.md#cluster-time): a majority of some range confirms a time, and a majority of every range settles one. They replace confirmation by another zone and its
+exemption, the step numbers, the two timeouts for silent zones, and the resumed and unconfirmed times in pongs. The confirmation is extended only after the save that covers it, so a stalled `fsync` stops the clock's use.
+
+The simulator now checks the rule itself: no confirmed time is 0.5 s ahead of one that was ever settled. `EXPIRY` had found the defect in 1 of 12,000 seeds. The new check failed 6 of 3,000 and then 8 of 4,000 seeds of the first versions:
+
+| Mistake | Fix |
+|---|---|
+| A joiner and one old replica confirmed a time as a majority of the target set, which the settling nodes had not heard of. | Only deciding sets count, and no answer from a newer epoch. |
+| A node promised a ballot, then stepped to a returning minority and confirmed its time, while that minority accepted the ballot. I had judged this race too narrow to matter, but the end of a partition opens both windows at once. | After a promise, a node advances only to a time that is in use. |
+| A pong for the previous process of a node passed for a fresh sample, seconds off. Release 0.4.0 has this too. | Each process adds a random offset to the time in its pings. |
+
+A suspension remains outside the rule, because a machine whose clocks have all stopped cannot know it. A jump of the wall clock would reveal some, but then wrong wall clocks could make writes fail.
+
+Idle gossip grew from 963 to 1,053 bytes per node and second at 100 nodes. The wait after a reboot of all machines grew from 5 to 8 s.
+
+## Leads under 15 minutes
+
+Only ranges that 0.4.0 had left 15 minutes ahead were rebased. With leads of 600 s and 15 s, `transactionWithARangeInTheFutureCommitsAtClusterTime` carried the lead to a healthy range, which expires its cells early.
+The threshold was that high because a time that resumes from a file of 0.4.0 can be 10 minutes behind right timestamps. Such a time is now unsettled until it has passed them, and a settled one rebases from 0.5 s.
+The window of 10 s is gone too: a node judges only the timestamps that it had at its start or at the end of the upgrade.

@@ -72,6 +72,7 @@ Open, all but the first by reading:
 - One run of `ring-outage` (seed 9300) left 161 of 8,267 requests unserved, against a limit of 1%. Nearly all came 6 to 11 s after a full restart, with seven cold nodes and
   a second cluster on 8 cores. That fits the documented limit for cold nodes. Beside another `ring-outage`, the seed failed with 0.4.0 (236 of 10,964) and passed with 0.5.0.
 - Damage that is found on a range's only replica, such as a survivor after `recover-range`, cannot be repaired or given up. The range then cannot be copied.
+  Since fixed: `recover-range` without `--lost-nodes` gives it up. A mere local deletion would have let requests apply twice whose outcomes were among the rows.
 - Large reads wait up to 5 s in arrival order, longer than a driver's timeout, so their queue can also outlast a fault.
 - The engine tests the confirmation of cluster time with a cached monotonic time. A loop that is paused within an iteration can propose an unconfirmed time.
 

@@ -1,6 +1,7 @@
 package io.rondo.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +72,34 @@ class ClockIT {
         }
         CommandResult backup = runAdmin("backup", "--directory", backupDirectory.toString());
         assertThat(backup.exitCode()).as(backup.output()).isZero();
+    }
+
+    /** Nodes 1 to 3 cannot tell whether the other replica set has kept running, with a later time. */
+    @Test
+    void startsNoTtlAfterUncountedOutageUntilEveryRangeHasAMajority() {
+        startWithDailyRow(6);
+        try (CqlSession session = cluster.connect(1)) {
+            session.execute("CREATE TABLE game.locks (id int PRIMARY KEY)");
+        }
+        cluster.run("kill --all");
+        cluster.run("skew --all --ms " + THREE_DAYS.toMillis());
+        cluster.run("restart --node 1,2,3");
+        try (CqlSession session = cluster.connect(1)) {
+            String insert = "INSERT INTO game.locks (id) VALUES (?) USING TTL ?";
+            AtomicInteger id = new AtomicInteger();
+            await().atMost(TestCluster.TIMEOUT)
+                    .ignoreExceptionsInstanceOf(DriverException.class)
+                    .untilAsserted(() -> session.execute(insert, id.incrementAndGet(), 0));
+            assertThatThrownBy(() -> session.execute(insert, id.get(), 60))
+                    .hasMessageContaining("until cluster time is settled");
+            assertThat(runAdmin("status").output()).contains("writes with a TTL are refused");
+
+            cluster.run("restart --node 4,5");
+
+            await().atMost(TestCluster.TIMEOUT)
+                    .ignoreExceptionsInstanceOf(DriverException.class)
+                    .untilAsserted(() -> session.execute(insert, id.get(), 60));
+        }
     }
 
     /** The nodes cannot distinguish this from three days without power. */

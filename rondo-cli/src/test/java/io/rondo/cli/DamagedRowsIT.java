@@ -104,6 +104,39 @@ class DamagedRowsIT {
         }
     }
 
+    @Test
+    void operatorGivesUpDamageThatIsFoundOnTheOnlyReplica() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            createDamagedCluster(cluster);
+            cluster.run("wipe --node 2,3");
+            cluster.run("restart --node 1");
+            Function<String, CommandResult> recover = options ->
+                    TestCluster.runRondo(("admin recover-range --host " + cluster.getHost(1) + options).split(" ", -1));
+            String consent = " --accept-data-loss --accept-partial-copies";
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> recover.apply(" --lost-nodes 2,3" + consent).exitCode() == 0);
+            cluster.run("restart --node 2,3 --no-wait");
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> recover.apply("").output().contains("partial copy"));
+            assertThat(recover.apply(" --accept-data-loss").output()).contains("add --accept-partial-copies");
+
+            // The copies find the damaged blocks one after another.
+            await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> {
+                assertThat(recover.apply(consent).output()).contains("no range has damaged rows");
+                ClusterStatus status = cluster.getStatus(1);
+                assertThat(status.nodes()).hasSize(3);
+                assertThat(status.isStable()).isTrue();
+            });
+
+            cluster.run("kill --node 1");
+            try (CqlSession session = cluster.connect(2)) {
+                assertThat(session.execute("SELECT id, value FROM game.items").all())
+                        .hasSizeBetween(ROW_COUNT * 9 / 10, ROW_COUNT - 1)
+                        .allMatch(row -> createValue(row.getInt(0)).equals(row.getByteBuffer(1)));
+            }
+        }
+    }
+
     /** Leaves the cluster stopped. */
     private static Counters createDamagedCluster(TestCluster cluster) throws IOException {
         cluster.start("");

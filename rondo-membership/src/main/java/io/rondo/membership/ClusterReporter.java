@@ -57,10 +57,10 @@ final class ClusterReporter {
                 remainingMicros,
                 clusterMicros,
                 clock.getLagMicros(),
-                listProblems(state, table, clock.getLagMicros()));
+                listProblems(state, table, clock));
     }
 
-    private static List<String> listProblems(ClusterState state, Liveness liveness, long clockLagMicros) {
+    private static List<String> listProblems(ClusterState state, Liveness liveness, ClusterClock clock) {
         List<String> problems = new ArrayList<>();
         for (Node node : state.nodes()) {
             if (node.state().isOwner() && !liveness.isUp(node.id())) {
@@ -91,6 +91,11 @@ final class ClusterReporter {
                     + state.replicationFactor());
         }
         problems.addAll(listSharedZones(state));
+        if (!clock.isSettled()) {
+            problems.add("cluster time is not settled after an outage, so writes with a TTL are refused;"
+                    + " start a majority of every range, or see 'rondo admin step-clock'");
+        }
+        long clockLagMicros = clock.getLagMicros();
         if (clockLagMicros > MAX_CLOCK_LAG_MICROS) {
             problems.add("cluster time is " + TimeFormat.formatLag(clockLagMicros)
                     + "; if they are right, see 'rondo admin step-clock'");

@@ -203,7 +203,7 @@ class ClusterClockTest {
         cluster.events.runFor(HOUR);
         long lastConfirmedMicros = getZone("z3").stream()
                 .map(node -> node.membership.getClock())
-                .mapToLong(clock -> clock.getClusterMicros() - clock.getUnconfirmedMicros())
+                .mapToLong(clock -> Math.min(clock.getClusterMicros(), clock.getLimitMicros()))
                 .max()
                 .orElseThrow();
         getZone("z3").forEach(FakeNode::losePower);

@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
+import io.rondo.membership.runtime.ClusterClock;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +79,107 @@ class UncountedOutageTest {
         assertNodesConvergeWithoutStep();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void rebootedSideOfPartitionStartsNoTtlBeforeItHasTheTimeOfTheOther(int zoneCount) {
+        startCluster(12, zoneCount);
+        List<FakeNode> rebootedNodes = cluster.nodes.subList(0, 6);
+        cluster.isolatedNodes.addAll(rebootedNodes);
+        rebootedNodes.forEach(FakeNode::losePower);
+        cluster.events.runFor(OUTAGE_MICROS);
+        rebootedNodes.forEach(FakeNode::start);
+        cluster.events.runFor(30 * SECOND);
+        assertThat(cluster.nodes).allMatch(UncountedOutageTest::isServing);
+        assertThat(cluster.nodes).allMatch(node -> canStartTtl(node) != rebootedNodes.contains(node));
+
+        cluster.isolatedNodes.clear();
+        cluster.events.runFor(3 * SECOND);
+
+        assertThat(cluster.nodes).allMatch(UncountedOutageTest::canStartTtl);
+        assertThat(cluster.nodes)
+                .allMatch(node -> Math.abs(getClusterMicros(node) - cluster.getTrueMicros()) < TOLERANCE_MICROS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 9, 99})
+    void twoRebootedZonesSettleBeforeTheyServe(int nodeCount) {
+        startCluster(nodeCount, 3);
+        cluster.nodes.forEach(FakeNode::losePower);
+        cluster.events.runFor(OUTAGE_MICROS);
+        cluster.nodes.stream()
+                .filter(node -> !node.descriptor.zone().equals("z3"))
+                .forEach(FakeNode::start);
+
+        cluster.waitUntil(10 * SECOND, () -> cluster.getRunningNodes().stream().allMatch(FakeNode::isReady));
+
+        assertThat(cluster.getRunningNodes()).allMatch(UncountedOutageTest::canStartTtl);
+    }
+
+    @Test
+    void operatorSettlesTimeWhileARangeHasNoMajority() {
+        startCluster(12, 3);
+        cluster.nodes.forEach(FakeNode::losePower);
+        cluster.events.runFor(OUTAGE_MICROS);
+        cluster.nodes.subList(0, 6).forEach(FakeNode::start);
+        cluster.events.runFor(30 * SECOND);
+        assertThat(cluster.getRunningNodes()).noneMatch(UncountedOutageTest::canStartTtl);
+        assertThat(cluster.getNode(1).membership.createReport().problems())
+                .anyMatch(problem -> problem.contains("writes with a TTL are refused"));
+
+        cluster.request(
+                cluster.getNode(1),
+                (membership, callback) -> callback.accept(membership.stepClock(OptionalLong.empty(), true)));
+        cluster.events.runFor(2 * SECOND);
+
+        assertThat(cluster.getRunningNodes()).allMatch(UncountedOutageTest::canStartTtl);
+    }
+
+    /** Each disk keeps what it had before the first save after the partition, during which the engines went on. */
+    @Test
+    void powerLossDuringStalledSaveResumesAfterLastTimestamp() {
+        startCluster(3, 3);
+        cluster.getNode(3).losePower();
+        cluster.isolatedNodes.add(cluster.getNode(1));
+        cluster.events.runFor(OUTAGE_MICROS);
+        List<FakeNode> nodes = cluster.getRunningNodes();
+        Map<FakeNode, byte[]> durableFiles = new HashMap<>();
+        long[] maxTimestampMicros = {0};
+        for (FakeNode node : nodes) {
+            node.beforeWrite = () -> {
+                if (durableFiles.putIfAbsent(node, node.files.get("clock")) == null) {
+                    ClusterClock clock = node.membership.getClock();
+                    maxTimestampMicros[0] = Math.max(
+                            maxTimestampMicros[0], clock.getOriginMicros() + clock.getConfirmationDeadlineMicros());
+                }
+            };
+        }
+        cluster.isolatedNodes.clear();
+        cluster.waitUntil(10 * SECOND, () -> durableFiles.size() == nodes.size());
+        nodes.forEach(FakeNode::losePower);
+        durableFiles.forEach((node, contents) -> node.files.put("clock", contents));
+        nodes.forEach(FakeNode::start);
+
+        waitUntilServing(cluster.getNode(1));
+
+        assertThat(getClusterMicros(cluster.getNode(1))).isGreaterThanOrEqualTo(maxTimestampMicros[0]);
+    }
+
+    @Test
+    void answerToPingOfEarlierProcessIsNoSample() {
+        cluster.addNodes(3, 3);
+        cluster.initializeAndWait(FakeCluster.PARAMETERS);
+        FakeNode node = cluster.getNode(1);
+        cluster.minDelayMicros = cluster.maxDelayMicros = SECOND;
+        node.start();
+        cluster.events.runFor(1_900_000);
+        node.losePower();
+        node.start();
+
+        cluster.events.runFor(SECOND / 2);
+
+        assertThat(node.membership.getClock().isSettled()).isFalse();
+    }
+
     private void startCluster(int nodeCount, int zoneCount) {
         cluster.addNodes(nodeCount, zoneCount);
         cluster.initializeAndWait(FakeCluster.PARAMETERS);
@@ -114,6 +220,10 @@ class UncountedOutageTest {
 
     private static boolean isServing(FakeNode node) {
         return node.isReady() && node.membership.getClock().isConfirmed();
+    }
+
+    private static boolean canStartTtl(FakeNode node) {
+        return isServing(node) && node.membership.getClock().isSettled();
     }
 
     private static long getClusterMicros(FakeNode node) {

@@ -151,6 +151,9 @@ public final class Simulation {
             cql.start(operationCount, durationMicros);
         }
         faults.start();
+        if (cluster.getControlPlane() instanceof MembershipRing) {
+            faults.scheduleDividedOutages(durationMicros);
+        }
         environment.queue().runFor(durationMicros);
         clients.stop();
         faults.stop();

@@ -146,23 +146,27 @@ public final class AdminCommand {
             @Mixin Target target,
             @Option(
                             names = "--lost-nodes",
-                            required = true,
                             split = ",",
                             paramLabel = "ID|ADDRESS",
-                            description = "Every node that is permanently lost.")
+                            description =
+                                    "Every node that is permanently lost. Without it, the command gives up the damaged"
+                                            + " rows of ranges that have only one replica.")
+                    @Nullable
                     List<String> lostNodes,
             @Option(names = "--accept-data-loss", description = "Without it, the command only lists what may be lost.")
                     boolean isLossAccepted,
             @Option(
                             names = "--accept-partial-copies",
-                            description = "Also continue from survivors whose copy was interrupted.")
+                            description =
+                                    "Also continue from survivors whose copy was interrupted or has damaged rows.")
                     boolean arePartialCopiesAccepted)
             throws IOException {
         LossReport report = target.options
                 .createClient()
                 .recoverRanges(
                         target.getAddress(),
-                        new RecoverRangeRequest(lostNodes, isLossAccepted, arePartialCopiesAccepted));
+                        new RecoverRangeRequest(
+                                lostNodes == null ? List.of() : lostNodes, isLossAccepted, arePartialCopiesAccepted));
         if (target.isJson) {
             getOutput().println(Json.format(report));
         } else if (!report.ranges().isEmpty()) {

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  */
 record TimeShift(long micros) {
     /** A smaller shift is the error of the clocks, and would only change write times. */
-    private static final long MIN_SHIFT_MICROS = TimeUnit.MINUTES.toMicros(1);
+    private static final long MIN_SHIFT_MICROS = TimeUnit.SECONDS.toMicros(1);
 
     static TimeShift create(long clusterElapsedMicros, long wallElapsedMicros) {
         long shiftMicros = clusterElapsedMicros - Math.max(0, Math.min(clusterElapsedMicros, wallElapsedMicros));

@@ -83,6 +83,12 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
         }
     }
 
+    /** Whether the table row {@code value} has a cell that has expired, or whose TTL has not started. */
+    public static boolean needsRewrite(byte[] value, long timestampMicros) {
+        return StoredRow.isPostdated(value, timestampMicros)
+                || StoredRow.expiresBetween(value, Long.MIN_VALUE, timestampMicros);
+    }
+
     /** The spans that delete {@code run}, which are adjacent rows of one token in ascending order. */
     public static List<Span> coverRun(List<Row> run) {
         return run.size() < MIN_INTERVAL_ROWS
@@ -153,7 +159,8 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
         }
         for (Row row : rows) {
             if (Partition.getTableId(row.key()) != Partition.NO_TABLE
-                    && StoredRow.isPostdated(row.value(), timestampMicros)) {
+                    && needsRewrite(row.value(), timestampMicros)
+                    && !isExpiredRow(row.value(), timestampMicros)) {
                 workspace.write(new Write.Put(row.key(), StoredRow.clampWriteTimes(row.value(), timestampMicros)));
             }
         }

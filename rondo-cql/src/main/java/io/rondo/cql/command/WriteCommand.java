@@ -96,6 +96,12 @@ public final class WriteCommand implements Command {
     }
 
     @Override
+    public boolean startsTtl() {
+        return program.mutations().stream()
+                .anyMatch(mutation -> mutation instanceof Mutation.Update update && update.ttlSeconds() > 0);
+    }
+
+    @Override
     public byte[] encode() {
         return encoded;
     }

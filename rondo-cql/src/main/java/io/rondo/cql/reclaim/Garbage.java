@@ -79,9 +79,7 @@ record Garbage(long nowMicros, long calendarMicros, IntPredicate isRetiredTable)
         if (isRetiredTable.test(tableId)) {
             return Kind.RETIRED_ROW;
         }
-        return StoredRow.isEmpty(row.value())
-                        || StoredRow.isPostdated(row.value(), nowMicros)
-                        || ReclaimCommand.isExpiredRow(row.value(), nowMicros)
+        return StoredRow.isEmpty(row.value()) || ReclaimCommand.needsRewrite(row.value(), nowMicros)
                 ? Kind.EXPIRED_ROW
                 : Kind.LIVE;
     }

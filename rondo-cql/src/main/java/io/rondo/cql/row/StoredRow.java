@@ -13,7 +13,6 @@ import io.rondo.cql.type.Values;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
-import io.rondo.protocol.state.RangeClock;
 import io.rondo.protocol.txn.Timestamp;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.nio.ByteBuffer;
@@ -39,6 +38,9 @@ public final class StoredRow {
     private static final int ROW_FLAGS_OFFSET = 1;
     private static final int HEADER_LENGTH = 2 + Long.BYTES;
     private static final int LOWEST_COLUMN_ID = Cell.EXACT_CLUSTERING;
+
+    /** A restore converts the write times only if the two clusters' times differ by more. */
+    private static final long MAX_RESTORED_LEAD_MICROS = 1_000_000;
 
     private static final int MAX_POOLED_CELLS = 256;
     private static final byte[] NO_BYTES = new byte[0];
@@ -132,15 +134,15 @@ public final class StoredRow {
         return shifted.putLong(offset, shifted.getLong(offset) + micros).array();
     }
 
-    /** Whether the table row {@code encoded} has a TTL, and a wrong clock of release 0.4.0 has dated it long after {@code nowMicros}. */
+    /** Whether the table row {@code encoded} has a TTL, and a wrong clock of release 0.4.0 has dated it after {@code nowMicros}. */
     public static boolean isPostdated(byte[] encoded, long nowMicros) {
         return encoded[0] == FORMAT_VERSION
                 && (encoded[ROW_FLAGS_OFFSET] & HAS_TTL) != 0
                 && ByteBuffer.wrap(encoded).getLong(HEADER_LENGTH - Long.BYTES)
-                        > Timestamp.toClusterMicros(nowMicros) + RangeClock.MIN_LEAD_MICROS;
+                        > Timestamp.toClusterMicros(nowMicros) + MAX_RESTORED_LEAD_MICROS;
     }
 
-    /** The table row {@code encoded} with no write time after {@code nowMicros}, so that each TTL runs. */
+    /** The table row {@code encoded} without its expired cells, and with no write time after {@code nowMicros}, so that each TTL runs. */
     public static byte[] clampWriteTimes(byte[] encoded, long nowMicros) {
         StoredRow row = decode(encoded, nowMicros);
         for (Cell cell : row.cells) {

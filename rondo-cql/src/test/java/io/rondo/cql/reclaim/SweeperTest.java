@@ -89,6 +89,20 @@ final class SweeperTest {
     }
 
     @Test
+    void removesExpiredCellsOfLiveRows() {
+        session.define("CREATE TABLE players (id int PRIMARY KEY, coins int, ticket blob)");
+        session.run("UPDATE players USING TTL 9000 SET coins = 5 WHERE id = 1");
+        session.run("UPDATE players USING TTL 1 SET ticket = ? WHERE id = 1", new byte[1000]);
+        String query = "SELECT coins, writetime(coins), ttl(coins), ticket FROM players";
+        database.advanceSeconds(3600);
+        List<String> expected = session.run(query);
+        sweep();
+
+        assertThat(database.countValueBytes()).isLessThan(100);
+        assertThat(session.run(query)).hasSize(1).isEqualTo(expected);
+    }
+
+    @Test
     void samplesBetweenPassesAndSurvivesFailures() {
         insertItem(0, 0, "TTL 1");
         sweep();

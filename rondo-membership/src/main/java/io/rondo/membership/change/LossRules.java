@@ -19,10 +19,26 @@ import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Which ranges the permanent loss of {@code lostIds} leaves without a majority, and the state that forces them. */
-record LossRules(ClusterState state, NodeSet lostIds) {
+/**
+ * Which ranges the permanent loss of {@code lostIds} leaves without a majority, and the state that forces them.
+ *
+ * @param damagedRanges further ranges to force, because their only replica has lost rows
+ */
+record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
     /** Longer than any request, so that no transaction that had the votes of the lost nodes is still being decided. */
     static final long MIN_DOWN_MICROS = 5_000_000;
+
+    /** A command that names no node concerns the ranges whose only replica reports damage in {@code replies}. */
+    static LossRules fromSurvey(ClusterState state, NodeSet lostIds, Map<Integer, SurveyReply> replies) {
+        BitSet damagedRanges = new BitSet();
+        if (lostIds.size() == 0) {
+            replies.forEach((nodeId, reply) -> reply.statuses().stream()
+                    .filter(status -> status.completeMicros() == RangeStatus.PARTIAL
+                            && state.getReplicas(status.range()).equals(NodeSet.of(nodeId)))
+                    .forEach(status -> damagedRanges.set(status.range())));
+        }
+        return new LossRules(state, lostIds, damagedRanges);
+    }
 
     /** The reason why the ranges must not be forced through the node {@code selfId} now, or null. */
     @Nullable
@@ -37,7 +53,7 @@ record LossRules(ClusterState state, NodeSet lostIds) {
             }
         }
         BitSet ranges = findRanges();
-        if (ranges.isEmpty()) {
+        if (ranges.isEmpty() && lostIds.size() > 0) {
             return "every range has a majority without the nodes " + lostIds + "; use 'remove', which loses nothing";
         }
         for (int range : ranges.stream().toArray()) {
@@ -58,13 +74,13 @@ record LossRules(ClusterState state, NodeSet lostIds) {
     }
 
     boolean isMetadataLost() {
-        return lacksMajority(state.topology().ranges().getMetadataRange());
+        return needsRecovery(state.topology().ranges().getMetadataRange());
     }
 
     BitSet findRanges() {
         BitSet ranges = new BitSet();
         IntStream.range(0, state.topology().ranges().getCount())
-                .filter(this::lacksMajority)
+                .filter(this::needsRecovery)
                 .forEach(ranges::set);
         return ranges;
     }
@@ -83,7 +99,7 @@ record LossRules(ClusterState state, NodeSet lostIds) {
         replies.forEach((nodeId, reply) -> {
             for (RangeStatus status : reply.statuses()) {
                 int range = status.range();
-                if (state.topology().getPlacement(range).isHolder(nodeId) && lacksMajority(range)) {
+                if (state.topology().getPlacement(range).isHolder(nodeId) && needsRecovery(range)) {
                     RangeLoss loss = new RangeLoss(
                             range,
                             ranges.getFirstToken(range),
@@ -109,12 +125,14 @@ record LossRules(ClusterState state, NodeSet lostIds) {
     }
 
     /** A move can return to its source set, except from cleanup, and from a joint phase of the metadata range itself. */
-    private boolean lacksMajority(int range) {
+    private boolean needsRecovery(int range) {
         Placement placement = state.topology().getPlacement(range);
         boolean isMetadata = range == state.topology().ranges().getMetadataRange();
         boolean needsTarget = placement.phase() == Placement.Phase.CLEANUP
                 || (isMetadata && placement.phase() == Placement.Phase.JOINT);
-        return lacksMajority(placement.source()) || (needsTarget && lacksMajority(placement.target()));
+        return damagedRanges.get(range)
+                || lacksMajority(placement.source())
+                || (needsTarget && lacksMajority(placement.target()));
     }
 
     private boolean lacksMajority(NodeSet replicas) {

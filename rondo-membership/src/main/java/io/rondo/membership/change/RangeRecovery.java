@@ -34,6 +34,7 @@ public final class RangeRecovery {
 
     private record Survey(
             long requestId,
+            int epoch,
             NodeSet lostIds,
             AcceptedLoss acceptedLoss,
             Consumer<LossReport> callback,
@@ -61,6 +62,7 @@ public final class RangeRecovery {
         } else {
             survey = new Survey(
                     context.host.random().nextLong(),
+                    context.getState().getEpoch(),
                     lostIds,
                     acceptedLoss,
                     callback,
@@ -89,7 +91,7 @@ public final class RangeRecovery {
     }
 
     private void continueSurvey(Survey current) {
-        LossRules rules = new LossRules(context.getState(), current.lostIds);
+        LossRules rules = LossRules.fromSurvey(context.getState(), current.lostIds, current.replies);
         if (rules.isMetadataLost()) {
             // The registers continue from the caches, which gossip must first bring to the same version.
             current.replies.values().removeIf(reply -> !reply.versions().equals(registers.getVersions()));
@@ -104,15 +106,17 @@ public final class RangeRecovery {
             return;
         }
         survey = null;
-        if (isDone(context.getState(), current.lostIds)) {
-            current.callback.accept(new LossReport(
-                    AdminResult.accept("the ranges of the nodes " + current.lostIds + " have already been recovered"),
-                    List.of()));
+        if (isDone(context.getState(), current)) {
+            current.callback.accept(
+                    new LossReport(AdminResult.accept("these ranges have already been recovered"), List.of()));
         } else if (refusal != null) {
             current.callback.accept(LossReport.refuse(refusal));
         } else if (!awaitedNodes.isEmpty()) {
             current.callback.accept(LossReport.refuse("no answer in epoch "
                     + rules.state().getEpoch() + " from " + awaitedNodes + "; repeat the command"));
+        } else if (rules.findRanges().isEmpty()) {
+            current.callback.accept(LossReport.refuse(
+                    "no range has damaged rows on its only replica; name lost nodes with --lost-nodes"));
         } else {
             finishSurvey(current, rules);
         }
@@ -122,7 +126,10 @@ public final class RangeRecovery {
         if (finished.acceptedLoss == AcceptedLoss.NOTHING) {
             List<RangeLoss> losses = rules.selectSurvivors(finished.replies);
             String reason = losses.size()
-                    + " ranges have no majority. Nothing was changed; --accept-data-loss rebuilds them from their survivors";
+                    + (finished.lostIds.size() > 0
+                            ? " ranges have no majority"
+                            : " ranges have damaged rows on their only replica")
+                    + ". Nothing was changed; --accept-data-loss rebuilds them from their survivors";
             finished.callback.accept(new LossReport(AdminResult.refuse(reason), losses));
             return;
         }
@@ -150,8 +157,8 @@ public final class RangeRecovery {
 
     /** A {@link StateUpdater.Change}, which leaves what it has forced in {@code losses}. Other ranges may have moved. */
     private AdminResult forceRanges(StateEditor editor, Survey finished, List<RangeLoss> losses) {
-        if (!isDone(editor.getBase(), finished.lostIds)) {
-            LossRules rules = new LossRules(editor.getBase(), finished.lostIds);
+        if (!isDone(editor.getBase(), finished)) {
+            LossRules rules = LossRules.fromSurvey(editor.getBase(), finished.lostIds, finished.replies);
             losses.clear();
             losses.addAll(rules.selectSurvivors(finished.replies));
             if (editor.isChanged()
@@ -167,11 +174,15 @@ public final class RangeRecovery {
             }
             rules.forceRanges(editor, losses, context.clock.getLatestMicros());
         }
-        return AdminResult.accept(losses.size() + " ranges continue from their survivors, and the nodes "
-                + finished.lostIds + " are removed");
+        return AdminResult.accept(losses.size()
+                + (finished.lostIds.size() == 0
+                        ? " ranges continue without their damaged rows"
+                        : " ranges continue from their survivors, and the nodes " + finished.lostIds + " are removed"));
     }
 
-    private static boolean isDone(ClusterState state, NodeSet lostIds) {
-        return lostIds.size() > 0 && lostIds.stream().allMatch(state.topology()::isLost);
+    private static boolean isDone(ClusterState state, Survey survey) {
+        return survey.lostIds.size() > 0
+                ? survey.lostIds.stream().allMatch(state.topology()::isLost)
+                : state.topology().losses().stream().anyMatch(loss -> loss.epoch() > survey.epoch);
     }
 }

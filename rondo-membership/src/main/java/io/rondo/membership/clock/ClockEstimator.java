@@ -1,5 +1,7 @@
 package io.rondo.membership.clock;
 
+import io.rondo.membership.message.ClockState;
+import io.rondo.membership.message.ClockState.Status;
 import io.rondo.membership.message.ControlMessage.Ping;
 import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.runtime.ClusterClock;
@@ -11,6 +13,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sets the {@link ClusterClock}. Cluster time advances with the monotonic clocks and stays with that of the peers. Wall clocks only
@@ -18,33 +22,37 @@ import java.util.function.Predicate;
  */
 public final class ClockEstimator {
     /** A rate of 0.1%, which exceeds the drift of a monotonic clock. Wrong wall clocks change a TTL by at most that share. */
-    private static final int SLEW_DIVISOR = 1000;
+    static final int SLEW_DIVISOR = 1000;
 
     /** How far a node may slew from its peers. It exceeds what they slew between two pings. */
     private static final long PEER_TOLERANCE_MICROS = 2000;
 
+    /** Exceeds the duration of a ballot, until all nodes know its result. */
+    private static final long BALLOT_MICROS = 2_000_000;
+
     private final Context context;
     private final ClusterClock clock;
-    private final Runnable onTrusted;
+    private final Runnable onReady;
     private final Samples samples;
     private final FirstEstimate firstEstimate;
     private final CalendarEstimator calendar;
     private final Confirmation confirmation;
-
-    /** Identifies the newest step that this node has followed, by the cluster time just after it. A full stop ends with one. */
-    private long stepMicros;
-
+    private final Settlement settlement;
+    private @Nullable SavedTime saved;
     private long lastUpdateMicros;
-    private long savedClusterMicros;
+    private long startDeadlineMicros = Long.MAX_VALUE;
 
-    public ClockEstimator(Context context, Runnable onTrusted) {
+    /** @param onReady runs once, when the engines may start */
+    public ClockEstimator(Context context, Runnable onReady) {
         this.context = context;
         this.clock = context.clock;
-        this.onTrusted = onTrusted;
+        this.onReady = onReady;
         this.samples = new Samples(context);
         this.firstEstimate = new FirstEstimate(context, samples);
         this.confirmation = new Confirmation(context, samples);
+        this.settlement = new Settlement(context, samples);
         this.calendar = new CalendarEstimator(context, samples);
+        startClock(firstEstimate.resumeSavedTime());
     }
 
     public void onStateChange(ClusterState state) {
@@ -53,24 +61,40 @@ public final class ClockEstimator {
         clock.setUpgradeComplete(state.isUpgradeComplete());
     }
 
+    /** The value of {@link Ping#promisedBallot}. */
+    public long getPromisedBallot() {
+        return settlement.getPromisedBallot();
+    }
+
+    /** The nodes that must be pinged besides the neighbors. */
+    public List<Node> getAwaitedNodes() {
+        ClusterState state = context.getState();
+        Stream<Node> nodes = settlement.isProposing()
+                ? state.nodes().stream()
+                : confirmation.getAwaitedNodeIds().stream().mapToObj(state::getNode);
+        return nodes.filter(node -> node.id() != context.getNodeId()).toList();
+    }
+
+    /** The answer confirms a time and promises a ballot, so both are durable first. */
     public Pong createPong(Ping ping, List<Long> versions) {
-        return new Pong(
-                ping.sentMicros(),
-                context.host.clock().getWallMicros(),
-                clock.isTrusted() ? clock.getClusterMicros() : 0,
-                versions,
-                stepMicros,
-                clock.isTrusted() ? 0 : firstEstimate.getResumedMicros(),
-                clock.isTrusted() ? clock.getUnconfirmedMicros() : 0);
+        settlement.promiseBallot(ping.promisedBallot());
+        long clusterMicros = 0;
+        if (clock.isTrusted()) {
+            clusterMicros = clock.getClusterMicros();
+            saveTimeIfStale(clock.getLimitMicros());
+        }
+        ClockState state = new ClockState(
+                settlement.getBallot(),
+                settlement.getStatus(),
+                settlement.getRemainingWaitMicros() > 0 ? 0 : settlement.getPromisedBallot(),
+                clock.getLimitMicros());
+        return new Pong(ping.sentMicros(), context.host.clock().getWallMicros(), clusterMicros, versions, state);
     }
 
     public void addSample(Node peer, Pong pong) {
-        if (clock.isTrusted() && confirmation.isWaitingForPeer(pong)) {
-            return;
-        }
         Sample sample = samples.add(peer, pong);
-        if (sample != null && clock.isTrusted()) {
-            confirmation.onSample(sample);
+        if (sample != null) {
+            settlement.mergeSample(sample);
         }
         update();
     }
@@ -78,16 +102,25 @@ public final class ClockEstimator {
     /** Recomputes both times from this node's clocks and the recent samples. */
     public void update() {
         samples.removeExpired();
+        if (!clock.isTrusted()) {
+            startClock(firstEstimate.chooseFromWallClocks());
+        }
+        if (!clock.isTrusted() || isResuming()) {
+            return;
+        }
         long nowMicros = context.getNowMicros();
         long maxSlewMicros = Math.min(nowMicros - lastUpdateMicros, Samples.LIFETIME_MICROS) / SLEW_DIVISOR;
         lastUpdateMicros = nowMicros;
-        if (clock.isTrusted()) {
-            samples.stream().forEach(this::followStep);
+        settlement.advanceBallot();
+        if (context.isReady()) {
             calendar.updateEstimate();
-            correctOrigin(maxSlewMicros);
-            saveTimeIfStale();
-        } else {
-            startClockIfPossible();
+            if (clock.isSettled() && clock.isConfirmed()) {
+                correctOrigin(maxSlewMicros);
+            }
+        }
+        extendLimit(confirmation.computeLimitMicros(settlement.getBallot()));
+        if (!context.isReady()) {
+            startEnginesIfDue(nowMicros);
         }
     }
 
@@ -104,10 +137,11 @@ public final class ClockEstimator {
         long nowMicros = context.getNowMicros();
         long fromMicros = clock.getOriginMicros() + nowMicros;
         long toMicros = targetMicros.orElse(clock.getCalendarOriginMicros() + nowMicros);
-        if (toMicros <= fromMicros + Samples.AGREEMENT_MICROS) {
+        if (toMicros <= fromMicros + Samples.AGREEMENT_MICROS && clock.isSettled()) {
             return AdminResult.accept(
                     "cluster time is already " + TimeFormat.formatInstant(fromMicros) + ", and never steps back");
         }
+        toMicros = Math.max(toMicros, fromMicros);
         String description = " by " + TimeFormat.formatDuration(toMicros - fromMicros) + ", from "
                 + TimeFormat.formatInstant(fromMicros) + " to " + TimeFormat.formatInstant(toMicros);
         if (!isExpiryAccepted) {
@@ -115,44 +149,31 @@ public final class ClockEstimator {
                     + ". Every cell with less TTL left would expire, however recently it was written."
                     + " Nothing was changed; --accept-expiry takes the step, which cannot be undone");
         }
-        clock.setTrustedOrigin(toMicros - nowMicros);
-        confirmation.renewDeadline();
-        announceStep();
-        saveTime();
+        settlement.forceTime(toMicros - nowMicros);
+        extendLimit(toMicros + Confirmation.LIFETIME_MICROS);
         context.host.listener().onWarning("an operator has advanced cluster time" + description);
         return AdminResult.accept("cluster time has advanced" + description);
     }
 
-    private void startClockIfPossible() {
-        FirstEstimate.Choice choice = firstEstimate.chooseOrigin();
-        if (choice == null) {
-            return;
+    private void startClock(FirstEstimate.@Nullable Choice choice) {
+        if (choice != null) {
+            settlement.startClock(choice);
         }
-        clock.setTrustedOrigin(choice.originMicros());
-        clock.setCalendarOrigin(choice.originMicros());
-        confirmation.onClockStart(clock.getClusterMicros() - firstEstimate.getLastConfirmedMicros());
-        stepMicros =
-                samples.stream().mapToLong(sample -> sample.pong().stepMicros()).reduce(0, Math::max);
-        if (choice.isStep()) {
-            announceStep();
-        }
-        calendar.updateEstimate();
-        saveTimePeriodically();
-        onTrusted.run();
     }
 
-    private void announceStep() {
-        stepMicros = Math.max(stepMicros + 1, clock.getClusterMicros());
+    /** Whether a starting node waits for its clock to pass its own timestamps. It serves during the long wait after release 0.4.0. */
+    private boolean isResuming() {
+        long waitMicros = settlement.getRemainingWaitMicros();
+        return !context.isReady() && waitMicros > 0 && waitMicros <= SavedTime.MAX_LEAD_MICROS;
     }
 
-    /** A step moves no node back: one that is ahead of it answers with a step of its own. */
-    private void followStep(Sample sample) {
-        if (sample.isConfirmed() && sample.pong().stepMicros() > stepMicros) {
-            stepMicros = sample.pong().stepMicros();
-            clock.setTrustedOrigin(Math.max(clock.getOriginMicros(), sample.getLowestOriginMicros()));
-            if (clock.getOriginMicros() > sample.getHighestOriginMicros() + Samples.AGREEMENT_MICROS) {
-                announceStep();
-            }
+    /** The engines are safe with any time. They start when it lets them serve every request, or when it should have. */
+    private void startEnginesIfDue(long nowMicros) {
+        startDeadlineMicros = Math.min(startDeadlineMicros, nowMicros + BALLOT_MICROS);
+        if ((clock.isSettled() && clock.isConfirmed()) || nowMicros >= startDeadlineMicros) {
+            clock.setCalendarOrigin(clock.getOriginMicros());
+            calendar.updateEstimate();
+            onReady.run();
         }
     }
 
@@ -178,42 +199,36 @@ public final class ClockEstimator {
         return Math.max(medianMicros, Math.min(latestMicros, clock.getCalendarOriginMicros()));
     }
 
+    /** A peer that is unconfirmed, or has not settled the same ballot, will follow this node, and counts with its time. */
     private List<Long> computeZoneOrigins(Predicate<Sample> filter) {
         long ownMicros = clock.getOriginMicros();
+        Predicate<ClockState> isSameTime =
+                state -> state.ballot() == settlement.getBallot() && state.status() == Status.SETTLED;
         return samples
-                .groupByZone(ownMicros, filter.and(Sample::hasClusterTime), sample -> {
-                    if (confirmation.isPeerWaiting(sample)) {
-                        return ownMicros;
-                    }
-                    // A peer that has missed a step, or is unconfirmed, will follow this node.
-                    boolean hasMissedStep = !sample.isLegacy() && sample.pong().stepMicros() < stepMicros;
-                    return hasMissedStep || !sample.isConfirmed()
-                            ? Math.max(ownMicros, sample.getConfirmedOriginMicros())
-                            : sample.clampOrigin(ownMicros);
-                })
+                .groupByZone(
+                        ownMicros,
+                        filter.and(Sample::hasClusterTime),
+                        sample -> sample.isConfirmed() && sample.matchesState(isSameTime)
+                                ? sample.clampOrigin(ownMicros)
+                                : ownMicros)
                 .stream()
                 .map(origins -> Samples.selectMedian(origins, Long.MAX_VALUE))
                 .toList();
     }
 
-    private void saveTimePeriodically() {
-        if (clock.getUnconfirmedMicros() < SavedTime.SAVE_INTERVAL_MICROS) {
-            saveTime();
-        }
-        context.scheduler.schedule(SavedTime.SAVE_INTERVAL_MICROS, this::saveTimePeriodically);
+    /** However long the save takes, the engines use no time beyond what the disk covers. */
+    private void extendLimit(long limitMicros) {
+        saveTimeIfStale(limitMicros);
+        clock.setLimit(limitMicros);
     }
 
-    /** A step or a new confirmation can put cluster time further ahead of the saved time than a restart assumes. */
-    private void saveTimeIfStale() {
-        if (clock.isConfirmed()
-                && clock.getClusterMicros() - savedClusterMicros
-                        > SavedTime.SAVE_INTERVAL_MICROS + Samples.AGREEMENT_MICROS) {
-            saveTime();
+    private void saveTimeIfStale(long limitMicros) {
+        long clusterMicros = clock.getClusterMicros();
+        ClockState state = new ClockState(
+                settlement.getBallot(), settlement.getStatus(), settlement.getPromisedBallot(), limitMicros);
+        if (saved == null || !saved.covers(clusterMicros, state)) {
+            long leadMicros = Math.max(SavedTime.MAX_LEAD_MICROS, settlement.getRemainingWaitMicros());
+            saved = SavedTime.writeTo(context.files, clusterMicros, leadMicros, state, context.host.clock());
         }
-    }
-
-    private void saveTime() {
-        savedClusterMicros = clock.getClusterMicros() - clock.getUnconfirmedMicros();
-        SavedTime.writeTo(context.files, clock, context.host.clock());
     }
 }

@@ -1,26 +1,30 @@
 package io.rondo.membership.clock;
 
-import io.rondo.membership.message.ControlMessage.Pong;
+import io.rondo.membership.message.ClockState;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Placement;
+import java.util.List;
 
 /**
- * Lets a node use its cluster time only while another zone answers. The other zones may otherwise have stopped, and resumed without
- * counting the outage, and this node's time would expire the cells that they have written since. See journal/cluster-time.md.
+ * Keeps a node from using a time that is ahead. It may put its cluster time in timestamps only up to a limit: shortly after the
+ * latest time that a majority of some range has reached under its ballot or a higher one. Every {@link Settlement} includes a node of that
+ * majority. See journal/cluster-time.md.
  */
 final class Confirmation {
     static final long LIFETIME_MICROS = 5_000_000;
 
-    /** How far a node that ran alone can be ahead of peers that have resumed from their saved time. */
-    private static final long MAX_LEAD_MICROS = SavedTime.SAVE_INTERVAL_MICROS + LIFETIME_MICROS;
+    /** With less time left, the last pings of the neighbors have not included a majority. */
+    private static final long RENEWAL_MICROS = 3_500_000;
 
     private final Context context;
     private final ClusterClock clock;
     private final Samples samples;
 
-    /** False if this node's zone has the majority of a range, which must serve by itself. */
-    private boolean isRequired = true;
+    /** The distinct {@link Placement#getDecidingSets} of the ranges that this node holds, or else those of the metadata range. */
+    private List<List<NodeSet>> decidingSets = List.of();
 
     Confirmation(Context context, Samples samples) {
         this.context = context;
@@ -29,64 +33,59 @@ final class Confirmation {
     }
 
     void onStateChange(ClusterState state) {
-        boolean wasRequired = isRequired;
-        isRequired = state.topology().intersectsEveryMajority(nodeId -> samples.isInOtherZone(state.getNode(nodeId)));
-        if (clock.isTrusted() && isRequired != wasRequired) {
-            renewDeadline();
-        }
+        List<List<NodeSet>> ownSets = state.topology().placements().stream()
+                .filter(placement -> placement.isHolder(context.getNodeId()))
+                .map(Placement::getDecidingSets)
+                .distinct()
+                .toList();
+        decidingSets = ownSets.isEmpty() ? List.of(state.getMetadataPlacement().getDecidingSets()) : ownSets;
     }
 
-    /** Takes a first estimate of cluster time that is {@code unconfirmedMicros} ahead of what any known node has used. */
-    void onClockStart(long unconfirmedMicros) {
-        if (!isRequired || samples.stream().anyMatch(samples::isFromOtherZone)) {
-            renewDeadline();
-        } else {
-            clock.setConfirmationDeadline(context.getNowMicros() - Math.max(1, unconfirmedMicros));
-        }
+    /** The nodes that must be pinged to keep the time confirmed. */
+    NodeSet getAwaitedNodeIds() {
+        return clock.getLimitMicros() - clock.getClusterMicros() < RENEWAL_MICROS
+                ? decidingSets.stream().flatMap(List::stream).reduce(NodeSet.EMPTY, NodeSet::union)
+                : NodeSet.EMPTY;
     }
 
-    /**
-     * Whether this node stays unconfirmed until the sender of {@code pong} has reached the last time that this node has used. A
-     * step of the sender would shorten the TTL of its new cells.
-     */
-    boolean isWaitingForPeer(Pong pong) {
-        if (clock.isConfirmed()
-                || pong.clusterMicros() == 0
-                || pong.unconfirmedMicros() != 0
-                || pong.stepMicros() == Pong.LEGACY_STEP) {
-            return false;
+    /** The limit that the samples justify for this node's time under {@code ballot}. A peer's limit holds for the same time here. */
+    long computeLimitMicros(long ballot) {
+        long limitMicros = clock.getLimitMicros();
+        for (List<NodeSet> sets : decidingSets) {
+            long reachedMicros = sets.stream()
+                    .mapToLong(replicas -> getMajorityMicros(replicas, ballot))
+                    .min()
+                    .orElseThrow();
+            limitMicros = Math.max(limitMicros, reachedMicros + LIFETIME_MICROS);
         }
-        long leadMicros = clock.getClusterMicros() - clock.getUnconfirmedMicros() - pong.clusterMicros();
-        return leadMicros > 0 && leadMicros <= MAX_LEAD_MICROS;
+        for (Sample sample : samples.getAll()) {
+            ClockState state = sample.pong().clockState();
+            if (state != null && hasReachedOwnTime(sample, ballot)) {
+                limitMicros = Math.max(limitMicros, state.limitMicros());
+            }
+        }
+        return Math.min(limitMicros, clock.getClusterMicros() + LIFETIME_MICROS);
     }
 
-    /** Whether the peer of {@code sample} is unconfirmed, and will take this node's time, if necessary after waiting for it. */
-    boolean isPeerWaiting(Sample sample) {
-        return clock.isConfirmed()
-                && !sample.isConfirmed()
-                && sample.getConfirmedOriginMicros() - clock.getOriginMicros() <= MAX_LEAD_MICROS;
+    private long getMajorityMicros(NodeSet replicas, long ballot) {
+        return replicas.stream()
+                .mapToLong(nodeId -> getReachedMicros(nodeId, ballot))
+                .sorted()
+                .toArray()[(replicas.size() - 1) / 2];
     }
 
-    /** An unconfirmed node first takes the time of a peer that has been confirmed more recently, even if that is earlier. */
-    void onSample(Sample sample) {
-        if (!sample.hasClusterTime()) {
-            return;
+    private long getReachedMicros(int nodeId, long ballot) {
+        if (nodeId == context.getNodeId()) {
+            return clock.getClusterMicros();
         }
-        long confirmedOriginMicros = clock.getOriginMicros() - clock.getUnconfirmedMicros();
-        if (!clock.isConfirmed()
-                && !sample.isLegacy()
-                && (sample.isConfirmed() || sample.getConfirmedOriginMicros() > confirmedOriginMicros)) {
-            long originMicros = Math.max(confirmedOriginMicros, sample.clampOrigin(clock.getOriginMicros()));
-            clock.setTrustedOrigin(originMicros);
-            clock.setConfirmationDeadline(context.getNowMicros()
-                    - (originMicros - Math.max(confirmedOriginMicros, sample.getConfirmedOriginMicros())));
-        }
-        if (samples.isFromOtherZone(sample)) {
-            renewDeadline();
-        }
+        Sample sample = samples.findVote(nodeId);
+        return sample != null && hasReachedOwnTime(sample, ballot)
+                ? clock.getOriginMicros() + sample.pong().pingSentMicros()
+                : 0;
     }
 
-    void renewDeadline() {
-        clock.setConfirmationDeadline(isRequired ? context.getNowMicros() + LIFETIME_MICROS : Long.MAX_VALUE);
+    private boolean hasReachedOwnTime(Sample sample, long ballot) {
+        return sample.matchesState(state -> state.ballot() >= ballot
+                && sample.getHighestOriginMicros() >= clock.getOriginMicros() - Samples.AGREEMENT_MICROS);
     }
 }

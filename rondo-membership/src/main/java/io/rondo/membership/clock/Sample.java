@@ -1,6 +1,8 @@
 package io.rondo.membership.clock;
 
+import io.rondo.membership.message.ClockState;
 import io.rondo.membership.message.ControlMessage.Pong;
+import java.util.function.Predicate;
 
 /**
  * One exchange with a peer. Its clocks are given as origins on this node's monotonic clock.
@@ -8,27 +10,40 @@ import io.rondo.membership.message.ControlMessage.Pong;
  * @param wallErrorMicros the largest error of {@code wallOriginMicros}
  */
 record Sample(String zone, long wallOriginMicros, long wallErrorMicros, Pong pong, long receivedMicros) {
+    /** The largest error of a cluster time that may start a TTL. */
+    static final long PRECISION_MICROS = 400_000;
+
     boolean hasClusterTime() {
         return pong.clusterMicros() != 0;
     }
 
     /** Whether the peer runs release 0.4.0, whose cluster time steps to the wall clocks. */
     boolean isLegacy() {
-        return pong.stepMicros() == Pong.LEGACY_STEP;
+        return pong.clockState() == null;
+    }
+
+    /** Whether the peer has a cluster time whose state matches {@code filter}. Release 0.4.0 has no state, and always matches. */
+    boolean matchesState(Predicate<ClockState> filter) {
+        ClockState state = pong.clockState();
+        return hasClusterTime() && (state == null || filter.test(state));
+    }
+
+    boolean isConfirmed() {
+        return matchesState(state -> pong.clusterMicros() < state.limitMicros());
+    }
+
+    /** The version of the cluster register, which is the first. */
+    long getEpoch() {
+        return pong.versions().getFirst();
+    }
+
+    boolean isPrecise() {
+        return receivedMicros - pong.pingSentMicros() <= PRECISION_MICROS;
     }
 
     /** The peer's cluster time if the answer took no time. Nodes that adopt this from each other never gain time. */
     long getLowestOriginMicros() {
         return pong.clusterMicros() - receivedMicros;
-    }
-
-    /** The same, without the time during which the peer was cut off and used none. */
-    long getConfirmedOriginMicros() {
-        return getLowestOriginMicros() - pong.unconfirmedMicros();
-    }
-
-    boolean isConfirmed() {
-        return hasClusterTime() && pong.unconfirmedMicros() == 0;
     }
 
     long getHighestOriginMicros() {

@@ -5,6 +5,7 @@ import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -81,6 +82,17 @@ final class Samples {
         samples.values().removeIf(sample -> nowMicros - sample.receivedMicros() > LIFETIME_MICROS);
     }
 
+    /** The sample of {@code nodeId}, unless that knew a newer topology than this node does, in which other majorities may decide. */
+    @Nullable
+    Sample findVote(int nodeId) {
+        Sample sample = samples.get(nodeId);
+        return sample != null && sample.getEpoch() <= context.getState().getEpoch() ? sample : null;
+    }
+
+    Collection<Sample> getAll() {
+        return samples.values();
+    }
+
     Stream<Sample> stream() {
         return samples.values().stream();
     }
@@ -88,14 +100,6 @@ final class Samples {
     /** Whether {@code count} zones answer, including this node's, or all zones if there are fewer. */
     boolean coversZones(int count) {
         return groupWallOrigins().size() >= Math.min(count, zoneCount);
-    }
-
-    boolean isFromOtherZone(Sample sample) {
-        return hasOneZone || !sample.zone().equals(context.descriptor.zone());
-    }
-
-    boolean isInOtherZone(Node node) {
-        return hasOneZone ? node.id() != context.getNodeId() : !node.getZone().equals(context.descriptor.zone());
     }
 
     /** The wall clocks of each zone that answers, including this node's. */

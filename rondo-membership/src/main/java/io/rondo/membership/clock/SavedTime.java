@@ -1,18 +1,27 @@
 package io.rondo.membership.clock;
 
 import io.rondo.membership.host.SystemClock;
-import io.rondo.membership.runtime.ClusterClock;
+import io.rondo.membership.message.ClockState;
 import io.rondo.membership.runtime.Files;
 import io.rondo.membership.state.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster time that this node has had, from which it resumes after a full stop.
+ * A cluster time that this node has had, from which it resumes after a stop.
  *
+ * @param leadMicros how far beyond {@code clusterMicros} this node may have used a time, or confirmed one to a peer
  * @param reading the machine's clocks at that time, or null in a file of release 0.4.0
  */
-record SavedTime(long clusterMicros, @Nullable Reading reading) {
-    static final long SAVE_INTERVAL_MICROS = 5_000_000;
+record SavedTime(
+        long clusterMicros,
+        long leadMicros,
+        ClockState state,
+        @Nullable Reading reading) {
+    static final long SAVE_INTERVAL_MICROS = 3_000_000;
+    static final long MAX_LEAD_MICROS = SAVE_INTERVAL_MICROS + Confirmation.LIFETIME_MICROS;
+
+    /** Release 0.4.0 saved its time this often. */
+    private static final long LEGACY_LEAD_MICROS = 600_000_000;
 
     private static final String FILE_NAME = "clock";
 
@@ -22,40 +31,55 @@ record SavedTime(long clusterMicros, @Nullable Reading reading) {
          * clock can lower it, because a container may have a monotonic clock of its own.
          */
         long getProvenElapsedMicros(SystemClock system) {
-            if (bootId.isEmpty() || !bootId.equals(system.getBootId())) {
-                return 0;
-            }
-            long limitMicros = Math.max(system.getWallMicros() - wallMicros, SAVE_INTERVAL_MICROS);
-            return Math.clamp(system.getUptimeMicros() - uptimeMicros, 0, limitMicros);
+            long limitMicros = Math.max(system.getWallMicros() - wallMicros, MAX_LEAD_MICROS);
+            return isSameBoot(system) ? Math.clamp(system.getUptimeMicros() - uptimeMicros, 0, limitMicros) : 0;
         }
-    }
 
-    /** The latest cluster time that the node can have used before it stopped, or 0 for a file of release 0.4.0. */
-    long computeMaxUsedMicros(SystemClock system) {
-        if (reading == null) {
-            return 0;
+        /** Whether both clocks show the same elapsed time, and that is too short for the peers to have slewed away. */
+        boolean isElapsedTimePrecise(SystemClock system) {
+            long elapsedMicros = system.getUptimeMicros() - uptimeMicros;
+            long errorMicros = Math.abs(system.getWallMicros() - wallMicros - elapsedMicros);
+            return isSameBoot(system)
+                    && elapsedMicros >= 0
+                    && errorMicros + elapsedMicros / ClockEstimator.SLEW_DIVISOR <= Sample.PRECISION_MICROS;
         }
-        long elapsedMicros = reading.getProvenElapsedMicros(system);
-        return clusterMicros
-                + (elapsedMicros == 0 ? SAVE_INTERVAL_MICROS : Math.min(elapsedMicros, SAVE_INTERVAL_MICROS));
+
+        private boolean isSameBoot(SystemClock system) {
+            return !bootId.isEmpty() && bootId.equals(system.getBootId());
+        }
     }
 
     static @Nullable SavedTime readFrom(Files files) {
-        return files.read(
-                FILE_NAME,
-                buffer -> new SavedTime(
-                        buffer.readLong(),
-                        buffer.readableBytes() > Files.CHECKSUM_BYTES
-                                ? new Reading(Encoding.readString(buffer), buffer.readLong(), buffer.readLong())
-                                : null));
+        return files.read(FILE_NAME, buffer -> {
+            long clusterMicros = buffer.readLong();
+            return buffer.readableBytes() == Files.CHECKSUM_BYTES
+                    ? new SavedTime(
+                            clusterMicros, LEGACY_LEAD_MICROS, new ClockState(0, ClockState.Status.RESUMED, 0, 0), null)
+                    : new SavedTime(
+                            clusterMicros,
+                            buffer.readLong(),
+                            ClockState.readFrom(buffer),
+                            new Reading(Encoding.readString(buffer), buffer.readLong(), buffer.readLong()));
+        });
     }
 
-    /** Writes the clocks as of the last moment at which cluster time was confirmed. */
-    static void writeTo(Files files, ClusterClock clock, SystemClock system) {
-        long ageMicros = clock.getUnconfirmedMicros();
+    /** Returns once the time is durable. */
+    static SavedTime writeTo(Files files, long clusterMicros, long leadMicros, ClockState state, SystemClock system) {
+        Reading reading = new Reading(system.getBootId(), system.getUptimeMicros(), system.getWallMicros());
         files.write(FILE_NAME, buffer -> {
-            Encoding.writeString(buffer.writeLong(clock.getClusterMicros() - ageMicros), system.getBootId());
-            buffer.writeLong(system.getUptimeMicros() - ageMicros).writeLong(system.getWallMicros() - ageMicros);
+            state.writeTo(buffer.writeLong(clusterMicros).writeLong(leadMicros));
+            Encoding.writeString(buffer, reading.bootId());
+            buffer.writeLong(reading.uptimeMicros()).writeLong(reading.wallMicros());
         });
+        return new SavedTime(clusterMicros, leadMicros, state, reading);
+    }
+
+    /** Whether a node may use {@code newState}, and report it with the time {@code newMicros}, without saving them. */
+    boolean covers(long newMicros, ClockState newState) {
+        return Math.abs(newMicros - clusterMicros) <= SAVE_INTERVAL_MICROS
+                && newState.limitMicros() - state.limitMicros() <= Confirmation.LIFETIME_MICROS
+                && newState.ballot() == state.ballot()
+                && newState.status() == state.status()
+                && newState.promisedBallot() == state.promisedBallot();
     }
 }

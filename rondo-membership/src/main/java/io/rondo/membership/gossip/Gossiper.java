@@ -15,10 +15,11 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.runtime.Scheduler;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gossiper {
     private static final long PING_INTERVAL_MICROS = 1_000_000;
-    private static final long UNCONFIRMED_PING_INTERVAL_MICROS = 200_000;
+    private static final long UNSETTLED_PING_INTERVAL_MICROS = 200_000;
     private static final long PING_TIMEOUT_MICROS = 2_500_000;
     private static final long HINTED_PING_TIMEOUT_MICROS = 500_000;
     private static final long ANNOUNCEMENT_DELAY_MICROS = 20_000;
@@ -43,6 +44,10 @@ public final class Gossiper {
     private final Map<Integer, NodeStatus> unannouncedStatuses = new TreeMap<>();
     private final Map<Integer, Scheduler.Timer> pingTimeouts = new HashMap<>();
     private final Map<Integer, Scheduler.Timer> hintTimeouts = new HashMap<>();
+
+    /** Added to the time in each ping, so that the answer to a ping of an earlier process does not pass for a recent one. */
+    private final long pingOffsetMicros;
+
     private @Nullable List<Node> neighbors;
     private Scheduler.Timer announcementTimer = Scheduler.Timer.NONE;
     private List<Long> requestedVersions = List.of();
@@ -55,6 +60,7 @@ public final class Gossiper {
             ClockEstimator estimator,
             List<Address> seeds,
             Runnable onAddressChange) {
+        this.pingOffsetMicros = context.host.random().nextLong(1L << 60);
         this.seeds = seeds;
         this.context = context;
         this.registers = registers;
@@ -114,7 +120,7 @@ public final class Gossiper {
         fetchIfNewer(envelope.address(), pong.versions());
         Node peer = context.getState().findNode(envelope.nodeId());
         if (peer != null && peer.id() != context.getNodeId()) {
-            estimator.addSample(peer, pong);
+            estimator.addSample(peer, pong.withPingSentMicros(pong.pingSentMicros() - pingOffsetMicros));
         }
     }
 
@@ -135,21 +141,24 @@ public final class Gossiper {
     }
 
     private void pingNeighbors() {
-        List<Node> targets = new ArrayList<>(getNeighbors());
+        Set<Node> targets = new LinkedHashSet<>(getNeighbors());
         targets.forEach(node -> startTimeout(pingTimeouts, node.id(), PING_TIMEOUT_MICROS));
         // Each side of a partition can have enough live neighbors. Pinging a random lost node reunites the sides.
         List<Node> nodes = context.getState().nodes();
         Node randomNode = nodes.get(context.host.random().nextInt(nodes.size()));
-        if (!table.isUp(randomNode.id()) && !targets.contains(randomNode)) {
+        if (!table.isUp(randomNode.id())) {
             targets.add(randomNode);
         }
+        estimator.update();
+        targets.addAll(estimator.getAwaitedNodes());
         targets.forEach(node -> sendPing(node.getAddress()));
         if (!table.isUp(randomNode.id())) {
             pingUnreachedSeed();
         }
-        estimator.update();
         context.scheduler.schedule(
-                context.clock.isConfirmed() ? PING_INTERVAL_MICROS : UNCONFIRMED_PING_INTERVAL_MICROS,
+                context.clock.isConfirmed() && context.clock.isSettled()
+                        ? PING_INTERVAL_MICROS
+                        : UNSETTLED_PING_INTERVAL_MICROS,
                 this::pingNeighbors);
     }
 
@@ -175,7 +184,11 @@ public final class Gossiper {
     }
 
     private Ping createPing() {
-        return new Ping(context.getNowMicros(), registers.getVersions(), table.getDigest());
+        return new Ping(
+                context.getNowMicros() + pingOffsetMicros,
+                registers.getVersions(),
+                table.getDigest(),
+                estimator.getPromisedBallot());
     }
 
     private void startTimeout(Map<Integer, Scheduler.Timer> timeouts, int nodeId, long timeoutMicros) {

@@ -45,8 +45,13 @@ public final class ControlCodec {
                         buffer.writeLong(ping.sentMicros());
                         writeVersions(buffer, ping.versions());
                         buffer.writeLong(ping.statusDigest());
+                        Wire.writeVarint(buffer, ping.promisedBallot());
                     },
-                    buffer -> new Ping(buffer.readLong(), readVersions(buffer), buffer.readLong())),
+                    buffer -> new Ping(
+                            buffer.readLong(),
+                            readVersions(buffer),
+                            buffer.readLong(),
+                            buffer.isReadable() ? Wire.readVarint(buffer) : 0)),
             new Format<>(
                     Pong.class,
                     (buffer, pong) -> {
@@ -54,18 +59,16 @@ public final class ControlCodec {
                                 .writeLong(pong.wallMicros())
                                 .writeLong(pong.clusterMicros());
                         writeVersions(buffer, pong.versions());
-                        Wire.writeVarint(buffer, pong.stepMicros());
-                        Wire.writeVarint(buffer, pong.resumedMicros());
-                        Wire.writeVarint(buffer, pong.unconfirmedMicros());
+                        if (pong.clockState() != null) {
+                            pong.clockState().writeTo(buffer);
+                        }
                     },
                     buffer -> new Pong(
                             buffer.readLong(),
                             buffer.readLong(),
                             buffer.readLong(),
                             readVersions(buffer),
-                            buffer.isReadable() ? Wire.readVarint(buffer) : Pong.LEGACY_STEP,
-                            buffer.isReadable() ? Wire.readVarint(buffer) : 0,
-                            buffer.isReadable() ? Wire.readVarint(buffer) : 0)),
+                            buffer.isReadable() ? ClockState.readFrom(buffer) : null)),
             new Format<>(
                     Announcement.class,
                     (buffer, announcement) -> {

@@ -7,31 +7,34 @@ import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.protocol.ring.RangeStatus;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** A message between memberships. Lists named {@code versions} or {@code revisions} have one entry for each register. */
 public sealed interface ControlMessage {
-    /** Probes liveness, samples the clock, and lets the receiver see what either side lacks. */
-    record Ping(long sentMicros, List<Long> versions, long statusDigest) implements ControlMessage {}
+    /**
+     * Probes liveness, samples the clock, and lets the receiver see what either side lacks.
+     *
+     * @param promisedBallot the highest ballot for cluster time that the sender knows, which the receiver promises too
+     */
+    record Ping(long sentMicros, List<Long> versions, long statusDigest, long promisedBallot)
+            implements ControlMessage {}
 
     /**
      * Answers {@link Ping}.
      *
-     * @param clusterMicros 0 while the sender has not chosen its cluster time
-     * @param stepMicros identifies the newest step of cluster time that the sender has followed
-     * @param resumedMicros the cluster time that a starting sender derives from its disk, and otherwise 0
-     * @param unconfirmedMicros how far {@code clusterMicros} is ahead of the last time that the sender could have used
+     * @param clusterMicros 0 while the sender has no cluster time
+     * @param clockState null from release 0.4.0, whose message ends before that field
      */
     record Pong(
             long pingSentMicros,
             long wallMicros,
             long clusterMicros,
             List<Long> versions,
-            long stepMicros,
-            long resumedMicros,
-            long unconfirmedMicros)
+            @Nullable ClockState clockState)
             implements ControlMessage {
-        /** The {@code stepMicros} of release 0.4.0, whose message ends before that field. */
-        public static final long LEGACY_STEP = -1;
+        public Pong withPingSentMicros(long micros) {
+            return new Pong(micros, wallMicros, clusterMicros, versions, clockState);
+        }
     }
 
     /** Floods changes through the overlay, or repairs a status table whose digest differs. */

@@ -11,7 +11,8 @@ public final class ClusterClock implements Clock {
     private final SystemClock system;
     private volatile long originMicros;
     private volatile long calendarOriginMicros;
-    private volatile long confirmationDeadlineMicros;
+    private volatile long limitMicros;
+    private volatile boolean isSettled;
     private volatile boolean isTrusted;
     private volatile boolean isUpgradeComplete;
 
@@ -38,7 +39,12 @@ public final class ClusterClock implements Clock {
 
     @Override
     public long getConfirmationDeadlineMicros() {
-        return confirmationDeadlineMicros;
+        return limitMicros - originMicros;
+    }
+
+    @Override
+    public boolean isSettled() {
+        return isSettled;
     }
 
     @Override
@@ -47,7 +53,7 @@ public final class ClusterClock implements Clock {
     }
 
     public boolean isConfirmed() {
-        return system.getMonotonicMicros() < confirmationDeadlineMicros;
+        return getClusterMicros() < limitMicros;
     }
 
     /** How far this node's wall clock is ahead of calendar time. */
@@ -82,13 +88,17 @@ public final class ClusterClock implements Clock {
         isTrusted = true;
     }
 
-    /** The time since the confirmation deadline, or 0 before it. */
-    public long getUnconfirmedMicros() {
-        return Math.max(0, system.getMonotonicMicros() - confirmationDeadlineMicros);
+    /** The cluster time up to which the time is confirmed. */
+    public long getLimitMicros() {
+        return limitMicros;
     }
 
-    public void setConfirmationDeadline(long monotonicMicros) {
-        confirmationDeadlineMicros = monotonicMicros;
+    public void setLimit(long micros) {
+        limitMicros = micros;
+    }
+
+    public void setSettled(boolean isNowSettled) {
+        isSettled = isNowSettled;
     }
 
     public void setUpgradeComplete(boolean isComplete) {

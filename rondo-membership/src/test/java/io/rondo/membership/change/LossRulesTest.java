@@ -8,6 +8,7 @@ import io.rondo.membership.state.LossReport.RangeLoss;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +21,7 @@ class LossRulesTest {
         StateEditor editor = new StateEditor(FakeCluster.start(4).getNewestState(), 0, 2);
         editor.setPlacement(0, new Placement(1, Placement.Phase.LEARNING, NodeSet.of(1, 2, 3), NodeSet.of(2, 3, 4)));
 
-        List<RangeLoss> losses = new LossRules(editor.build(), NodeSet.of(1, 2))
+        List<RangeLoss> losses = new LossRules(editor.build(), NodeSet.of(1, 2), new BitSet())
                 .selectSurvivors(Map.of(3, createReply(replicaHasRows, 10), 4, createReply(learnerHasRows, 20)));
 
         assertThat(losses).map(RangeLoss::survivorId).containsExactly(expectedId);

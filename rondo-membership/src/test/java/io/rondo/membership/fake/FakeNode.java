@@ -35,6 +35,9 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     /** Whether every range reports an unfinished copy. */
     public boolean hasPartialCopies;
 
+    /** Runs while a write of a file is not yet durable. */
+    public Runnable beforeWrite = () -> {};
+
     public boolean isRemoved;
     /** Keeps the node running after its removal. */
     public boolean isDraining;
@@ -150,6 +153,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
 
     @Override
     public void write(String name, byte[] contents) {
+        beforeWrite.run();
         files.put(name, contents);
     }
 

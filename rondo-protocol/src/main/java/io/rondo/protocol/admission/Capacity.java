@@ -1,6 +1,7 @@
 package io.rondo.protocol.admission;
 
 import io.rondo.protocol.Limits;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.message.Refusal;
@@ -70,7 +71,8 @@ public final class Capacity {
     }
 
     /** {@code needsWindow} is false if the transaction replaces one that has finished, and so adds nothing to the peers' queues. */
-    public @Nullable Bottleneck findWriteBottleneck(long[] tokens, int commandBytes, boolean needsWindow) {
+    public @Nullable Bottleneck findWriteBottleneck(Command command, int commandBytes, boolean needsWindow) {
+        long[] tokens = command.getTokens();
         if (memoryGuard.isJournalBacklogged()) {
             return new Bottleneck(Failure.DISK_BACKLOG, null, 0, true);
         }
@@ -84,6 +86,8 @@ public final class Capacity {
             return Bottleneck.ofEngine(Failure.PAUSED);
         } else if (!scheduler.isClusterTimeConfirmed()) {
             return Bottleneck.ofEngine(Failure.CLOCK_UNCONFIRMED);
+        } else if (!scheduler.isClusterTimeSettled() && command.startsTtl()) {
+            return Bottleneck.ofEngine(Failure.CLOCK_UNSETTLED);
         } else if (memoryGuard.isRowStoreBacklogged()) {
             return Bottleneck.ofEngine(Failure.DISK_BACKLOG);
         } else if (largeBytesInFlight >= limits.maxLargeBytes() && estimateLargeBytes(commandBytes) > 0) {

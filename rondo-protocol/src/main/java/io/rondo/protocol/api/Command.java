@@ -36,6 +36,11 @@ public interface Command {
         return false;
     }
 
+    /** Whether {@link #execute} may write a cell with a TTL. Such a command waits until cluster time is settled. */
+    default boolean startsTtl() {
+        return false;
+    }
+
     /** The input of {@link CommandDecoder#decode}. */
     byte[] encode();
 

@@ -18,7 +18,8 @@ public enum Failure {
     LARGE_WRITES("too many large writes are in flight"),
     DISK_BACKLOG("the disk is behind the writes"),
     TRANSACTION_MEMORY("the memory for transactions is full"),
-    CLOCK_UNCONFIRMED("no peer has confirmed the cluster time"),
+    CLOCK_UNCONFIRMED("no majority has confirmed the cluster time"),
+    CLOCK_UNSETTLED("no TTL can start until cluster time is settled after an outage; see 'rondo admin status'"),
     PAUSED("writes are suspended after a pause of the process, or for a backup"),
 
     // The reasons of the layers above it.

@@ -212,7 +212,7 @@ final class CommandQueue implements Proposal.Listener {
             Request request = waiting.remove();
             long[] tokens = request.command.getTokens();
             Bottleneck bottleneck =
-                    batcher.capacity.findWriteBottleneck(tokens, request.encoded.length, !hasExecutedLast);
+                    batcher.capacity.findWriteBottleneck(request.command, request.encoded.length, !hasExecutedLast);
             if (request.command.getSchemaVersion() < batcher.schemaFence.getAsLong()) {
                 releaseClaims(request);
                 request.fail(Failure.STALE_SCHEMA);

@@ -35,7 +35,7 @@ final class Request implements Waiter {
 
     @Override
     public @Nullable Bottleneck findBottleneck() {
-        return batcher.capacity.findWriteBottleneck(command.getTokens(), encoded.length, true);
+        return batcher.capacity.findWriteBottleneck(command, encoded.length, true);
     }
 
     @Override

@@ -26,6 +26,14 @@ public interface Clock {
         return Long.MAX_VALUE;
     }
 
+    /**
+     * Whether no node can use a later time than {@link #getClusterMicros}. Otherwise this node's may still step forward, so it must
+     * not start a TTL.
+     */
+    default boolean isSettled() {
+        return true;
+    }
+
     /** Whether no node runs release 0.4.0, whose cluster time follows the wall clocks. */
     default boolean isUpgradeComplete() {
         return false;

@@ -1,5 +1,7 @@
 package io.rondo.protocol.ring;
 
+import java.util.List;
+
 /**
  * The replicas of one range. A move adds, removes or replaces one replica, and passes through the phases in order. It
  * may return from {@code LEARNING} or {@code JOINT} to {@code STABLE} on the source set.
@@ -27,5 +29,14 @@ public record Placement(int epoch, Phase phase, NodeSet source, NodeSet target) 
     /** Whether {@code nodeId} keeps a copy of the range. */
     public boolean isHolder(int nodeId) {
         return source.contains(nodeId) || target.contains(nodeId);
+    }
+
+    /** The replica sets of which a transaction needs a majority each. */
+    public List<NodeSet> getDecidingSets() {
+        return switch (phase) {
+            case STABLE, LEARNING -> List.of(source);
+            case JOINT -> List.of(source, target);
+            case CLEANUP -> List.of(target);
+        };
     }
 }

@@ -42,4 +42,11 @@ public record Topology(int epoch, Ranges ranges, List<Placement> placements, Lis
                 .flatMap(placement -> Stream.of(placement.source(), placement.target()))
                 .allMatch(replicas -> 2 * replicas.stream().filter(filter).count() >= replicas.size());
     }
+
+    /** Whether the nodes that match {@code filter} can decide a transaction on every range. */
+    public boolean hasMajorityOfEveryRange(IntPredicate filter) {
+        return placements.stream()
+                .flatMap(placement -> placement.getDecidingSets().stream())
+                .allMatch(replicas -> 2 * replicas.stream().filter(filter).count() > replicas.size());
+    }
 }

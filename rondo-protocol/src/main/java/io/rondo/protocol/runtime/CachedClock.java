@@ -24,9 +24,11 @@ public final class CachedClock implements Clock {
     @Override
     public long getMonotonicMicros() {
         if (--remainingCallCount < 0) {
+            // If the time steps forward between these two readings, their order makes the maximum too low, not too
+            // high.
+            long clusterMicros = source.getClusterMicros();
             confirmationDeadlineMicros = source.getConfirmationDeadlineMicros();
             boolean hasDeadline = confirmationDeadlineMicros != Long.MAX_VALUE;
-            long clusterMicros = hasDeadline ? source.getClusterMicros() : 0;
             monotonicMicros = source.getMonotonicMicros();
             maxClusterMicros =
                     hasDeadline ? clusterMicros + confirmationDeadlineMicros - monotonicMicros : Long.MAX_VALUE;
@@ -47,6 +49,11 @@ public final class CachedClock implements Clock {
     @Override
     public long getConfirmationDeadlineMicros() {
         return confirmationDeadlineMicros;
+    }
+
+    @Override
+    public boolean isSettled() {
+        return source.isSettled();
     }
 
     @Override

@@ -85,6 +85,11 @@ public final class Scheduler {
         return clock.getMonotonicMicros() < clock.getConfirmationDeadlineMicros();
     }
 
+    /** See {@link Clock#isSettled}. */
+    public boolean isClusterTimeSettled() {
+        return clock.isSettled();
+    }
+
     public Timer schedule(long delayMicros, Runnable task) {
         Timer timer = new Timer(clock.getMonotonicMicros() + Math.max(1, delayMicros), task);
         long key = timer.deadlineMicros >> BUCKET_SHIFT;

@@ -316,7 +316,6 @@ final class JournalRecords {
         }
         List<Outcome> outcomes = buffer.readList(OutcomeCodec::readOutcome);
         for (Outcome outcome : outcomes) {
-            txn.forgetDecision();
             indexes.learnOutcome(txn, outcome);
         }
         if (outcomes.isEmpty() && dependencies.isEmpty() && !txn.isInvalid() && decidedMicros != TxnState.UNDECIDED) {

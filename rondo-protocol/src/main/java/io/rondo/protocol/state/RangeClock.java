@@ -5,19 +5,18 @@ import static io.rondo.protocol.txn.Timestamp.REBASE_OFFSET_MICROS;
 import io.rondo.protocol.host.Clock;
 
 /**
- * The current timestamp of a range. Wrong clocks in release 0.4.0 can have left a range with timestamps far in the future, which a
+ * The current timestamp of a range. Wrong clocks in release 0.4.0 can have left a range with timestamps in the future, which a
  * transaction would carry to other ranges, expiring their cells. Such a range is <em>rebased</em>: it continues above them, with
  * timestamps that stand for the true cluster time. Those spread to other ranges without harm. See journal/cluster-time.md.
  */
-public final class RangeClock {
-    /** After a full stop of release 0.4.0, cluster time can be almost this far behind the timestamps of a right clock. */
-    public static final long MIN_LEAD_MICROS = 900_000_000;
+final class RangeClock {
+    /** Exceeds the error of a settled cluster time, so only a wrong clock can have caused a larger lead. */
+    private static final long MIN_LEAD_MICROS = 500_000;
 
-    /** Ranges are rebased only this long after a start or the upgrade. A later lead is a lag of this node, such as a suspension. */
-    private static final long REBASE_PERIOD_MICROS = 10_000_000;
+    /** After a full stop of release 0.4.0, an unsettled time can be almost this far behind the timestamps of a right clock. */
+    private static final long MIN_UNSETTLED_LEAD_MICROS = 900_000_000;
 
     private final Clock clock;
-    private long rebaseDeadlineMicros = Long.MAX_VALUE;
 
     RangeClock(Clock clock) {
         this.clock = clock;
@@ -27,13 +26,23 @@ public final class RangeClock {
         return clock.getClusterMicros() + (getLatestMicros(range) >= REBASE_OFFSET_MICROS ? REBASE_OFFSET_MICROS : 0);
     }
 
+    /** Notes the timestamps that release 0.4.0 may have chosen. A later lead is a lag of this node, such as a missed step. */
+    static void recordInheritedTimestamp(RangeState range) {
+        range.inheritedMicros = getLatestMicros(range);
+    }
+
     /** The next barrier or transaction makes that durable, and takes it to the other replicas. */
     void rebaseIfAhead(RangeState range, long nowMicros) {
-        if (nowMicros < Math.min(rebaseDeadlineMicros, clock.getConfirmationDeadlineMicros())
-                && clock.isUpgradeComplete()) {
-            rebaseDeadlineMicros = Math.min(rebaseDeadlineMicros, nowMicros + REBASE_PERIOD_MICROS);
-            if (getLatestMicros(range) > getCurrentMicros(range) + MIN_LEAD_MICROS) {
+        if (!clock.isUpgradeComplete()) {
+            recordInheritedTimestamp(range);
+        } else if (range.inheritedMicros != 0 && nowMicros < clock.getConfirmationDeadlineMicros()) {
+            boolean isSettled = clock.isSettled();
+            if (range.inheritedMicros - getCurrentMicros(range)
+                    > (isSettled ? MIN_LEAD_MICROS : MIN_UNSETTLED_LEAD_MICROS)) {
                 range.highestMicros = Math.max(range.highestMicros, REBASE_OFFSET_MICROS + clock.getClusterMicros());
+            }
+            if (isSettled) {
+                range.inheritedMicros = 0;
             }
         }
     }

@@ -42,6 +42,9 @@ public final class RangeState {
     boolean hasRows;
     long appliedBoundMicros;
     long highestMicros;
+    /** The latest timestamp that release 0.4.0 may have chosen, until {@link RangeClock} has checked it, and then 0. */
+    long inheritedMicros;
+
     long lastEvictionMicros;
     int copyCount;
     int pendingCount;

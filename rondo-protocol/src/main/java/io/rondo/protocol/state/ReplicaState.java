@@ -89,6 +89,7 @@ public final class ReplicaState {
 
     public void replayJournal() {
         records.replay();
+        getRanges().forEach(RangeClock::recordInheritedTimestamp);
     }
 
     public CachePrefetcher createPrefetcher() {

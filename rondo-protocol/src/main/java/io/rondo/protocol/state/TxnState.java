@@ -179,11 +179,6 @@ public final class TxnState {
         decide(TxnStatus.INVALID, Acceptance.INVALID);
     }
 
-    /** A replay takes a transaction for replicated if it starts at an applied part, until it reaches the relocated whole outcome. */
-    void forgetDecision() {
-        status = TxnStatus.UNDECIDED;
-    }
-
     private void decide(TxnStatus next, long micros) {
         checkState(!isDecided() || decidedMicros == micros, "%s gets a second decision: %s", this, micros);
         advanceTo(next);

@@ -75,6 +75,11 @@ final class HomeTokenSelector {
         }
 
         @Override
+        public boolean startsTtl() {
+            return original.startsTtl();
+        }
+
+        @Override
         public byte[] encode() {
             return original.encode();
         }

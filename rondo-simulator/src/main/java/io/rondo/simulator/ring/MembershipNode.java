@@ -6,6 +6,7 @@ import io.rondo.membership.host.FileStore;
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.host.MembershipListener;
 import io.rondo.membership.host.SystemClock;
+import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
@@ -24,6 +25,7 @@ import io.rondo.simulator.cluster.NodeProcess;
 import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.cluster.TaskLoop;
 import io.rondo.simulator.core.Environment;
+import io.rondo.simulator.core.Trace;
 import io.rondo.simulator.cql.CqlWorkload;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +38,8 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     /** The payload of a membership packet. */
     private record ControlMessage(byte[] bytes) {}
 
+    private record ClockSummary(long lagMillis, boolean isConfirmed, boolean isSettled) {}
+
     private final MembershipRing ring;
     private final NodeProcess process;
     private final Machine machine;
@@ -44,6 +48,7 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     private final Membership membership;
     private final List<Address> seeds;
     private @Nullable DiskCheck diskCheck;
+    private @Nullable ClockSummary tracedClock;
 
     MembershipNode(MembershipRing ring, NodeProcess process, MembershipConfig config) {
         this.ring = ring;
@@ -65,8 +70,8 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
         thread.execute(() -> {});
     }
 
-    boolean isClockConfirmed() {
-        return membership.getClock().isConfirmed();
+    boolean hasUsableClock() {
+        return membership.getClock().isConfirmed() && membership.getClock().isSettled();
     }
 
     NodeProcess getProcess() {
@@ -180,9 +185,24 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     }
 
     private long poll() {
-        ClusterTimeChecker.checkClock(
+        ring.timeChecker.checkClock(
                 machine, membership.getClock(), ring.getFoundingOffsetMicros(), environment.getNowMicros());
-        return membership.poll();
+        long deadlineMicros = membership.poll();
+        traceClockChange();
+        return deadlineMicros;
+    }
+
+    private void traceClockChange() {
+        ClusterClock clock = membership.getClock();
+        long lagMicros = Trace.START_WALL_MICROS
+                + ring.getFoundingOffsetMicros()
+                + environment.getNowMicros()
+                - clock.getClusterMicros();
+        ClockSummary summary = new ClockSummary(lagMicros / 100_000 * 100, clock.isConfirmed(), clock.isSettled());
+        if (clock.isTrusted() && !summary.equals(tracedClock)) {
+            tracedClock = summary;
+            environment.trace().log(machine, "has", summary);
+        }
     }
 
     private void collectStatuses(Consumer<List<RangeStatus>> callback) {

@@ -35,6 +35,7 @@ public final class MembershipRing implements ControlPlane {
     private static final int ZONE_COUNT = 3;
     private static final String HOST = "machine";
 
+    final ClusterTimeChecker timeChecker = new ClusterTimeChecker();
     private final Environment environment;
     private final Map<Machine, MembershipNode> nodes = new LinkedHashMap<>();
     private final Set<List<Integer>> formerHoldings = new HashSet<>();
@@ -107,7 +108,7 @@ public final class MembershipRing implements ControlPlane {
         return running.size() == newest.nodes().size()
                 && running.stream()
                         .allMatch(node -> newest.findNode(node.getProcess().getNodeId()) != null
-                                && node.isClockConfirmed()
+                                && node.hasUsableClock()
                                 && requireNonNull(node.getState()).getEpoch() == newest.getEpoch());
     }
 

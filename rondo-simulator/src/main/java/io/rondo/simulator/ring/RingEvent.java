@@ -2,6 +2,7 @@ package io.rondo.simulator.ring;
 
 /** What a campaign with ring changes must reach. */
 public enum RingEvent {
+    DIVIDED_OUTAGE,
     JOIN_STARTED,
     DECOMMISSION_ACCEPTED,
     REMOVAL_ACCEPTED,

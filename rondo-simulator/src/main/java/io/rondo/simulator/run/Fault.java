@@ -30,9 +30,9 @@ public enum Fault {
     ROW_DAMAGE,
     /** A node negotiates the message version of the previous release. */
     OLD_MESSAGE_VERSION,
-    /** A clock jumps by up to a few barrier intervals. */
     /** One node raises the schema fence, which spreads with its messages. */
     SCHEMA_CHANGE,
+    /** A clock jumps by up to a few barrier intervals. */
     CLOCK_SKEW,
     /** A clock jumps by up to a year. */
     CLOCK_JUMP,

@@ -12,6 +12,7 @@ import io.rondo.simulator.cluster.Step;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.ring.MembershipRing;
+import io.rondo.simulator.ring.RingEvent;
 import io.rondo.simulator.workload.TestRows;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +29,7 @@ import java.util.function.Predicate;
  * far, and strike that node. Rare steps, such as a recovery or a snapshot, are thus hit as often as common ones.
  */
 public final class FaultInjector {
+    private static final long SECOND_MICROS = 1_000_000;
     private static final long YEAR_MICROS = 365L * 24 * 3600 * 1_000_000;
 
     private final Cluster cluster;
@@ -72,6 +74,13 @@ public final class FaultInjector {
         scheduleFault();
         if (random.nextBoolean()) {
             keepSelectiveOutage(random.nextLogUniform(10, 300) * roundMicros);
+        }
+    }
+
+    /** Adds outages that outlast the timers of cluster time. They would hide other faults, so most runs have none. */
+    public void scheduleDividedOutages(long durationMicros) {
+        while (random.nextChance(0.25)) {
+            environment.queue().schedule(random.nextLong(durationMicros), this::startDividedOutage);
         }
     }
 
@@ -234,6 +243,24 @@ public final class FaultInjector {
         }
     }
 
+    /** One side of a partition, which may divide zones, loses power, and runs again before the sides meet. */
+    private void startDividedOutage() {
+        if (!isRunning) {
+            return;
+        }
+        cluster.countEvent(RingEvent.DIVIDED_OUTAGE, 1);
+        List<Machine> side =
+                cluster.getMachines().stream().filter(_ -> random.nextBoolean()).toList();
+        long outageMicros = random.nextLogUniform(SECOND_MICROS / 2, 8 * SECOND_MICROS);
+        for (Machine other : side) {
+            other.crash(Machine.CrashKind.POWER_LOSS);
+            scheduleRepair(outageMicros + random.nextLong(SECOND_MICROS), other::start);
+        }
+        scheduleRepair(
+                outageMicros + random.nextLong(15 * SECOND_MICROS),
+                startOutage(packet -> side.contains(packet.sender()) != side.contains(packet.receiver())));
+    }
+
     /** With a lost node, the damaged replica could be the only other one that has a write. */
     private void damageRows(Machine machine) {
         byte[] firstKey = drawRowKey();
@@ -349,11 +376,13 @@ public final class FaultInjector {
     }
 
     private void scheduleRepair(Runnable repair) {
-        repairs.add(repair);
         long minDurationMicros = random.nextBoolean() ? roundMicros / 4 : maxDurationMicros / 8;
-        environment
-                .queue()
-                .schedule(random.nextLogUniform(minDurationMicros, maxDurationMicros), () -> runRepair(repair));
+        scheduleRepair(random.nextLogUniform(minDurationMicros, maxDurationMicros), repair);
+    }
+
+    private void scheduleRepair(long delayMicros, Runnable repair) {
+        repairs.add(repair);
+        environment.queue().schedule(delayMicros, () -> runRepair(repair));
     }
 
     private void runRepair(Runnable repair) {

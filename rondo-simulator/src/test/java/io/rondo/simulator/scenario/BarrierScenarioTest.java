@@ -4,6 +4,7 @@ import static io.rondo.simulator.Violations.assertViolation;
 import static io.rondo.simulator.scenario.Packets.decisions;
 import static io.rondo.simulator.scenario.Packets.involving;
 import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentBy;
 import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.SECOND;
@@ -17,7 +18,10 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRequest;
+import io.rondo.protocol.message.Fetch;
+import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.ring.NodeSet;
@@ -25,6 +29,7 @@ import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
 import io.rondo.simulator.workload.TestRows;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -147,6 +152,36 @@ class BarrierScenarioTest {
             disjoint.runFor(5 * MILLISECOND);
             if (index % 20 == 0) {
                 disjoint.restart(1);
+                disjoint.runFor(SECOND);
+            }
+        }
+        assertThat(disjoint.getEventCount(Event.RECORD_RELOCATED)).isPositive();
+        disjoint.finish();
+    }
+
+    /** Node 3 has cast no vote and applies its part late, so its journal comes to start at that part, which says nothing about replication. */
+    @Test
+    void replayFromAppliedPartKeepsRelocatedOutcomeUnreplicated() {
+        Scenario disjoint = new Scenario(4, NodeSet.of(1, 2, 3), NodeSet.of(4));
+        disjoint.block(ofType(Outcome.class).and(sentTo(4)).or(ofType(OutcomeStored.class)));
+        Interception preAccepts = disjoint.block(ofType(PreAccept.class).and(sentTo(3)));
+        Interception predecessor = disjoint.block(sentTo(3)
+                .and(packet -> packet.payload() instanceof Message.ForTransaction message
+                        && Arrays.equals(message.tokens(), new long[] {TOKEN_A}))
+                .or(ofType(Fetch.class).and(sentBy(3))));
+        disjoint.awaitSuccess(disjoint.append(1, TOKEN_A));
+        disjoint.awaitSuccess(disjoint.append(1, TOKEN_A, TOKEN_B));
+        preAccepts.remove();
+        for (int index = 0; index < 50; index++) {
+            disjoint.awaitSuccess(disjoint.append(1, TOKEN_A2));
+        }
+        predecessor.remove();
+        disjoint.runFor(SECOND);
+        for (int index = 1; index <= 200; index++) {
+            disjoint.awaitSuccess(disjoint.append(1, TOKEN_A2));
+            if (index % 10 == 0) {
+                disjoint.runFor(200 * MILLISECOND);
+                disjoint.restart(3);
                 disjoint.runFor(SECOND);
             }
         }

@@ -20,6 +20,7 @@ import io.rondo.simulator.workload.Operation;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 4 replicates nothing, so it learns fences and watermarks only from refusals. */
@@ -58,9 +59,9 @@ class ClockScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 4})
-    void transactionWithARangeInTheFutureCommitsAtClusterTime(int nodeId) {
-        scenario.getMachine(3).setClockOffsetMicros(365 * 86_400 * SECOND);
+    @CsvSource({"1, 31536000", "4, 31536000", "1, 600", "4, 15"})
+    void transactionWithARangeInTheFutureCommitsAtClusterTime(int nodeId, long leadSeconds) {
+        scenario.getMachine(3).setClockOffsetMicros(leadSeconds * SECOND);
         scenario.awaitSuccess(scenario.append(3, TOKEN_B));
         scenario.getMachine(3).setClockOffsetMicros(0);
         scenario.completeUpgrade();
