@@ -4,15 +4,18 @@ import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.cql.*;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
+import com.datastax.oss.driver.api.core.metadata.Node;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.rondo.workload.report.HistogramLog;
 import io.rondo.workload.report.LatencyHistograms;
+import java.net.http.*;
 
 // The expensive clients of the script greedy-clients. Each uses the stock Java driver with its timeout, or a plain socket.
 // Usage: GreedyClients.java HOST CLUSTER_DIRECTORY load
 //        GreedyClients.java HOST CLUSTER_DIRECTORY idle [CASE]...            The CPU time after the clients have left.
 //        GreedyClients.java HOST CLUSTER_DIRECTORY HISTOGRAM_LOG [CASE]...   The latency of the job that writes that log.
+// The shell command in the variable PROFILER starts with each case, whose name is its $0.
 static final int NORMAL_SECONDS = 4;
 static final int GREEDY_SECONDS = Integer.getInteger("seconds", 10);
 static final int OPCODE_ERROR = 0;
@@ -34,11 +37,13 @@ record Case(int clientCount, int intervalMillis, Supplier<Step> stepFactory) {}
 final Map<String, Case> cases = new LinkedHashMap<>();
 final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 String host;
+String caseName;
 Path directory;
 SSLContext tls;
 CqlSession session;
 
 void defineCases() {
+    cases.put("none", new Case(1, 1000, () -> () -> {}));
     addQuery("snapshots", 60, 0, "SELECT * FROM greedy.rows WHERE k IN ?", () -> drawKeys(20, 1000));
     addQuery("queue-head", 1000, 1000, "SELECT * FROM greedy.rows WHERE k = ? LIMIT 200", () -> -1);
     addQuery("partitions", 3000, 0, "SELECT * FROM greedy.rows WHERE k = ?", () -> 1000 + drawInt(20));
@@ -60,13 +65,13 @@ void defineCases() {
         return _ -> key;
     });
     addBatch("wide-batches", 500, () -> _ -> 10_000 + drawInt(100_000));
-    cases.put("prepares", new Case(200, 0, () -> () -> {
-        try (Socket socket = openSocket(PASSWORD)) {
-            for (int index = 0; index < 50; index++) {
-                String keys = drawKeys(100, Integer.MAX_VALUE).toString().replace('[', '(').replace(']', ')');
-                exchangeFrames(socket, OPCODE_PREPARE, encodeText("SELECT * FROM greedy.points WHERE k IN " + keys, 0));
-            }
-        }
+    cases.put("prepares", new Case(200, 0, () -> {
+        ThreadLocal<Socket> socket = new ThreadLocal<>();
+        return () -> {
+            socket.set(socket.get() == null || socket.get().isClosed() ? openSocket(PASSWORD) : socket.get());
+            String keys = drawKeys(100, Integer.MAX_VALUE).toString().replace('[', '(').replace(']', ')');
+            exchangeFrames(socket.get(), OPCODE_PREPARE, encodeText("SELECT * FROM greedy.points WHERE k IN " + keys, 0));
+        };
     }));
     cases.put("ddl", new Case(10, 0, () -> () -> {
         String table = "greedy.extra" + drawInt(10);
@@ -123,6 +128,7 @@ void main(String[] arguments) throws Exception {
     defineCases();
     for (String name : arguments.length > 3 ? List.of(arguments).subList(3, arguments.length) : cases.keySet()) {
         Case selected = cases.get(name);
+        caseName = name;
         IO.println("%-14s %s".formatted(
                 name, arguments[2].equals("idle") ? measureIdleCpu(selected) : measureLatency(selected, Path.of(arguments[2]))));
     }
@@ -130,6 +136,9 @@ void main(String[] arguments) throws Exception {
 }
 
 String measureIdleCpu(Case selected) throws Exception {
+    session = connect();
+    readCpuMillis();
+    session.forceCloseAsync();
     Map<String, LongAdder> outcomes = runClients(selected, 3);
     Thread.sleep(1000);
     List<Long> percentages = new ArrayList<>();
@@ -175,6 +184,9 @@ Map<String, LongAdder> runClients(Case selected, int seconds) throws Exception {
     session = connect();
     Step step = selected.stepFactory().get();
     Map<String, LongAdder> outcomes = new ConcurrentSkipListMap<>();
+    if (System.getenv("PROFILER") instanceof String command) {
+        new ProcessBuilder("bash", "-c", command, caseName).start();
+    }
     long endMillis = System.currentTimeMillis() + 1000L * seconds;
     for (int index = 0; index < selected.clientCount(); index++) {
         long firstMillis = System.currentTimeMillis() + index * selected.intervalMillis() / selected.clientCount();
@@ -302,13 +314,19 @@ void executeWithRetries(Statement<?> statement) {
     session.execute(statement);
 }
 
-long readCpuMillis() throws IOException {
-    long millis = 0;
-    for (int node = 1; node <= 3; node++) {
-        long pid = Long.parseLong(Files.readString(directory.resolve("node" + node + "/pid")).strip());
-        millis += ProcessHandle.of(pid).orElseThrow().info().totalCpuDuration().orElseThrow().toMillis();
+long readCpuMillis() throws Exception {
+    double seconds = 0;
+    try (HttpClient client = tls == null ? HttpClient.newHttpClient() : HttpClient.newBuilder().sslContext(tls).build()) {
+        for (Node node : session.getMetadata().getNodes().values()) {
+            String address = node.getBroadcastRpcAddress().orElseThrow().getAddress().getHostAddress();
+            URI uri = URI.create((tls == null ? "http://" : "https://") + address + ":9180/metrics");
+            seconds += client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofLines()).body()
+                    .filter(line -> line.startsWith("process_cpu_seconds_total"))
+                    .mapToDouble(line -> Double.parseDouble(line.split(" ")[1]))
+                    .sum();
+        }
     }
-    return millis;
+    return Math.round(1000 * seconds);
 }
 
 static int drawInt(int bound) {

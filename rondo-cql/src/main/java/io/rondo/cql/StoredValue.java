@@ -74,6 +74,10 @@ public final class StoredValue<T> {
         return register.getCached().version();
     }
 
+    public int getByteCount() {
+        return register.getCached().bytes().length;
+    }
+
     /** The newest value that this node knows. */
     public Snapshot<T> getSnapshot() {
         Register.Value cached = register.getCached();

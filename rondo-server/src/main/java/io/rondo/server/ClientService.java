@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import io.rondo.cql.auth.AccessControl;
-import io.rondo.cql.priority.LowPriorityScheduler;
+import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.membership.Membership;
@@ -63,16 +63,15 @@ final class ClientService {
         accessControl = sslContext == null
                 ? null
                 : new AccessControl(membership.getRegister(RegisterName.ROLES), executor, createExecutor("login-", 1));
-        LowPriorityScheduler scheduler =
-                new LowPriorityScheduler(loops.getEngineLoops().size(), System::nanoTime);
-        handshakeExecutor = scheduler.createExecutor();
+        LowPriorityService lowPriority = loops.getLowPriorityService();
+        handshakeExecutor = lowPriority.getMetadataScheduler().createExecutor();
         processor = new RequestProcessor(
                 database,
                 membership.getRegister(RegisterName.SCHEMA),
                 view,
                 membership.getClock(),
                 executor,
-                scheduler,
+                lowPriority,
                 accessControl);
         initializer = new ClientInitializer(processor, limits, view::getJoinProgress);
         sweeper = new Sweeper(database, view.getRanges(), membership.getClock(), view::isSweeper, processor::getSchema);

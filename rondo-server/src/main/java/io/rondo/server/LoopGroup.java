@@ -1,14 +1,17 @@
 package io.rondo.server;
 
+import io.rondo.cql.priority.LowPriorityService;
+import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.storage.Storage;
 import io.rondo.storage.StorageHost;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * The threads of a node: the engines' loops, and a control loop for membership, which may block on the disk. The number of engines is
+ * The threads of a node: the engines' loops, those of expensive requests, and a control loop for membership, which may block on the disk. The number of engines is
  * fixed with the data directory, so on a much smaller machine several of them share a loop.
  */
 final class LoopGroup implements StorageHost {
@@ -17,16 +20,22 @@ final class LoopGroup implements StorageHost {
 
     private final Consumer<Throwable> failureHandler;
     private final EventLoop controlLoop;
+    private final LowPriorityService lowPriority;
     private final List<EventLoop> engineLoops;
     private final List<EventLoop> loopsByEngine;
 
     LoopGroup(int engineCount, Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
+
         controlLoop = new EventLoop("control", failureHandler);
         engineLoops = IntStream.range(
                         0, countThreads(engineCount, Runtime.getRuntime().availableProcessors()))
                 .mapToObj(index -> new EventLoop("loop-" + index, failureHandler))
                 .toList();
+        lowPriority = new LowPriorityService(
+                engineLoops.size(),
+                System::nanoTime,
+                () -> engineLoops.stream().mapToLong(EventLoop::getStallNanos).sum());
         loopsByEngine = IntStream.range(0, engineCount)
                 .mapToObj(index -> engineLoops.get(index % engineLoops.size()))
                 .toList();
@@ -40,6 +49,10 @@ final class LoopGroup implements StorageHost {
 
     EventLoop getControlLoop() {
         return controlLoop;
+    }
+
+    LowPriorityService getLowPriorityService() {
+        return lowPriority;
     }
 
     List<EventLoop> getEngineLoops() {
@@ -78,6 +91,16 @@ final class LoopGroup implements StorageHost {
     @Override
     public void wakeLoop(int loopIndex) {
         loopsByEngine.get(loopIndex).wake();
+    }
+
+    @Override
+    public void executeLargeRead(Runnable read, Executor fallback) {
+        lowPriority.executeRead(read);
+    }
+
+    @Override
+    public void pauseIfDue() {
+        LowPriorityThread.pauseIfDue();
     }
 
     @Override

@@ -27,6 +27,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,9 @@ public final class Storage implements Closeable {
     private final SharedRowStore rows;
     private final @Nullable DirectWriter directWriter;
     private final SharedJournal journal;
+    /** Shared by the reads on the host's threads, and taken for good before the files are closed. */
+    private final StampedLock hostReadLock = new StampedLock();
+
     private final AtomicBoolean hasFailed = new AtomicBoolean();
     private volatile boolean isClosed;
 
@@ -295,7 +299,21 @@ public final class Storage implements Closeable {
         }
     }
 
+    private void runUnlessClosed(Runnable read) {
+        long stamp = isClosed ? 0 : hostReadLock.tryReadLock();
+        if (stamp != 0) {
+            try {
+                read.run();
+            } catch (RuntimeException e) {
+                fail(e);
+            } finally {
+                hostReadLock.unlockRead(stamp);
+            }
+        }
+    }
+
     private void closeFiles() throws IOException {
+        var _ = hostReadLock.writeLock();
         lookupThreads.close();
         scanThreads.close();
         importThreads.close();
@@ -328,6 +346,16 @@ public final class Storage implements Closeable {
         @Override
         public void executeScan(Runnable task) {
             scanThreads.execute(task);
+        }
+
+        @Override
+        public void executeLargeRead(Runnable task) {
+            host.executeLargeRead(() -> runUnlessClosed(task), scanThreads);
+        }
+
+        @Override
+        public void pauseIfDue() {
+            host.pauseIfDue();
         }
 
         @Override

@@ -7,7 +7,6 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
-import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collection;
@@ -84,9 +83,8 @@ public final class InputSizeCheck implements Callback<ReadResult> {
 
     @Override
     public void onSuccess(ReadResult result) {
-        byteCount.addAndGet(result.pages().stream()
-                .mapToLong(page -> Row.countBytes(page.rows()))
-                .sum());
+        byteCount.addAndGet(
+                result.pages().stream().mapToLong(page -> page.byteCount()).sum());
         finishRead();
     }
 

@@ -10,16 +10,32 @@ import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads spans of any tokens at one commit timestamp. Each span lies in one token. */
-public record ReadCommand(List<Span> spans) implements Command {
+/**
+ * Reads spans of any tokens at one commit timestamp. Each span lies in one token.
+ *
+ * @param tokens those of {@code spans}, without duplicates
+ */
+public record ReadCommand(List<Span> spans, long[] tokens) implements Command {
     public static final ReadCommand EMPTY = new ReadCommand(List.of());
+
+    public ReadCommand(List<Span> spans) {
+        this(
+                spans,
+                spans.isEmpty()
+                        ? LongArrays.EMPTY_ARRAY
+                        : spans.stream()
+                                .mapToLong(Span::getFirstToken)
+                                .distinct()
+                                .toArray());
+    }
 
     @Override
     public long[] getTokens() {
-        return spans.stream().mapToLong(Span::getFirstToken).distinct().toArray();
+        return tokens;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.rondo.cql.priority;
 
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import java.util.List;
@@ -17,7 +18,14 @@ public final class Costs {
     private static final long WRITE_CELL_NANOS = 100;
     private static final long WRITE_BYTE_NANOS = 8;
 
+    private static final long SCHEMA_BYTE_NANOS = 500;
+
     private Costs() {}
+
+    /** The cost of storing, spreading and comparing a schema whose encoding has {@code byteCount} bytes. */
+    public static long estimateSchemaChange(int byteCount) {
+        return byteCount * SCHEMA_BYTE_NANOS;
+    }
 
     /** The cost of finding {@code spanCount} rows or slices. */
     public static long estimateLookups(int spanCount) {
@@ -28,10 +36,23 @@ public final class Costs {
     public static long estimateFetch(List<Page> pages) {
         long nanos = 0;
         for (int index = 0; index < pages.size(); index++) {
-            List<Row> rows = pages.get(index).rows();
-            nanos += rows.size() * READ_ROW_NANOS + Row.countBytes(rows) * READ_BYTE_NANOS;
+            nanos += pages.get(index).rows().size() * READ_ROW_NANOS
+                    + pages.get(index).byteCount() * READ_BYTE_NANOS;
         }
         return nanos;
+    }
+
+    /** As {@link #estimateFetch}, for a page of a scan, which looks up each token. */
+    public static long estimateScan(Page page) {
+        List<Row> rows = page.rows();
+        int tokenCount = 0;
+        for (int index = 1; index < rows.size(); index++) {
+            tokenCount += Keys.getToken(rows.get(index).key())
+                            == Keys.getToken(rows.get(index - 1).key())
+                    ? 0
+                    : 1;
+        }
+        return estimateLookups(tokenCount) + estimateFetch(List.of(page));
     }
 
     /** The cost of a command of {@code byteCount} bytes on all its replicas. */

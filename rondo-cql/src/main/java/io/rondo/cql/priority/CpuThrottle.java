@@ -10,7 +10,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Limits the share of a node's CPU time that expensive requests take, by a pause after each cost. The share falls with the square
- * root of the rate of cheap requests, so they have an otherwise idle node to themselves, and never starve. Thread-safe.
+ * root of the rate of cheap requests, so they have an otherwise idle node to themselves, and never starve. While the event loops stall, it
+ * falls further, at most with the rate itself, because some costs are only estimates. Thread-safe.
  */
 final class CpuThrottle {
     /** At this many cheap requests for each second and core the share is all of the CPU time; at 36 times as many, a sixth. */
@@ -18,19 +19,28 @@ final class CpuThrottle {
 
     private static final int REQUESTS_PER_RATE_UPDATE = 4096;
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final double MAX_STALLED_SHARE = 0.04;
+    /** The backoff doubles after a window with stalls, so about one window in eight has them. */
+    private static final double BACKOFF_DECAY = 0.9;
+
     private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** A shorter pause is not worth a context switch. */
     private static final long MIN_PAUSE_NANOS = 100_000;
 
     private final int coreCount;
     private final LongSupplier nanoClock;
+    private final LongSupplier stallClock;
     private final LongAdder cheapRequestCount = new LongAdder();
     private final Set<Thread> waitingThreads = ConcurrentHashMap.newKeySet();
     private long windowStartNanos;
+    private long windowStartStallNanos;
+    private double backoff = 1;
     private double pausePerCost;
     private long resumeNanos;
 
-    CpuThrottle(int coreCount, LongSupplier nanoClock) {
+    /** @param stallClock the total time of long iterations of the event loops */
+    CpuThrottle(int coreCount, LongSupplier nanoClock, LongSupplier stallClock) {
+        this.stallClock = stallClock;
         this.coreCount = coreCount;
         this.nanoClock = nanoClock;
         windowStartNanos = nanoClock.getAsLong();
@@ -50,14 +60,23 @@ final class CpuThrottle {
         long nowNanos = nanoClock.getAsLong();
         long windowNanos = nowNanos - windowStartNanos;
         if (windowNanos >= RATE_WINDOW_NANOS) {
-            double requestsPerSecond = 1e9 * cheapRequestCount.sumThenReset() / windowNanos / coreCount;
-            pausePerCost = Math.sqrt(requestsPerSecond / FULL_SHARE_REQUESTS_PER_SECOND) / coreCount;
+            updateShare(windowNanos);
             windowStartNanos = nowNanos;
         }
         long pauseNanos = Math.max(0, resumeNanos - nowNanos);
         long extensionNanos = Math.min((long) (costNanos * pausePerCost), MAX_PAUSE_NANOS - pauseNanos);
         resumeNanos = nowNanos + pauseNanos + extensionNanos;
         return extensionNanos;
+    }
+
+    private void updateShare(long windowNanos) {
+        double requestsPerSecond = 1e9 * cheapRequestCount.sumThenReset() / windowNanos / coreCount;
+        double inverseShare = Math.sqrt(requestsPerSecond / FULL_SHARE_REQUESTS_PER_SECOND);
+        long stallNanos = stallClock.getAsLong();
+        boolean hasStalled = stallNanos - windowStartStallNanos > MAX_STALLED_SHARE * windowNanos * coreCount;
+        windowStartStallNanos = stallNanos;
+        backoff = Math.clamp(backoff * (hasStalled ? 2 : BACKOFF_DECAY), 1, Math.max(1, inverseShare));
+        pausePerCost = backoff * inverseShare / coreCount;
     }
 
     /** Takes back a result of {@link #addCost}. */
@@ -70,10 +89,18 @@ final class CpuThrottle {
         return Math.max(0, resumeNanos - nanoClock.getAsLong());
     }
 
-    /** Blocks until the pause has ended. {@link Object#wait} would round it up to milliseconds. */
-    void awaitEndOfPause() {
+    /** Whether there are enough cheap requests to limit the share. */
+    synchronized boolean isLimiting() {
+        return pausePerCost * coreCount > 1;
+    }
+
+    /** Blocks until the pause ends, for at most {@code timeoutNanos}. {@link Object#wait} would round up to milliseconds. */
+    void awaitEndOfPause(long timeoutNanos) {
+        long startNanos = nanoClock.getAsLong();
         waitingThreads.add(Thread.currentThread());
-        for (long nanos = getRemainingPauseNanos(); nanos >= MIN_PAUSE_NANOS; nanos = getRemainingPauseNanos()) {
+        long nanos;
+        while ((nanos = Math.min(getRemainingPauseNanos(), timeoutNanos - (nanoClock.getAsLong() - startNanos)))
+                >= MIN_PAUSE_NANOS) {
             LockSupport.parkNanos(nanos);
         }
         waitingThreads.remove(Thread.currentThread());

@@ -9,15 +9,11 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a node's expensive work off the event loops, within the share of its {@link CpuThrottle}. Each request is a {@link Job}, and
+ * Runs expensive work off the event loops, within the share of a {@link CpuThrottle}. Each request is a {@link Job}, and
  * belongs to a {@link Flow}. Flows get equal CPU time, so a backlog in one does not delay another. Thread-safe.
  */
 public final class LowPriorityScheduler {
@@ -26,11 +22,10 @@ public final class LowPriorityScheduler {
     /** Behind a longer queue the newest job starts first, because a driver would abandon each of the oldest before it ends. */
     private static final Duration MAX_FIFO_WAIT = Duration.ofSeconds(1);
 
-    private static final long THREAD_KEEP_ALIVE_SECONDS = 60;
-
     private final LongSupplier nanoClock;
     private final CpuThrottle throttle;
-    private final ThreadPoolExecutor threads;
+    private final Executor threads;
+
     private final Queue<Flow> runnableFlows = new PriorityQueue<>(Comparator.comparingLong(flow -> flow.queueKey));
     /** The {@link Flow#serviceNanos} of the flow that ran last. A flow that was idle starts there, so it saves up no credit. */
     private long virtualNanos;
@@ -50,24 +45,10 @@ public final class LowPriorityScheduler {
         }
     }
 
-    /** @param coreCount the number of event loops, and of this scheduler's threads */
-    public LowPriorityScheduler(int coreCount, LongSupplier nanoClock) {
+    LowPriorityScheduler(String threadNamePrefix, int threadCount, CpuThrottle throttle, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
-        throttle = new CpuThrottle(coreCount, nanoClock);
-        AtomicInteger threadCount = new AtomicInteger();
-        threads = new ThreadPoolExecutor(
-                coreCount,
-                coreCount,
-                THREAD_KEEP_ALIVE_SECONDS,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                task -> new LowPriorityThread(task, "low-priority-" + threadCount.getAndIncrement(), throttle));
-        threads.allowCoreThreadTimeOut(true);
-    }
-
-    /** Counts a request that has ended without a job. */
-    public void countCheapRequest() {
-        throttle.countCheapRequest();
+        this.throttle = throttle;
+        threads = LowPriorityThread.createPool(threadNamePrefix, threadCount, throttle, Long.MAX_VALUE);
     }
 
     /** The jobs that are queued or running. */

@@ -3,25 +3,47 @@ package io.rondo.cql.priority;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * A thread of the {@link LowPriorityScheduler}. It shares a core with an event loop, from which the kernel would let it take several
+ * A thread for expensive work. It shares a core with an event loop, from which the kernel would let it take several
  * milliseconds at a time, so it works in short slices.
  */
 public final class LowPriorityThread extends FastThreadLocalThread {
-    private static final long SLICE_NANOS = 200_000;
-    private static final int CALLS_PER_CLOCK_READ = 8;
+    static final long SLICE_NANOS = 200_000;
+    private static final long KEEP_ALIVE_SECONDS = 60;
+    private static final int CALLS_PER_CLOCK_READ = 4;
 
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final CpuThrottle throttle;
+    private final long maxPauseNanos;
     private long sliceStartNanos;
     private long chargedCpuNanos;
     private int callCount;
 
-    LowPriorityThread(Runnable task, String name, CpuThrottle throttle) {
+    private LowPriorityThread(Runnable task, String name, CpuThrottle throttle, long maxPauseNanos) {
         super(task, name);
         this.throttle = throttle;
+        this.maxPauseNanos = maxPauseNanos;
         setDaemon(true);
+    }
+
+    static Executor createPool(String namePrefix, int threadCount, CpuThrottle throttle, long maxPauseNanos) {
+        AtomicInteger threadIndex = new AtomicInteger();
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                KEEP_ALIVE_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                task -> new LowPriorityThread(
+                        task, namePrefix + threadIndex.getAndIncrement(), throttle, maxPauseNanos));
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     /** Long loops call this in each iteration. It does nothing on other threads, and the caller must hold no lock that they need. */
@@ -34,9 +56,14 @@ public final class LowPriorityThread extends FastThreadLocalThread {
         }
     }
 
+    /** Whether the caller should also give the event loops its work in small parts, because cheap requests need them. */
+    public static boolean isThrottled() {
+        return Thread.currentThread() instanceof LowPriorityThread thread && thread.throttle.isLimiting();
+    }
+
     /** Blocks while the throttle pauses. */
     void startSlice() {
-        throttle.awaitEndOfPause();
+        throttle.awaitEndOfPause(maxPauseNanos);
         sliceStartNanos = System.nanoTime();
     }
 

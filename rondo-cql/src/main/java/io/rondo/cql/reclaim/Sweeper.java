@@ -130,8 +130,8 @@ public final class Sweeper {
         position = page.isTruncated() ? getResumeKey(page.rows().getLast(), garbage) : null;
         long earnedBytes = CREDIT_PER_GARBAGE_BYTE
                 * Row.countBytes(page.rows().stream().filter(garbage::contains).toList());
-        creditBytes = Math.clamp(
-                creditBytes + earnedBytes - Row.countBytes(page.rows()) - READ_OVERHEAD_BYTES, 0, MAX_CREDIT_BYTES);
+        creditBytes =
+                Math.clamp(creditBytes + earnedBytes - page.byteCount() - READ_OVERHEAD_BYTES, 0, MAX_CREDIT_BYTES);
         List<Command> commands = new ArrayList<>(garbage.createCommands(span, page, ranges.getLastToken(range)));
         DroppedCells.createCommands(schema, page.rows()).forEach(commands::add);
         submitInTurn(commands.iterator());

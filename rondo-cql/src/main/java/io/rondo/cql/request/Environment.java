@@ -3,7 +3,7 @@ package io.rondo.cql.request;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.plan.ReadBudget;
-import io.rondo.cql.priority.LowPriorityScheduler;
+import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.system.SystemTables;
@@ -27,7 +27,7 @@ record Environment(
         SystemTables systemTables,
         Clock clock,
         Executor executor,
-        LowPriorityScheduler scheduler,
+        LowPriorityService lowPriority,
         ReadBudget readBudget,
         AtomicLongArray refusalCounts,
         @Nullable AccessControl accessControl) {}

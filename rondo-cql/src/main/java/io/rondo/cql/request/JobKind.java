@@ -9,7 +9,7 @@ enum JobKind {
     WRITE(1),
     /** A statement whose text is too long to parse on an event loop. */
     LONG_TEXT(10),
-    /** A preparation, a schema change or a read of a system table. These do not queue behind the connection's other requests. */
+    /** A preparation, a schema change or a read of a system table.  */
     METADATA(30);
 
     private final Duration startTimeout;

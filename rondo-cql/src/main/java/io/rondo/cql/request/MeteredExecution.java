@@ -5,12 +5,13 @@ import io.rondo.cql.plan.Execution;
 import io.rondo.cql.priority.CostPredictor;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.priority.LowPriorityScheduler;
+import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.protocol.api.Failure;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Request} that counts its cost, and moves it to the {@link LowPriorityScheduler} once it is expensive. */
 abstract class MeteredExecution implements Execution {
-    private final LowPriorityScheduler scheduler;
+    private final LowPriorityService lowPriority;
     private final Session session;
     private LowPriorityScheduler.@Nullable Job job;
     /** Null if the request is expensive whatever its rows are, since its cost then says nothing about its token. */
@@ -21,13 +22,16 @@ abstract class MeteredExecution implements Execution {
     /** The likely cost of the next call of the database; 0 unless the request is expensive. */
     private long expectedNanos;
 
-    MeteredExecution(LowPriorityScheduler scheduler, Session session) {
-        this.scheduler = scheduler;
+    MeteredExecution(LowPriorityService lowPriority, Session session) {
+        this.lowPriority = lowPriority;
         this.session = session;
     }
 
     /** Wraps {@code step} so that an exception from it fails this request. */
     abstract Runnable wrapWithErrorHandler(Runnable step);
+
+    /** Whether the rows are in memory, so that all their cost is measured CPU time of a job. */
+    abstract boolean isOnSystemTable();
 
     final Session getSession() {
         return session;
@@ -60,6 +64,9 @@ abstract class MeteredExecution implements Execution {
 
     @Override
     public final void expectCost(long knownNanos) {
+        if (isOnSystemTable()) {
+            return;
+        }
         totalNanos += knownNanos;
         if (job != null) {
             job.addCost(knownNanos);
@@ -69,12 +76,15 @@ abstract class MeteredExecution implements Execution {
 
     @Override
     public final boolean addCost(long costNanos) {
+        if (isOnSystemTable()) {
+            return false;
+        }
         totalNanos += costNanos;
         if (job != null) {
             job.addCost(costNanos);
         }
         if (totalNanos >= Costs.MIN_EXPENSIVE_NANOS) {
-            expectedNanos = Math.max(expectedNanos, 2 * costNanos);
+            expectedNanos = Math.max(expectedNanos, 4 * costNanos);
             trainPredictor();
         }
         return isExpensive();
@@ -85,6 +95,8 @@ abstract class MeteredExecution implements Execution {
             job.execute(wrapWithErrorHandler(step));
             return;
         }
+        LowPriorityScheduler scheduler =
+                kind == JobKind.METADATA ? lowPriority.getMetadataScheduler() : lowPriority.getDataScheduler();
         LowPriorityScheduler.Job newJob = scheduler.tryCreateJob(session.getFlow(kind), kind.getStartTimeout());
         if (newJob == null) {
             fail(new OverloadedException(Failure.EXPENSIVE_REQUESTS));
@@ -114,7 +126,7 @@ abstract class MeteredExecution implements Execution {
         if (job != null) {
             job.addCost(0);
         } else if (totalNanos > 0 && !isExpensive()) {
-            scheduler.countCheapRequest();
+            lowPriority.countCheapRequest();
         }
     }
 }

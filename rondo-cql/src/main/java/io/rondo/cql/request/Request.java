@@ -60,7 +60,7 @@ final class Request extends MeteredExecution {
 
     /** @param dispatcher plans and runs the request, again each time its schema turns out to be stale */
     Request(Environment environment, Session session, RequestFrame frame, Consumer<Request> dispatcher) {
-        super(environment.scheduler(), session);
+        super(environment.lowPriority(), session);
         this.environment = environment;
         this.frame = frame;
         this.dispatcher = dispatcher;
@@ -338,6 +338,7 @@ final class Request extends MeteredExecution {
 
     @Override
     public void reserveReadBytes(long byteCount, Runnable fetch) {
+        // Drivers need the system tables to connect.
         if (isOnSystemTable()) {
             fetch.run();
             return;
@@ -359,8 +360,8 @@ final class Request extends MeteredExecution {
         return isOnSystemTable() || getReadReservation().tryResize(byteCount);
     }
 
-    /** Drivers need the system tables to connect, so their reads wait for no reservation. */
-    private boolean isOnSystemTable() {
+    @Override
+    boolean isOnSystemTable() {
         return !database.equals(environment.database());
     }
 

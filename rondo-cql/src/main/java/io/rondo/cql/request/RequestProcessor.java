@@ -17,7 +17,7 @@ import io.rondo.cql.auth.Grant;
 import io.rondo.cql.auth.Identity;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
-import io.rondo.cql.priority.LowPriorityScheduler;
+import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers statements and logins for all connections of a node. Thread-safe and non-blocking: cheap reads and
- * writes run on the calling thread, and expensive requests move to the {@link LowPriorityScheduler}.
+ * writes run on the calling thread, and expensive requests move to the {@link LowPriorityService}.
  */
 public final class RequestProcessor {
     /** Longer text is parsed at low priority. */
@@ -71,7 +71,7 @@ public final class RequestProcessor {
             ClusterView cluster,
             Clock clock,
             Executor executor,
-            LowPriorityScheduler scheduler,
+            LowPriorityService lowPriority,
             @Nullable AccessControl accessControl) {
         environment = new Environment(
                 database,
@@ -80,7 +80,7 @@ public final class RequestProcessor {
                 new SystemTables(cluster, clock),
                 clock,
                 executor,
-                scheduler,
+                lowPriority,
                 ReadBudget.createDefault(executor),
                 new AtomicLongArray(Failure.values().length),
                 accessControl);

@@ -11,6 +11,7 @@ import io.rondo.cql.auth.Identity;
 import io.rondo.cql.ddl.SchemaDiff;
 import io.rondo.cql.ddl.SchemaEditor;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.priority.Costs;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaScope;
 import io.rondo.cql.syntax.QualifiedName;
@@ -41,7 +42,7 @@ final class SchemaCommands {
 
     void changeSchema(Request request, SchemaStatement statement, @Nullable String keyspace) {
         checkUserKeyspace(statement.getTarget(), keyspace);
-        request.markWriteStarted();
+        startChange(request);
         List<String> warnings = new ArrayList<>();
         var update = updateSchema(current -> {
             SchemaEditor editor = createEditor(current, keyspace);
@@ -75,7 +76,7 @@ final class SchemaCommands {
 
     void truncate(Request request, Statement.Truncate statement, @Nullable String keyspace) {
         checkUserKeyspace(statement.table(), keyspace);
-        request.markWriteStarted();
+        startChange(request);
         request.continueAfter(
                 updateSchema(current -> createEditor(current, keyspace).truncateTable(statement.table())),
                 change -> awaitFence(request, change.after(), () -> request.complete(Result.EMPTY)));
@@ -98,6 +99,11 @@ final class SchemaCommands {
                     ? current.value()
                     : edited.withFenceAfter(upgraded, current.version() + 1);
         });
+    }
+
+    private void startChange(Request request) {
+        request.markWriteStarted();
+        request.expectCost(Costs.estimateSchemaChange(environment.schema().getByteCount()));
     }
 
     private Schema applyUpgrade(Schema schema) {

@@ -5,11 +5,11 @@ import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
+import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.cql.reclaim.ExpiredRows;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
-import io.rondo.protocol.row.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,6 +22,9 @@ final class ScanReader implements Callback<List<ReadResult>> {
     /** A page needs no reservation while it has fetched less. Small scans would otherwise queue behind those that wait for a range. */
     private static final int SMALL_SCAN_BYTES = 64 << 10;
 
+    /** Beside cheap requests, a fetch gives the event loops about this much work. */
+    private static final long THROTTLED_FETCH_NANOS = 1_000_000;
+
     private final Execution execution;
     private final ScanSource source;
     private final ResultBuilder builder;
@@ -32,6 +35,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
     private volatile boolean isReclaiming;
     private boolean hasReservation;
     private long unreservedBytes;
+    private long rangeCostNanos = Costs.estimateLookups(1);
 
     /** Set by the second fetch; most pages need only one. */
     private long deadlineMicros = Long.MAX_VALUE;
@@ -57,12 +61,14 @@ final class ScanReader implements Callback<List<ReadResult>> {
 
     @Override
     public void onSuccess(List<ReadResult> results) {
-        boolean isExpensive = execution.addCost(results.stream()
-                .mapToLong(result -> Costs.estimateFetch(result.pages()))
-                .sum());
+        long costNanos = results.stream()
+                .mapToLong(result -> Costs.estimateScan(result.pages().getFirst()))
+                .sum();
+        rangeCostNanos = Costs.estimateLookups(1) + costNanos / results.size();
+        boolean isExpensive = execution.addCost(costNanos);
         if (!hasReservation) {
             for (ReadResult result : results) {
-                unreservedBytes += Row.countBytes(result.pages().getFirst().rows());
+                unreservedBytes += result.pages().getFirst().byteCount();
             }
             if (unreservedBytes >= SMALL_SCAN_BYTES) {
                 reserveAndFetch();
@@ -121,6 +127,9 @@ final class ScanReader implements Callback<List<ReadResult>> {
     }
 
     private void fetch() {
+        if (LowPriorityThread.isThrottled()) {
+            source.limitReadCount(THROTTLED_FETCH_NANOS / rangeCostNanos);
+        }
         execution.expectCost(Costs.estimateLookups(source.getReadCount()));
         source.fetch(
                 execution.getDatabase(),

@@ -70,6 +70,10 @@ final class ScanSource {
         return readCount;
     }
 
+    void limitReadCount(long maxCount) {
+        readCount = Math.clamp(maxCount, 1, readCount);
+    }
+
     boolean isExhausted() {
         return Keys.ORDER.compare(position, end) >= 0;
     }

@@ -12,7 +12,6 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Page;
-import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +29,12 @@ final class SnapshotReader implements Callback<ReadResult> {
     private static final int MEDIUM_FETCH_BYTES = 1 << 20;
     private static final int LARGE_FETCH_BYTES = 8 << 20;
     private static final int MIN_SPAN_BYTES = 4 << 10;
+    /** Also bounds the transactions that read many tokens. Dozens at a time would all time out, and be recovered. */
+    private static final int RESERVED_BYTES_PER_TOKEN = 128 << 10;
+
+    /** Most of the cost of a repeated fetch arises on threads of low priority, which measure it. */
+    private static final int LARGE_FETCH_COST_DIVISOR = 4;
+
     private static final int GROWTH_FACTOR = 4;
 
     /** Rows that do not change need fewer: the limit of a span reaches any size in 14 steps. */
@@ -65,7 +70,7 @@ final class SnapshotReader implements Callback<ReadResult> {
     void start() {
         if (spans.isEmpty()) {
             onSuccess(new ReadResult(List.of(), 0, 0));
-        } else if (execution.predictExpensive(spans.getFirst().getFirstToken(), Costs.estimateLookups(spans.size()))) {
+        } else if (execution.predictExpensive(spans.getFirst().getFirstToken(), estimateKnownCost())) {
             execution.runAtLowPriority(() -> fetch(List.of()));
         } else {
             fetch(List.of());
@@ -74,13 +79,12 @@ final class SnapshotReader implements Callback<ReadResult> {
 
     @Override
     public void onSuccess(ReadResult result) {
-        if (!execution.addCost(Costs.estimateFetch(result.pages()))) {
+        if (!execution.addCost(Costs.estimateFetch(result.pages()) / (fetchCount > 1 ? LARGE_FETCH_COST_DIVISOR : 1))) {
             consumeResult(result);
             return;
         }
-        long byteCount = result.pages().stream()
-                .mapToLong(page -> Row.countBytes(page.rows()))
-                .sum();
+        long byteCount =
+                result.pages().stream().mapToLong(page -> page.byteCount()).sum();
         // The rows wait for their turn, so those of a small fetch need a reservation too.
         if (hasReservation || byteCount <= MIN_SPAN_BYTES || execution.tryReserveReadBytes(byteCount)) {
             execution.runAtLowPriority(() -> consumeResult(result));
@@ -153,8 +157,24 @@ final class SnapshotReader implements Callback<ReadResult> {
         for (Span span : fetchedSpans) {
             byteCount += span.end() == null ? MIN_SPAN_BYTES : span.byteLimit();
         }
+        byteCount = Math.max(byteCount, (long) countTokens() * RESERVED_BYTES_PER_TOKEN);
         hasReservation = true;
         execution.reserveReadBytes(byteCount, this::checkSizeAndRead);
+    }
+
+    /** The spans of a partition are adjacent. */
+    private int countTokens() {
+        int tokenCount = 1;
+        for (int index = 1; index < spans.size(); index++) {
+            tokenCount +=
+                    spans.get(index).getFirstToken() == spans.get(index - 1).getFirstToken() ? 0 : 1;
+        }
+        return tokenCount;
+    }
+
+    /** A snapshot of several tokens may be a transaction. */
+    private long estimateKnownCost() {
+        return Costs.estimateLookups(spans.size()) + Costs.estimateWrite(countTokens() - 1, 0, 0);
     }
 
     private int getFetchBytes() {
@@ -182,7 +202,7 @@ final class SnapshotReader implements Callback<ReadResult> {
     }
 
     private void readSpans() {
-        execution.expectCost(Costs.estimateLookups(fetchedSpans.size()));
+        execution.expectCost(estimateKnownCost());
         if (ConsistentReads.isSingleToken(fetchedSpans)) {
             execution.getDatabase().read(fetchedSpans, this);
         } else if (isSmallFetch() || !execution.isUpgradeComplete()) {
@@ -204,7 +224,7 @@ final class SnapshotReader implements Callback<ReadResult> {
                 }
             }
             Span span = fetchedSpans.get(index);
-            long pageBytes = Row.countBytes(page.rows());
+            long pageBytes = page.byteCount();
             byteCount += pageBytes;
             if (span.end() != null && page.isTruncated() && !builder.isPartitionComplete(span.start())) {
                 // A read that ran as a command has the lower limit of those.
@@ -243,7 +263,7 @@ final class SnapshotReader implements Callback<ReadResult> {
             long byteLimit = shareBytes;
             if (index < previousPages.size()) {
                 Page page = previousPages.get(index);
-                long pageBytes = Row.countBytes(page.rows());
+                long pageBytes = page.byteCount();
                 rowLimit =
                         Math.max(rowDemand, (long) GROWTH_FACTOR * page.rows().size());
                 byteLimit = page.isTruncated()

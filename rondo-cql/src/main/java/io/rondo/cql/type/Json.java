@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.rondo.cql.priority.LowPriorityThread;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,12 +27,15 @@ public final class Json {
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();
 
+    private static final int QUOTED_PART_LENGTH = 8192;
+
     private Json() {}
 
     public static String format(DataType type, byte @Nullable [] value) {
         if (value == null) {
             return "null";
         }
+        LowPriorityThread.pauseIfDue();
         return switch (type) {
             case NativeType scalar -> formatScalar(scalar, value);
             case UserType user -> formatObject(user.fieldNames(), user.fieldTypes(), user.unpack(value));
@@ -88,7 +92,13 @@ public final class Json {
     }
 
     private static String quote(String text) {
-        return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+        StringBuilder quoted = new StringBuilder(text.length() + 2).append('"');
+        for (int start = 0; start < text.length(); start += QUOTED_PART_LENGTH) {
+            LowPriorityThread.pauseIfDue();
+            quoted.append(JsonStringEncoder.getInstance()
+                    .quoteAsString(text.substring(start, Math.min(text.length(), start + QUOTED_PART_LENGTH))));
+        }
+        return quoted.append('"').toString();
     }
 
     private static JsonNode readTree(String json) {

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CpuThrottleTest {
     private static final long SECOND_NANOS = 1_000_000_000;
     private long nowNanos;
+    private long stallNanos;
 
     @ParameterizedTest
     @CsvSource({"1, 0, 0", "1, 400, 1000", "1, 14400, 6000", "4, 57600, 1500"})
@@ -36,12 +37,29 @@ class CpuThrottleTest {
         assertThat(throttle.addCost(1000)).isZero();
     }
 
+    @Test
+    void stallsLengthenThePauseUpToALimit() {
+        CpuThrottle throttle = createThrottle(1, 14_400);
+        assertThat(throttle.addCost(1000)).isEqualTo(6000);
+        for (long expectedNanos : new long[] {12_000, 24_000, 36_000, 36_000}) {
+            stallNanos += SECOND_NANOS / 10;
+            advanceSecond(throttle, 14_400);
+            assertThat(throttle.addCost(1000)).isEqualTo(expectedNanos);
+        }
+        advanceSecond(throttle, 14_400);
+        assertThat(throttle.addCost(1000)).isLessThan(36_000);
+    }
+
     private CpuThrottle createThrottle(int coreCount, int requestsPerSecond) {
-        CpuThrottle throttle = new CpuThrottle(coreCount, () -> nowNanos);
+        CpuThrottle throttle = new CpuThrottle(coreCount, () -> nowNanos, () -> stallNanos);
+        advanceSecond(throttle, requestsPerSecond);
+        return throttle;
+    }
+
+    private void advanceSecond(CpuThrottle throttle, int requestsPerSecond) {
         for (int index = 0; index < requestsPerSecond; index++) {
             throttle.countCheapRequest();
         }
         nowNanos += SECOND_NANOS;
-        return throttle;
     }
 }

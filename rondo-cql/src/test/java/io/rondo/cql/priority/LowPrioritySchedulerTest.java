@@ -22,7 +22,7 @@ class LowPrioritySchedulerTest {
     private static final Duration START_TIMEOUT = Duration.ofSeconds(5);
 
     private final AtomicLong nowNanos = new AtomicLong();
-    private final LowPriorityScheduler scheduler = new LowPriorityScheduler(1, nowNanos::get);
+    private final LowPriorityScheduler scheduler = new LowPriorityService(1, nowNanos::get, () -> 0).getDataScheduler();
     private final Flow flow = new Flow();
     private final Semaphore resumption = new Semaphore(0);
     private final BlockingQueue<String> events = new LinkedBlockingQueue<>();

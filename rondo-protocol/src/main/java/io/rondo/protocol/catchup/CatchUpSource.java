@@ -10,7 +10,6 @@ import io.rondo.protocol.message.CopyPriority;
 import io.rondo.protocol.message.RowDigests;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Page;
-import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
@@ -282,8 +281,8 @@ public final class CatchUpSource {
                 List<Write.Put> rows = Segments.excludeSegments(page.rows(), digests, equalIndexes).stream()
                         .map(row -> new Write.Put(row.key(), row.value()))
                         .toList();
-                consumer.accept(new Difference(
-                        rows, new CatchUpChunk.Comparison(nextRowKey, equalIndexes), Row.countBytes(page.rows())));
+                consumer.accept(
+                        new Difference(rows, new CatchUpChunk.Comparison(nextRowKey, equalIndexes), page.byteCount()));
             });
         }
     }

@@ -21,7 +21,6 @@ import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,8 +102,7 @@ final class ReplicaIndexes {
         TokenState tokenState = tokens.getOrCreateState(range, token);
         entry = new TokenEntry(txn, tokenState);
         entry.isApplied = hasApplied(range, id, token);
-        txn.entries = txn.entries.length == 0 ? new TokenEntry[1] : Arrays.copyOf(txn.entries, txn.entries.length + 1);
-        txn.entries[txn.entries.length - 1] = entry;
+        txn.addEntry(entry);
         range.addEntry(entry);
         range.oldestPosition = Math.min(range.oldestPosition, txn.firstPosition);
         tokenState.entryCount++;
@@ -341,18 +339,11 @@ final class ReplicaIndexes {
         }
         TxnState txn = entry.txn;
         entryBytes -= ENTRY_BYTES;
-        if (txn.entries.length == 1) {
+        txn.removeEntry(entry);
+        if (txn.entries.length == 0) {
             entryBytes -= txn.payloadBytes;
             txns.remove(txn.id);
-            txn.entries = TxnState.NO_ENTRIES;
-            return;
         }
-        TokenEntry[] remaining = Arrays.copyOf(txn.entries, txn.entries.length - 1);
-        int index = Arrays.asList(remaining).indexOf(entry);
-        if (index >= 0) {
-            remaining[index] = txn.entries[remaining.length];
-        }
-        txn.entries = remaining;
     }
 
     private static void raiseHighest(TokenState token, long micros) {

@@ -12,6 +12,7 @@ import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -61,18 +62,48 @@ public final class TxnState {
         return id;
     }
 
-    /** The caller must not modify the array. Later changes replace it. */
+    /** In the order of their tokens. The caller must not modify the array. Later changes replace it. */
     public TokenEntry[] getEntries() {
         return entries;
     }
 
     public @Nullable TokenEntry findEntry(long token) {
-        for (TokenEntry entry : entries) {
-            if (entry.token.token == token) {
-                return entry;
+        int index = searchEntries(token);
+        return index < 0 ? null : entries[index];
+    }
+
+    /** Adds {@code entry}, whose token has none. */
+    void addEntry(TokenEntry entry) {
+        int index = -searchEntries(entry.token.token) - 1;
+        TokenEntry[] extended = Arrays.copyOf(entries, entries.length + 1);
+        System.arraycopy(entries, index, extended, index + 1, entries.length - index);
+        extended[index] = entry;
+        entries = extended;
+    }
+
+    void removeEntry(TokenEntry entry) {
+        int index = searchEntries(entry.token.token);
+        TokenEntry[] remaining = entries.length == 1 ? NO_ENTRIES : Arrays.copyOf(entries, entries.length - 1);
+        System.arraycopy(entries, index + 1, remaining, index, remaining.length - index);
+        entries = remaining;
+    }
+
+    /** As {@link Arrays#binarySearch}. */
+    private int searchEntries(long token) {
+        int low = 0;
+        int high = entries.length;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            long middleToken = entries[middle].token.token;
+            if (middleToken == token) {
+                return middle;
+            } else if (middleToken < token) {
+                low = middle + 1;
+            } else {
+                high = middle;
             }
         }
-        return null;
+        return -low - 1;
     }
 
     /** The definition, if known, until the outcome is. */

@@ -42,6 +42,7 @@ public final class EventLoop implements Executor {
     private static final long TIMER_SLACK_NANOS = 1000;
 
     private final Thread thread;
+    private final Pacer pacer = new Pacer(System.nanoTime());
     private final ManualIoEventLoop io;
     private final Consumer<Throwable> failureHandler;
     private final Queue<Runnable> inputs = new MpscChunkedArrayQueue<>(QUEUE_CHUNK_LENGTH, MAX_QUEUED_INPUTS);
@@ -92,6 +93,11 @@ public final class EventLoop implements Executor {
             disk = new DiskRequests(journalCommitter, directReaders);
         }
         start();
+    }
+
+    /** The total duration of the iterations that took several milliseconds. Thread-safe. */
+    public long getStallNanos() {
+        return pacer.getStallNanos();
     }
 
     /** The Netty side of this loop, for channels and timers. */
@@ -166,7 +172,7 @@ public final class EventLoop implements Executor {
     private void runIterations() throws IOException {
         SystemCall.PRCTL.call(PR_SET_TIMERSLACK, TIMER_SLACK_NANOS);
         disk.registerSignal(io);
-        Pacer pacer = new Pacer(System.nanoTime());
+
         long waitNanos = NO_WAIT;
         while (!io.isShuttingDown()) {
             io.run(waitNanos);

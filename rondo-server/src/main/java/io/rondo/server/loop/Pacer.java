@@ -1,5 +1,7 @@
 package io.rondo.server.loop;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * Spaces the iterations of a busy event loop. Without that, a loop well below its peak fills its core with the system
  * calls and wake-ups of tiny batches, and any further work queues. A loop with time to spare is never delayed, and at
@@ -15,6 +17,10 @@ final class Pacer {
     private static final long INTERVAL_STEP_NANOS = 50_000;
     private static final int MAX_BUSY_PERCENT = 40;
 
+    /** A longer iteration is a stall. */
+    private static final long MAX_NORMAL_ITERATION_NANOS = 3_000_000;
+
+    private final AtomicLong stallNanos = new AtomicLong();
     private long windowStartNanos;
     private long busyNanos;
     private long intervalNanos;
@@ -23,9 +29,16 @@ final class Pacer {
         windowStartNanos = nowNanos;
     }
 
+    long getStallNanos() {
+        return stallNanos.get();
+    }
+
     /** Records an iteration that ran {@code taskCount} tasks, and returns how long the next one should wait. */
     long finishIteration(long startNanos, long endNanos, int taskCount) {
         busyNanos += endNanos - startNanos;
+        if (endNanos - startNanos > MAX_NORMAL_ITERATION_NANOS) {
+            stallNanos.addAndGet(endNanos - startNanos);
+        }
         long windowNanos = endNanos - windowStartNanos;
         if (windowNanos >= WINDOW_NANOS) {
             boolean isBusy = 100 * busyNanos > MAX_BUSY_PERCENT * windowNanos;

@@ -1,7 +1,6 @@
 package io.rondo.server.routing;
 
 import io.rondo.protocol.api.ReadResult;
-import io.rondo.protocol.row.Row;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -24,7 +23,7 @@ final class ResultsInTransit {
         long byteCount = 0;
         if (result instanceof ReadResult read) {
             for (int index = 0; index < read.pages().size(); index++) {
-                byteCount += Row.countBytes(read.pages().get(index).rows());
+                byteCount += read.pages().get(index).byteCount();
             }
         }
         return byteCount > MAX_UNCOUNTED_BYTES ? byteCount : 0;

@@ -10,6 +10,7 @@ import com.datastax.oss.driver.api.core.config.ProgrammaticDriverConfigLoaderBui
 import io.netty.channel.Channel;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.priority.LowPriorityScheduler;
+import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.system.ClusterView;
@@ -136,7 +137,9 @@ final class TestCluster implements AutoCloseable {
         final List<BiConsumer<Change, InetSocketAddress>> listeners = new CopyOnWriteArrayList<>();
         final EventLoop loop = new EventLoop("test-loop", failures::add);
         /** With one thread and a stopped clock it keeps the order of requests, and never pauses. */
-        final LowPriorityScheduler scheduler = new LowPriorityScheduler(1, schedulerNanos::get);
+        final LowPriorityService lowPriority = new LowPriorityService(1, schedulerNanos::get, () -> 0);
+
+        final LowPriorityScheduler scheduler = lowPriority.getDataScheduler();
 
         final RequestProcessor processor;
         final ClientInitializer initializer;
@@ -149,7 +152,7 @@ final class TestCluster implements AutoCloseable {
             schemaRegister.addListener(_ -> executor.execute(
                     () -> nodes.stream().filter(_ -> spreadsSchema).forEach(node -> node.schemaRegister.catchUp())));
             processor = new RequestProcessor(
-                    this, schemaRegister, this, clock, executor, scheduler, requiresLogin ? accessControl : null);
+                    this, schemaRegister, this, clock, executor, lowPriority, requiresLogin ? accessControl : null);
             initializer = new ClientInitializer(processor, limits, () -> joinProgress);
             loop.start();
             Channel listener = Sockets.listen(

@@ -4,7 +4,6 @@ import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
-import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Environment;
@@ -107,7 +106,7 @@ final class SimulatedRowStore implements RowStore {
         }
         List<Page> pages =
                 spans.stream().map(span -> span.readFrom(table.getRows())).toList();
-        return pages.stream().mapToLong(page -> Row.countBytes(page.rows())).sum() > maxBytes ? List.of() : pages;
+        return pages.stream().mapToLong(page -> page.byteCount()).sum() > maxBytes ? List.of() : pages;
     }
 
     private long drawDelayMicros() {

@@ -228,10 +228,11 @@ final class CachedToken {
         storeNewBlock();
     }
 
-    private static boolean fitsInBlock(byte[] start, byte[] end, List<Row> rows) {
+    static boolean fitsInBlock(byte[] start, byte[] end, List<Row> rows) {
         long directoryBytes = getItemBytes(start) + getItemBytes(end);
         long valuesBytes = 0;
-        for (Row row : rows) {
+        for (int index = 0; index < rows.size() && directoryBytes <= MAX_DIRECTORY_BYTES; index++) {
+            Row row = rows.get(index);
             directoryBytes += getItemBytes(row.key());
             valuesBytes += row.value().length;
         }

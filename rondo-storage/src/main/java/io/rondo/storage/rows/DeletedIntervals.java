@@ -33,6 +33,11 @@ final class DeletedIntervals {
         return entry != null && Keys.ORDER.compare(key, entry.getValue().end()) <= 0 ? entry.getValue() : null;
     }
 
+    boolean intersects(byte[] start, byte[] end) {
+        Map.Entry<byte[], DeleteInterval> entry = intervalsByStart.lowerEntry(end);
+        return entry != null && Keys.ORDER.compare(start, entry.getValue().end()) < 0;
+    }
+
     /** In ascending order. */
     Collection<DeleteInterval> getAll() {
         return intervalsByStart.values();

@@ -43,11 +43,21 @@ final class PageBuilder {
         }
     }
 
+    /** Adds all rows of {@code run} without visiting them, unless they would fill the page. */
+    boolean tryAddAll(Page run) {
+        if (hasReachedLimit(span, rows.size() + run.rows().size(), byteCount + run.byteCount())) {
+            return false;
+        }
+        rows.addAll(run.rows());
+        byteCount += run.byteCount();
+        return true;
+    }
+
     boolean isFull() {
         return isFull;
     }
 
     Page build() {
-        return new Page(rows, isFull);
+        return new Page(rows, isFull, byteCount);
     }
 }

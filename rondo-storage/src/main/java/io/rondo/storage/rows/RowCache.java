@@ -128,6 +128,11 @@ final class RowCache implements AutoCloseable {
                 || (span.end() == null && page.rows().isEmpty())) {
             return;
         }
+        if (page.rows().size() > 1 && !CachedToken.fitsInBlock(span.start(), SpanRead.getEnd(span), page.rows())) {
+            // That spares the next read the deleted keys before the first row.
+            fill(span, new Page(page.rows().subList(0, 1), true));
+            return;
+        }
         Span covered = SpanRead.getCoveredSpan(span, page);
         List<Row> rows = span.isReversed() ? page.rows().reversed() : page.rows();
         int lastIndex = rows.size() - 1;

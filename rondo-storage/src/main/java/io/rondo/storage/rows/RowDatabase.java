@@ -32,10 +32,12 @@ final class RowDatabase implements AutoCloseable {
     private final DatabaseDirectory directory;
     private final GuardedDatabase guarded;
     private final TableFileScrubber fileScrubber;
+    private final RowStoreHost host;
     private final long recoveredFileNumber;
 
     /** Opens the database. Unless {@code isNew} is set, a missing database means that all rows are lost. */
     RowDatabase(RowStoreOptions options, RowStoreHost host, boolean isNew) throws IOException {
+        this.host = host;
         directory = new DatabaseDirectory(options.directory());
         guarded = GuardedDatabase.open(directory, options, host, isNew);
         fileScrubber = new TableFileScrubber(guarded);
@@ -96,6 +98,7 @@ final class RowDatabase implements AutoCloseable {
                 return null;
             }
             readBytes = Math.min(2 * readBytes, MAX_READ_BYTES);
+            host.pauseIfDue();
         }
         return page.build();
     }

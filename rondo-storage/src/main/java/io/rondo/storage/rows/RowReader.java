@@ -4,7 +4,6 @@ import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
-import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
@@ -41,6 +40,8 @@ final class RowReader {
 
     /** A span with a higher limit runs on the few scan threads, so that not every reader thread loads that much at once. */
     private static final int MAX_LOOKUP_BYTE_LIMIT = 16 << 20;
+
+    private static final int MAX_SMALL_READ_BYTE_LIMIT = 64 << 10;
 
     private final RowDatabase database;
     private final RowStoreHost host;
@@ -108,7 +109,7 @@ final class RowReader {
         }
 
         void addPage(SpanRead spanRead, Page page) {
-            loadedBytes += Row.countBytes(page.rows());
+            loadedBytes += page.byteCount();
             if (loadedBytes <= maxBytes) {
                 spanRead.addPage(page);
             }
@@ -158,7 +159,7 @@ final class RowReader {
             if (page == null) {
                 return null;
             }
-            byteCount += Row.countBytes(page.rows());
+            byteCount += page.byteCount();
             if (byteCount > maxBytes) {
                 return List.of();
             }
@@ -185,7 +186,7 @@ final class RowReader {
         }
         if (page != null) {
             countRead(ReadSource.MEMORY);
-            countCopiedBytes(Row.countBytes(page.rows()));
+            countCopiedBytes(page.byteCount());
             cache.fill(span, page);
         }
         return page;
@@ -253,7 +254,7 @@ final class RowReader {
                 read.incompleteReads.add(read.spanReads.get(index));
                 countRead(ReadSource.FILES);
             } else {
-                byteCount += Row.countBytes(page.rows());
+                byteCount += page.byteCount();
                 pages.add(page);
             }
         }
@@ -354,6 +355,10 @@ final class RowReader {
     /** Collects the reads of one iteration of the event loop. A scan of many tokens is slow, and goes alone. */
     private void scheduleRead(PendingRead read) {
         Span span = read.incompleteReads.getFirst().getSpan();
+        if (isLargeClientRead(read, span)) {
+            host.executeLargeRead(() -> readDatabase(List.of(read)));
+            return;
+        }
         if (span.getFirstToken() != span.getLastToken()
                 || (span.end() != null && slowTokens.isSaturated(span.getFirstToken()))
                 || (span.byteLimit() > MAX_LOOKUP_BYTE_LIMIT && span.byteLimit() != Span.UNLIMITED)) {
@@ -366,6 +371,13 @@ final class RowReader {
         } else if (unsubmittedReads.size() == MAX_READS_PER_TASK) {
             submitReads();
         }
+    }
+
+    /** The reads of transactions cannot be cancelled, and must not pause, because other transactions wait for them. */
+    private static boolean isLargeClientRead(PendingRead read, Span span) {
+        return !read.cancellation.equals(Cancellation.NEVER)
+                && span.end() != null
+                && span.byteLimit() > MAX_SMALL_READ_BYTE_LIMIT;
     }
 
     private void submitReads() {

@@ -13,6 +13,14 @@ public interface RowStoreHost {
     /** Runs a slow task, such as a disk read of many tokens. */
     void executeScan(Runnable task);
 
+    /** Runs a client's large read, at a lower priority than the event loops. */
+    default void executeLargeRead(Runnable task) {
+        executeScan(task);
+    }
+
+    /** Called between the parts of a read, which may pause there. */
+    default void pauseIfDue() {}
+
     /** Runs a task that writes a sorted file or removes damage. Reads must not wait behind it. */
     void executeImport(Runnable task);
 

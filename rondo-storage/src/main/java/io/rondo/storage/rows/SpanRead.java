@@ -19,10 +19,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A boundary separates the keys below it from the others. "From", "to" and "precedes" refer to the direction of the span.
  */
 final class SpanRead {
-    private final Span span;
-    private final List<Row> baseRows = new ArrayList<>();
+    private static final int ROWS_PER_RUN = 256;
 
-    /** The boundaries between which {@link #baseRows} are all the database's rows that no buffer has deleted. */
+    private final Span span;
+    /** The base rows. The event loop need not visit those of a run that no buffer affects. */
+    private final List<Page> baseRuns = new ArrayList<>(1);
+
+    /** The boundaries between which {@link #baseRuns} are all the database's rows that no buffer has deleted. */
     private byte[] baseFrom;
 
     private byte[] baseTo;
@@ -69,7 +72,7 @@ final class SpanRead {
 
     /** Call after the read has finished: it stays reachable while an older one is pending. */
     void releaseRows() {
-        baseRows.clear();
+        baseRuns.clear();
     }
 
     boolean hasReadDatabase() {
@@ -97,7 +100,10 @@ final class SpanRead {
     /** Adds the result of the last request. */
     void addPage(Page page) {
         requestCount++;
-        baseRows.addAll(page.rows());
+        List<Row> rows = page.rows();
+        for (int index = 0; index < rows.size(); index += ROWS_PER_RUN) {
+            baseRuns.add(new Page(rows.subList(index, Math.min(rows.size(), index + ROWS_PER_RUN)), true));
+        }
         baseTo = getLastBoundary(span, page);
     }
 
@@ -134,7 +140,10 @@ final class SpanRead {
         }
         return hasReadDatabase()
                 ? PageBuilder.createKeyPage(
-                        span, baseRows.isEmpty() ? null : baseRows.getFirst().value())
+                        span,
+                        baseRuns.isEmpty()
+                                ? null
+                                : baseRuns.getFirst().rows().getFirst().value())
                 : cache.readKey(span);
     }
 
@@ -148,7 +157,7 @@ final class SpanRead {
     }
 
     private void restartAt(byte[] boundary) {
-        baseRows.clear();
+        baseRuns.clear();
         baseFrom = boundary;
         baseTo = boundary;
     }
@@ -163,16 +172,41 @@ final class SpanRead {
 
     /** Adds the rows from {@code boundary} to {@link #baseTo} to {@code page}, until it is full. */
     private void addCurrentRows(byte[] boundary, List<WriteBuffer> buffers, PageBuilder page) {
+        byte[] from = boundary;
+        for (int index = 0; index < baseRuns.size() - 1 && !page.isFull(); index++) {
+            Page run = baseRuns.get(index);
+            byte[] to = getLastBoundary(span, run);
+            if (precedes(from, to)) {
+                if (!isUnchanged(run, from, to, buffers) || !page.tryAddAll(run)) {
+                    mergeRows(run.rows(), from, to, buffers, page);
+                }
+                from = to;
+            }
+        }
+        if (!page.isFull()) {
+            mergeRows(baseRuns.isEmpty() ? List.of() : baseRuns.getLast().rows(), from, baseTo, buffers, page);
+        }
+    }
+
+    /** Whether {@code run} is exactly the current rows between two boundaries. */
+    private boolean isUnchanged(Page run, byte[] from, byte[] to, List<WriteBuffer> buffers) {
+        return !isBefore(run.rows().getFirst(), from)
+                && buffers.stream().noneMatch(buffer -> buffer.affectsInterval(Keys.min(from, to), Keys.max(from, to)));
+    }
+
+    private boolean isBefore(Row row, byte[] boundary) {
+        return (Keys.ORDER.compare(row.key(), boundary) < 0) != span.isReversed();
+    }
+
+    private void mergeRows(List<Row> baseRows, byte[] from, byte[] to, List<WriteBuffer> buffers, PageBuilder page) {
         int firstIndex = 0;
-        while (firstIndex < baseRows.size()
-                && (Keys.ORDER.compare(baseRows.get(firstIndex).key(), boundary) < 0) != span.isReversed()) {
+        while (firstIndex < baseRows.size() && isBefore(baseRows.get(firstIndex), from)) {
             firstIndex++;
         }
         Iterator<Row> iterator = baseRows.listIterator(firstIndex);
         Supplier<@Nullable Row> rows = () -> iterator.hasNext() ? iterator.next() : null;
         for (WriteBuffer buffer : buffers) {
-            rows = new MergedRows(
-                    rows, buffer, Keys.min(boundary, baseTo), Keys.max(boundary, baseTo), span.isReversed());
+            rows = new MergedRows(rows, buffer, Keys.min(from, to), Keys.max(from, to), span.isReversed());
         }
         Row row;
         while (!page.isFull() && (row = rows.get()) != null) {

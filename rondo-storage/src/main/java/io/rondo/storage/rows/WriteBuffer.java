@@ -54,6 +54,12 @@ final class WriteBuffer implements AutoCloseable {
         return new EntryCursor(entries, tokens, start, end, isReversed);
     }
 
+    /** Whether a write affects a key from {@code start} to {@code end}. */
+    boolean affectsInterval(byte[] start, byte[] end) {
+        return deletedIntervals.intersects(start, end)
+                || createCursor(start, end, false).advance();
+    }
+
     DeletedIntervals getDeletedIntervals() {
         return deletedIntervals;
     }

@@ -12,6 +12,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -263,6 +266,50 @@ class RowStoreTest {
             }
         }
         assertThat(fixture.readPage(createTokenSpan(7, 1)).rows()).isEmpty();
+    }
+
+    @Test
+    void pageThatIsTooLargeToCacheLeavesItsFirstRow() {
+        insertRows(7, 5000);
+        fixture.flushWrites();
+        fixture.readPage(createTokenSpan(7, 1000));
+        long fileReadCount = fixture.getLoop().getReadCount(ReadSource.FILES);
+
+        assertThat(fixture.readPage(createTokenSpan(7, 1)).rows()).hasSize(1);
+        assertThat(fixture.getLoop().getReadCount(ReadSource.FILES)).isEqualTo(fileReadCount);
+        assertThat(fixture.readPage(createTokenSpan(7, 1000)).rows()).hasSize(1000);
+    }
+
+    @Test
+    void longPageIncludesScatteredBufferedWrites() {
+        NavigableMap<byte[], byte[]> expectedRows = new TreeMap<>(Keys.ORDER);
+        SplittableRandom random = new SplittableRandom(1);
+        for (int index = 0; index < 3030; index++) {
+            int rowIndex = index < 3000 ? index : 256 * random.nextInt(1, 12) + random.nextInt(-2, 3);
+            byte[] key = createKey(7, rowIndex);
+            Write change = index < 3000 || index % 3 == 0
+                    ? new Write.Put(key, new byte[1 + index % 50])
+                    : index % 3 == 1
+                            ? new Write.Delete(key)
+                            : new Write.DeleteInterval(key, createKey(7, rowIndex + 2));
+            write(change);
+            change.applyTo(expectedRows);
+            if (index == 2999) {
+                fixture.flushWrites();
+            }
+            for (int readIndex = 0; index >= 2999 && readIndex < 8; readIndex++) {
+                Span span = new Span(
+                        createKey(7, 0),
+                        createKey(7, 2816),
+                        readIndex % 2 == 0,
+                        random.nextInt(1, 6000),
+                        random.nextInt(1, 200_000));
+                Page expected = span.readFrom(expectedRows);
+                assertThat(fixture.readPage(span))
+                        .extracting(page -> page.rows().size(), Page::byteCount, Page::isTruncated)
+                        .containsExactly(expected.rows().size(), expected.byteCount(), expected.isTruncated());
+            }
+        }
     }
 
     @Test

@@ -1,0 +1,53 @@
+package io.rondo.cql.priority;
+
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/** A node's threads for expensive work. They end when idle. Thread-safe. */
+public final class LowPriorityService {
+    /** A read holds memory of the row store and has a timeout, so it keeps a quarter of a core. Later jobs pause for the rest. */
+    private static final long MAX_READER_PAUSE_NANOS = 3 * LowPriorityThread.SLICE_NANOS;
+
+    private final CpuThrottle dataThrottle;
+    private final CpuThrottle metadataThrottle;
+    private final LowPriorityScheduler dataScheduler;
+    private final LowPriorityScheduler metadataScheduler;
+    private final Executor readerThreads;
+
+    /** @param stallClock the total nanoseconds of the long iterations of all event loops */
+    public LowPriorityService(int loopCount, LongSupplier nanoClock, LongSupplier stallClock) {
+        dataThrottle = new CpuThrottle(loopCount, nanoClock, stallClock);
+        // Drivers must be able to connect at peak load, so this share does not fall with stalls.
+        metadataThrottle = new CpuThrottle(loopCount, nanoClock, () -> 0);
+        dataScheduler = new LowPriorityScheduler("expensive-data-", loopCount, dataThrottle, nanoClock);
+        metadataScheduler = new LowPriorityScheduler("expensive-metadata-", loopCount, metadataThrottle, nanoClock);
+        readerThreads =
+                LowPriorityThread.createPool("expensive-read-", loopCount, dataThrottle, MAX_READER_PAUSE_NANOS);
+    }
+
+    /** For reads and writes of rows. */
+    public LowPriorityScheduler getDataScheduler() {
+        return dataScheduler;
+    }
+
+    /** For handshakes, preparations, schema changes and system tables. */
+    public LowPriorityScheduler getMetadataScheduler() {
+        return metadataScheduler;
+    }
+
+    /** Counts a request that has ended without a job. */
+    public void countCheapRequest() {
+        dataThrottle.countCheapRequest();
+        metadataThrottle.countCheapRequest();
+    }
+
+    /** Runs a large read of the row store, for a job of this node or of another. The caller bounds the number of such reads. */
+    public void executeRead(Runnable read) {
+        readerThreads.execute(() -> {
+            LowPriorityThread thread = (LowPriorityThread) Thread.currentThread();
+            thread.startSlice();
+            read.run();
+            thread.finishSlice();
+        });
+    }
+}
