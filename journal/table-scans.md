@@ -50,6 +50,19 @@ with a load average above 30.
 | 20 rows | 11.3 s | 51, 40 and 36 ms | 256, 90 and 41 ms |
 | 20,000 rows | 8.6 s | 137 and 107 ms | 654 and 318 ms |
 
-What remains is one probe for each range, 512 at a time. One message for many ranges was not built: the probes of an iteration already share a frame,
-and each range needs its own dependencies. Under heavy writes those answers grow with the active tokens of all tables, which was not measured.
 A fetch that is refused is repeated with a quarter of the read-ahead; the simulator found that a scan could otherwise exceed the limit of requests at every attempt.
+
+## One probe for many ranges
+
+Each range still needs a probe, 512 at a time. A profile of all three nodes during 100 scans of 20 rows decided against one message for many: encoding, framing and dispatching
+the probes took 6% of the CPU time, because those of an iteration already share a frame. Listing the active tokens of idle ranges took 16%, in stream pipelines. The rest is spread over
+the 4,096 reads, each of which needs its own dependencies and result. Medians of 50 scans, without other tables, one run each on shared CPUs:
+
+| Version | Idle | Beside 30,000 operations a second |
+|---|---|---|
+| Before | 47 ms | 103 ms |
+| **Active tokens from a loop, and none for an idle range** | 26 ms | 90 ms |
+| With 4,096 ranges at a time | 18 ms | 96 ms |
+
+The first gain is larger than the profile explains, so part of it is noise. More ranges at a time leave each 1 KiB, so that one wide row discards the whole fetch, and gain nothing under load.
+There the target of 50 ms is missed. The time does not depend on the number of round trips; the likely cause, which was not isolated, is that scans are paced as expensive requests.

@@ -17,6 +17,7 @@ record FrontierSync(Watermarks watermarks, DependencyWaits waits) {
         return new Frontiers(
                 range.getWatermark(),
                 range.findActiveTokens(span.getFirstToken(), span.getLastToken())
+                        .longStream()
                         .mapToObj(token -> new TokenDependencies(
                                 token, new Dependencies(state.getFrontier(range, token), List.of())))
                         .toList());

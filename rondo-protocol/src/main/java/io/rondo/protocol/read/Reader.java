@@ -35,6 +35,7 @@ import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenDependencies;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -194,9 +195,11 @@ public final class Reader {
             Dependencies ofToken = state.findReadDependencies(probe.firstToken());
             dependencies = ofToken == null ? List.of() : List.of(new TokenDependencies(probe.firstToken(), ofToken));
         } else {
-            dependencies = range.findActiveTokens(probe.firstToken(), probe.lastToken())
-                    .mapToObj(token -> new TokenDependencies(token, requireNonNull(state.findReadDependencies(token))))
-                    .toList();
+            dependencies = new ArrayList<>();
+            for (long token : range.findActiveTokens(probe.firstToken(), probe.lastToken())
+                    .toLongArray()) {
+                dependencies.add(new TokenDependencies(token, requireNonNull(state.findReadDependencies(token))));
+            }
         }
         return new ProbeReply(
                 probe.readId(),

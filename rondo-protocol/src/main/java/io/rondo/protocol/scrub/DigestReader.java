@@ -56,6 +56,7 @@ final class DigestReader {
         byte[] endKey = page.getEndKey(requireNonNull(span.end()));
         Long2ObjectMap<CRC32C> checksums = new Long2ObjectLinkedOpenHashMap<>();
         range.findActiveTokens(span.getFirstToken(), Keys.getToken(endKey))
+                .longStream()
                 .forEach(token -> checksums.put(token, new CRC32C()));
         // A token that was written during the read may be absent from the page, and already evicted.
         writtenTokens

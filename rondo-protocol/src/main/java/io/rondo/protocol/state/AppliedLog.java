@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,12 @@ final class AppliedLog {
 
     Stream<AppliedTxn> stream() {
         return IntStream.range(0, size()).mapToObj(index -> readRecord(index * FIELD_COUNT));
+    }
+
+    void forEachToken(LongConsumer action) {
+        for (int offset = 0; offset < endOffset; offset += FIELD_COUNT) {
+            action.accept(fields[offset + TOKEN]);
+        }
     }
 
     /** The digest of the transactions that were proposed from {@code fromMicros} and below {@code toMicros}. */

@@ -6,12 +6,13 @@ import io.rondo.protocol.txn.Notice;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,11 +133,23 @@ public final class RangeState {
     }
 
     /** The distinct tokens from {@code firstToken} to {@code lastToken} that have a pending or an unevicted applied transaction. */
-    public LongStream findActiveTokens(long firstToken, long lastToken) {
-        return findWitnessed(_ -> true).stream()
-                .mapToLong(TxnRef::token)
-                .filter(token -> firstToken <= token && token <= lastToken)
-                .distinct();
+    public LongSet findActiveTokens(long firstToken, long lastToken) {
+        if (getTxnCount() == 0) {
+            return LongSet.of();
+        }
+        LongSet tokens = new LongLinkedOpenHashSet();
+        LongConsumer collector = token -> {
+            if (firstToken <= token && token <= lastToken) {
+                tokens.add(token);
+            }
+        };
+        applied.forEachToken(collector);
+        for (TokenEntry entry : getEntries()) {
+            if (!entry.isApplied && !entry.txn.isInvalid()) {
+                collector.accept(entry.token.token);
+            }
+        }
+        return tokens;
     }
 
     /** For {@link CachePrefetcher}: loads a field of each cache line. */
