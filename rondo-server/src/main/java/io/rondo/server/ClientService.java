@@ -60,10 +60,11 @@ final class ClientService {
         this.hasTakenAddress = membership.hasTakenAddress();
         this.sslContext = sslContext;
         Executor executor = createExecutor("cql-", loops.getEngineLoops().size());
+        LowPriorityService lowPriority = loops.getLowPriorityService();
         accessControl = sslContext == null
                 ? null
-                : new AccessControl(membership.getRegister(RegisterName.ROLES), executor, createExecutor("login-", 1));
-        LowPriorityService lowPriority = loops.getLowPriorityService();
+                : new AccessControl(membership.getRegister(RegisterName.ROLES), executor, lowPriority::executeHash);
+
         handshakeExecutor = lowPriority.getMetadataScheduler().createExecutor();
         processor = new RequestProcessor(
                 database,

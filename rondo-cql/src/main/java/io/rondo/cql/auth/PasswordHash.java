@@ -1,12 +1,14 @@
 package io.rondo.cql.auth;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.priority.LowPriorityThread;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Base64;
-import javax.crypto.SecretKeyFactory;
-import javax.crypto.spec.PBEKeySpec;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /** A salted PBKDF2-HMAC-SHA512 hash. Creating and checking one is slow on purpose. Both strings are in Base64. */
 record PasswordHash(int iterationCount, String salt, String digest) {
@@ -50,13 +52,24 @@ record PasswordHash(int iterationCount, String salt, String digest) {
         return Base64.getEncoder().encodeToString(salt);
     }
 
+    /** The first block of PBKDF2 (RFC 8018). The JDK's implementation cannot pause. */
     private static byte[] derive(String password, String salt, int iterationCount) {
         try {
-            PBEKeySpec specification = new PBEKeySpec(
-                    password.toCharArray(), Base64.getDecoder().decode(salt), iterationCount, DIGEST_BITS);
-            return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA512")
-                    .generateSecret(specification)
-                    .getEncoded();
+            byte[] key = password.getBytes(StandardCharsets.UTF_8);
+            Mac mac = Mac.getInstance("HmacSHA512");
+            // An empty key is refused. HMAC pads keys with zeros, so one zero byte is equivalent.
+            mac.init(new SecretKeySpec(key.length == 0 ? new byte[1] : key, mac.getAlgorithm()));
+            mac.update(Base64.getDecoder().decode(salt));
+            byte[] block = {0, 0, 0, 1};
+            byte[] derived = new byte[DIGEST_BITS / Byte.SIZE];
+            for (int iteration = 0; iteration < iterationCount; iteration++) {
+                LowPriorityThread.pauseIfDue();
+                block = mac.doFinal(block);
+                for (int index = 0; index < derived.length; index++) {
+                    derived[index] ^= block[index];
+                }
+            }
+            return derived;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }

@@ -6,13 +6,14 @@ import java.util.function.LongSupplier;
 /** A node's threads for expensive work. They end when idle. Thread-safe. */
 public final class LowPriorityService {
     /** A read holds memory of the row store and has a timeout, so it keeps a quarter of a core. Later jobs pause for the rest. */
-    private static final long MAX_READER_PAUSE_NANOS = 3 * LowPriorityThread.SLICE_NANOS;
+    private static final long MAX_READER_PAUSE_NANOS = 2 * LowPriorityThread.SLICE_NANOS;
 
     private final CpuThrottle dataThrottle;
     private final CpuThrottle metadataThrottle;
     private final LowPriorityScheduler dataScheduler;
     private final LowPriorityScheduler metadataScheduler;
     private final Executor readerThreads;
+    private final Executor hashThread;
 
     /** @param stallClock the total nanoseconds of the long iterations of all event loops */
     public LowPriorityService(int loopCount, LongSupplier nanoClock, LongSupplier stallClock) {
@@ -23,6 +24,7 @@ public final class LowPriorityService {
         metadataScheduler = new LowPriorityScheduler("expensive-metadata-", loopCount, metadataThrottle, nanoClock);
         readerThreads =
                 LowPriorityThread.createPool("expensive-read-", loopCount, dataThrottle, MAX_READER_PAUSE_NANOS);
+        hashThread = LowPriorityThread.createPool("login-", 1, metadataThrottle, Long.MAX_VALUE);
     }
 
     /** For reads and writes of rows. */
@@ -43,10 +45,19 @@ public final class LowPriorityService {
 
     /** Runs a large read of the row store, for a job of this node or of another. The caller bounds the number of such reads. */
     public void executeRead(Runnable read) {
-        readerThreads.execute(() -> {
+        executeInSlices(readerThreads, read);
+    }
+
+    /** Runs one password hash at a time. The caller bounds their number. */
+    public void executeHash(Runnable hash) {
+        executeInSlices(hashThread, hash);
+    }
+
+    private static void executeInSlices(Executor threads, Runnable task) {
+        threads.execute(() -> {
             LowPriorityThread thread = (LowPriorityThread) Thread.currentThread();
             thread.startSlice();
-            read.run();
+            task.run();
             thread.finishSlice();
         });
     }

@@ -8,6 +8,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A thread for expensive work. It shares a core with an event loop, from which the kernel would let it take several
@@ -52,6 +53,8 @@ public final class LowPriorityThread extends FastThreadLocalThread {
                 && ++thread.callCount % CALLS_PER_CLOCK_READ == 0
                 && System.nanoTime() - thread.sliceStartNanos >= SLICE_NANOS) {
             thread.finishSlice();
+            // With many cores, the share of the node would allow one thread a whole core.
+            LockSupport.parkNanos(thread.throttle.isLimiting() ? SLICE_NANOS : 0);
             thread.startSlice();
         }
     }
