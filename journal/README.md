@@ -56,5 +56,6 @@ versions are measured against it.
 - [The choice of the protocol and its fast quorums](protocol-choice.md)
 - [The roofline of the main job](roofline.md)
 - [The flat engine](flat-engine.md)
+- [One barrier for many ranges](barrier-groups.md)
 - [Proof of replication](outcome-replication.md)
 - [Sick nodes and greedy clients](sick-nodes.md)

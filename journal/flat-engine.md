@@ -56,10 +56,10 @@ old eviction in 5 of 376 seeds. A copied outcome below the watermark had also le
 - The profile showed 21% in the codec, but replacing `ByteBuf` gained 3 to 7%. The rest were cache misses and virtual calls on lists, which the profiler charged to the writer.
 - A young generation of 8 MB, which keeps allocation in the cache, gained nothing over a large one (5.9 and 5.4 µs against 4.4 and 4.8). So the bytes allocated are not what costs,
   and messages stay immutable records instead of views of the frame.
+- [One barrier for the ranges of a replica set](barrier-groups.md) was built and not kept. It saved 15% of the messages at a low rate, 1% at peak, and no measurable CPU time on a node. A quiet range instead has a barrier every three seconds.
 
 ## Not built
 
 - **Outcomes that refer to the command's bytes.** With values cut to 8 bytes, which is the upper bound of the gain, CPU time fell by 2% and 1%, and the journal from 709 to 472 bytes. A replay
   would need the vote record of each applied record, so the journal could no longer start at any record.
-- **One barrier for all ranges of a replica set.** With digests, the `barrier` package takes 1.3% of the engine's time at 100 operations a second on a range. A quiet range instead has a barrier every three seconds.
 - **One slot for a token's protocol state and its rows.** The row cache is in another module, and the simulator replaces it. The prefetch overlaps the two misses instead.

@@ -2,8 +2,8 @@
 
 ## The third check of 0.5.0
 
-A third model that wrote none of the code read the changes to the nodes, the client and the backup from `9fe18cb` to `82dea0a5`, except cluster time, the report of
-`recover-range` and fault injection. It recorded no requests on a real cluster. It wrote the first three fixes below, and nobody else has reviewed those. Each test failed before its fix.
+A third model that wrote none of the code read the changes to the nodes, the client and the backup from `9fe18cb` to `82dea0a5`, except cluster time.
+It recorded no requests on a real cluster. It wrote the first three fixes below, and nobody else has reviewed those. Each test failed before its fix.
 
 | Defect | Fix | Test |
 |---|---|---|
