@@ -39,7 +39,7 @@ final class Coordinators {
         this.session = session;
     }
 
-    /** Returns a new list of at most three connected nodes, which starts with the replicas in random order. */
+    /** Returns a new list of at most three connected nodes, which starts with the replicas. */
     static List<Node> select(Session session, Request request) {
         CqlIdentifier keyspace = request.getRoutingKeyspace() != null
                 ? request.getRoutingKeyspace()
@@ -51,6 +51,7 @@ final class Coordinators {
             Set<Node> replicas = tokenMap.getReplicas(keyspace, token);
             coordinators.addNodes(replicas);
             if (coordinators.nodes.size() >= MIN_REPLICA_COUNT) {
+                coordinators.preferLessBusyNode();
                 return coordinators.nodes;
             }
             // The retries for a range whose replicas are down must not all go to the same nodes.
@@ -136,6 +137,20 @@ final class Coordinators {
             }
         }
         return token;
+    }
+
+    /** The less busy of two random replicas goes first, so a slow one gets fewer requests. */
+    private void preferLessBusyNode() {
+        if (session instanceof DefaultSession defaultSession
+                && getLoad(defaultSession, nodes.get(0)) > getLoad(defaultSession, nodes.get(1))) {
+            Collections.swap(nodes, 0, 1);
+        }
+    }
+
+    /** A node that has not answered a timed-out request is probably cut off, and loses against any busy one. */
+    private static int getLoad(DefaultSession session, Node node) {
+        ChannelPool pool = session.getPools().get(node);
+        return pool == null || pool.getOrphanedIds() > 0 ? Integer.MAX_VALUE : pool.getInFlight();
     }
 
     /** Draws from {@code candidates} without replacement until the list is full. */

@@ -5,12 +5,9 @@ import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.session.Request;
 import com.datastax.oss.driver.api.core.session.Session;
 import com.datastax.oss.driver.internal.core.loadbalancing.DefaultLoadBalancingPolicy;
-import com.datastax.oss.driver.internal.core.pool.ChannelPool;
-import com.datastax.oss.driver.internal.core.session.DefaultSession;
 import com.datastax.oss.driver.internal.core.util.collection.CompositeQueryPlan;
 import com.datastax.oss.driver.internal.core.util.collection.LazyQueryPlan;
 import com.datastax.oss.driver.internal.core.util.collection.SimpleQueryPlan;
-import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +28,6 @@ public final class ReplicaFirstPolicy extends DefaultLoadBalancingPolicy {
             return super.newQueryPlan(request, session);
         }
         List<Node> nodes = Coordinators.select(session, request);
-        // The less busy of two random replicas goes first, so a slow one gets fewer requests.
-        if (nodes.size() > 1
-                && getLoad(session, nodes.get(0)) > getLoad(session, nodes.get(1))
-                && getReplicas(request, session).contains(nodes.get(1))) {
-            Collections.swap(nodes, 0, 1);
-        }
         // The second selection finds other nodes if those of the first have disconnected meanwhile.
         return new CompositeQueryPlan(new SimpleQueryPlan(nodes.toArray()), new LazyQueryPlan() {
             @Override
@@ -49,11 +40,5 @@ public final class ReplicaFirstPolicy extends DefaultLoadBalancingPolicy {
                         .toArray();
             }
         });
-    }
-
-    /** A node that has not answered a timed-out request is probably cut off, and loses against any busy one. */
-    private static int getLoad(Session session, Node node) {
-        ChannelPool pool = ((DefaultSession) session).getPools().get(node);
-        return pool == null || pool.getOrphanedIds() > 0 ? Integer.MAX_VALUE : pool.getInFlight();
     }
 }

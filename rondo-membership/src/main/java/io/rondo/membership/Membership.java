@@ -140,6 +140,11 @@ public final class Membership {
         }
     }
 
+    /** Gossips this node's status again, which calls {@code onStatusRenewal} on every other node. */
+    public void renewStatus() {
+        gossiper.renewStatus();
+    }
+
     /** A hint that a connection to {@code nodeId} was refused. Thread-safe. */
     public void onPeerUnreachable(int nodeId) {
         handleHint(new Hint(nodeId, 0), () -> gossiper.probe(nodeId));

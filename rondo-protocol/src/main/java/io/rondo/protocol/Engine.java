@@ -3,10 +3,11 @@ package io.rondo.protocol;
 import io.rondo.protocol.admission.AdmissionController;
 import io.rondo.protocol.admission.Capacity;
 import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.ClientLoad;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.api.Database;
-import io.rondo.protocol.api.Health;
+import io.rondo.protocol.api.HealthAssessment;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.backup.BackupSource;
 import io.rondo.protocol.backup.VoteHold;
@@ -45,6 +46,7 @@ import io.rondo.protocol.message.Eviction;
 import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.ForwardedResult;
+import io.rondo.protocol.message.HealthReport;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NewerEpoch;
@@ -53,7 +55,6 @@ import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.OutcomeQuery;
 import io.rondo.protocol.message.OutcomeStored;
-import io.rondo.protocol.message.Outlier;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.message.PreAccept;
@@ -80,6 +81,7 @@ import io.rondo.protocol.recovery.FrontierFetcher;
 import io.rondo.protocol.recovery.OutcomeSearch;
 import io.rondo.protocol.recovery.Resolver;
 import io.rondo.protocol.replica.Acceptor;
+import io.rondo.protocol.replica.DecisionRelay;
 import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.replica.Learner;
@@ -97,6 +99,7 @@ import io.rondo.protocol.runtime.CachedClock;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.HealthCheck;
+import io.rondo.protocol.runtime.HealthReports;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Peers;
@@ -136,7 +139,9 @@ public final class Engine implements Database {
     private final Outbox outbox;
     private final Capacity capacity;
     private final AdmissionController admission;
+    private final HealthReports healthReports;
     private final HealthCheck healthCheck;
+    private final DecisionRelay relay;
     private final ReplicaState state;
     private final RestartHandshake handshake;
     private final Watermarks watermarks;
@@ -183,7 +188,9 @@ public final class Engine implements Database {
         RoundTrips roundTrips = new RoundTrips(self, settings, scheduler, peers, failureDetector);
         FlowControl flowControl = new FlowControl(self, scheduler, peers);
         outbox = new Outbox(host, self, settings, ring, scheduler, peers, this::dispatch);
-        healthCheck = new HealthCheck(self, settings, ring, failureDetector, roundTrips, outbox);
+        healthReports = new HealthReports(self, settings, ring, scheduler, peers, failureDetector, outbox);
+        healthCheck = new HealthCheck(settings, peers, failureDetector, healthReports, outbox);
+        relay = new DecisionRelay(self, ring, healthReports, outbox, observer);
         Retransmitter retransmitter = new Retransmitter(settings, scheduler, flowControl, outbox, observer);
         StreamingBudget streamingBudget = host.streamingBudget();
 
@@ -378,10 +385,14 @@ public final class Engine implements Database {
 
     public void receive(int senderNodeId, int senderLoopIndex, Message message) {
         prefetcher.loadBatch();
-        if (message instanceof Message.Reply) {
+        // A peer with a frozen disk still sends its reports.
+        if (message instanceof Message.Reply && !(message instanceof HealthReport)) {
             peers.onReply(senderNodeId);
         }
-        if (!(message instanceof Ping || message instanceof Pong || message instanceof Scrub)) {
+        if (!(message instanceof Ping
+                || message instanceof Pong
+                || message instanceof HealthReport
+                || message instanceof Scrub)) {
             maintenance.wake();
         }
         if (!memoryGuard.shouldIgnore(senderNodeId, message)) {
@@ -464,8 +475,9 @@ public final class Engine implements Database {
     }
 
     /** Compares this engine with the other replicas. The host calls it periodically, since a call can start a measurement. */
-    public Health checkHealth() {
-        return healthCheck.checkHealth();
+    public HealthAssessment assessHealth(ClientLoad nodeLoad) {
+        return healthCheck.assessHealth(
+                nodeLoad, state.getRanges().stream().anyMatch(range -> !range.isCurrent() && handshake.isVoter(range)));
     }
 
     /** The number of transactions in memory. */
@@ -514,7 +526,10 @@ public final class Engine implements Database {
             case Message.ForTransaction forTransaction -> dispatchToTransaction(sender, forTransaction);
             case ForwardedRead forwarded -> reader.onForwardedRead(sender, forwarded);
             case Fetch fetch -> onFetch(sender, fetch);
-            case Ping ping -> outbox.runAfterPendingSync(() -> answerPing(sender, ping));
+            case Ping ping -> {
+                healthReports.sendReportIfDue(sender);
+                outbox.runAfterPendingSync(() -> answerPing(sender, ping));
+            }
             case Message.ForRange forRange -> dispatchToRange(sender, forRange);
         }
     }
@@ -529,12 +544,12 @@ public final class Engine implements Database {
             case Outcome outcome -> onOutcome(sender, outcome);
             case Commit commit -> {
                 learner.onCommit(commit);
-                announceDecision(commit);
+                announceDecision(sender, commit);
                 executor.onCommit(commit);
             }
             case Invalidate invalidate -> {
                 learner.onInvalidate(invalidate);
-                announceDecision(invalidate);
+                announceDecision(sender, invalidate);
             }
             case Accept accept -> acceptor.onAccept(sender, accept);
             case Recover recover -> acceptor.onRecover(sender, recover);
@@ -598,9 +613,9 @@ public final class Engine implements Database {
             case CatchUpRefusal refusal -> catchUp.onRefusal(refusal);
             case Pong pong -> {
                 peers.onPong(sender.nodeId(), pong);
-                healthCheck.onPong(sender.nodeId(), pong);
+                healthReports.sendReportIfDue(sender);
             }
-            case Outlier report -> healthCheck.onOutlier(sender.nodeId(), report);
+            case HealthReport report -> healthReports.onReport(sender.nodeId(), report);
             case Backoff backoff -> peers.onBackoff(sender.nodeId(), backoff);
             case NewerEpoch newer -> outbox.requestEpoch(sender.nodeId(), newer.topologyEpoch());
         }
@@ -608,7 +623,6 @@ public final class Engine implements Database {
 
     private void answerPing(Address sender, Ping ping) {
         admission.sendBackoffIfShedding(sender);
-        healthCheck.reportIfOutlier(sender, ping);
         outbox.send(sender, new Pong(ping.sentMicros()));
     }
 
@@ -624,10 +638,11 @@ public final class Engine implements Database {
     private void onOutcome(Address sender, Outcome outcome) {
         learner.onOutcome(sender, outcome);
         executor.cancel(outcome.id());
-        announceDecision(outcome);
+        announceDecision(sender, outcome);
     }
 
-    private void announceDecision(Message.ForTransaction decision) {
+    private void announceDecision(Address sender, Message.ForTransaction decision) {
+        relay.relayDecision(sender, decision);
         coordinator.onDecision(decision);
         resolver.onDecision(decision);
     }

@@ -37,6 +37,7 @@ final class ClientService {
     private static final List<Long> RECONNECTION_DELAYS_MILLIS = List.of(10_000L, 70_000L);
 
     private final LoopGroup loops;
+    private final Membership membership;
     private final boolean hasTakenAddress;
     private final @Nullable SslContext sslContext;
     private final @Nullable AccessControl accessControl;
@@ -57,6 +58,7 @@ final class ClientService {
             ClientLimits limits,
             @Nullable SslContext sslContext) {
         this.loops = loops;
+        this.membership = membership;
         this.hasTakenAddress = membership.hasTakenAddress();
         this.sslContext = sslContext;
         Executor executor = createExecutor("cql-", loops.getEngineLoops().size());
@@ -102,6 +104,7 @@ final class ClientService {
                 .getIo()
                 .scheduleWithFixedDelay(
                         this::runSweepStep, sweepIntervalMicros, sweepIntervalMicros, TimeUnit.MICROSECONDS);
+        inviteDrivers();
         if (hasTakenAddress) {
             RECONNECTION_DELAYS_MILLIS.forEach(this::scheduleReconnection);
         }
@@ -123,9 +126,13 @@ final class ClientService {
         return Optional.ofNullable(accessControl);
     }
 
-    /** Thread-safe. */
-    void setAllowsConnections(boolean isAllowed) {
-        initializer.setAllowsConnections(isAllowed);
+    ClientInitializer getInitializer() {
+        return initializer;
+    }
+
+    /** Makes every node send an UP event, since drivers have by now backed off for as long as the port was closed. */
+    void inviteDrivers() {
+        loops.getControlLoop().execute(membership::renewStatus);
     }
 
     /** Thread-safe. */

@@ -14,6 +14,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.server.health.HealthMonitor;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.peer.SchemaFence;
 import java.net.InetAddress;
@@ -97,13 +98,15 @@ final class DriverView implements ClusterView {
     /** Call on the control loop. */
     void onLivenessChange(io.rondo.membership.state.Node node, boolean isUp) {
         for (long delaySeconds : isUp ? UP_EVENT_DELAYS_SECONDS : List.of(0L)) {
-            Runnable announcement = () -> {
-                if (announcedAddresses.containsKey(node.id())
-                        && membership.getHealth(node.id()).isUp() == isUp) {
-                    announce(isUp ? Change.UP : Change.DOWN, getClientAddress(node));
-                }
-            };
-            var _ = controlLoop.getIo().schedule(announcement, delaySeconds, TimeUnit.SECONDS);
+            var _ = controlLoop.getIo().schedule(() -> announceLiveness(node, isUp), delaySeconds, TimeUnit.SECONDS);
+        }
+    }
+
+    /** Call on the control loop. Does nothing if {@code isUp} is outdated. */
+    void announceLiveness(io.rondo.membership.state.Node node, boolean isUp) {
+        if (announcedAddresses.containsKey(node.id())
+                && membership.getHealth(node.id()).isUp() == isUp) {
+            announce(isUp ? Change.UP : Change.DOWN, getClientAddress(node));
         }
     }
 

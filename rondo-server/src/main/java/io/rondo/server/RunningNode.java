@@ -37,6 +37,7 @@ import io.rondo.server.disk.DataDirectory;
 import io.rondo.server.disk.DiskMarker;
 import io.rondo.server.disk.Identity;
 import io.rondo.server.fault.FaultInjector;
+import io.rondo.server.health.HealthMonitor;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.loop.Sockets;
 import io.rondo.server.metrics.LoopMetrics;
@@ -78,6 +79,7 @@ import org.slf4j.LoggerFactory;
 final class RunningNode implements MembershipListener, AdministeredNode {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunningNode.class);
     private static final long STATUS_TIMEOUT_SECONDS = 5;
+    private static final long IMPAIRED_STATUS_TIMEOUT_MILLIS = 500;
 
     /** A node that lacks a majority for some range must still serve the others. */
     private static final long HANDSHAKE_WAIT_MICROS = 1_000_000;
@@ -247,6 +249,13 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     }
 
     @Override
+    public void onStatusRenewal(Node node) {
+        if (driverView != null) {
+            driverView.announceLiveness(node, true);
+        }
+    }
+
+    @Override
     public void onRemoved() {
         LOGGER.warn("This node has left the cluster; erase {} before it joins again", directory.getPath());
         try {
@@ -345,11 +354,14 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         clients = service;
         InetSocketAddress address =
                 config.getSocketAddress(config.getDescriptor().clientPort());
-        service.start(address, config.sweepIntervalMicros());
         HealthMonitor monitor = new HealthMonitor(
-                startedEngines.join(), membership, loops.getEngineLoops().getFirst(), service::setAllowsConnections);
+                startedEngines.join(), loopMetrics, membership, service.getInitializer(), service::inviteDrivers);
+        var _ = termination.whenComplete((_, _) -> monitor.stop());
         requireNonNull(driverView).setHealthMonitor(monitor);
-        monitor.start();
+        if (!awaitUnlessTerminated(monitor.start(termination::completeExceptionally))) {
+            return;
+        }
+        service.start(address, config.sweepIntervalMicros());
         phase = Phase.SERVING;
         LOGGER.info("Serving CQL on {}:{}", address.getHostString(), address.getPort());
     }
@@ -404,13 +416,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
 
     @Override
     public NodeStatus getStatus() {
-        List<EngineStatus> statuses = startedEngines.isDone()
-                ? startedEngines
-                        .join()
-                        .query(EngineStatus::of)
-                        .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                        .join()
-                : List.of();
+        String impairment = driverView == null ? null : driverView.findImpairment();
+        List<EngineStatus> statuses = queryEngineStatuses(impairment != null);
         ClusterState state = membership.getState();
         Node self = state == null ? null : state.findNode(membership.getHostId());
         Set<Integer> laggingRanges = new HashSet<>();
@@ -418,7 +425,6 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         if (state != null && self != null) {
             state.findMissingRanges(self).forEach(laggingRanges::add);
         }
-        String impairment = driverView == null ? null : driverView.findImpairment();
         return new NodeStatus(
                 phase,
                 ProcessHandle.current().pid(),
@@ -448,6 +454,18 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                         .orElse(0),
                 membership.getClock().getOffsetMicros(),
                 impairment);
+    }
+
+    /** The fault of an impaired node may block one of its loops. */
+    private List<EngineStatus> queryEngineStatuses(boolean isImpaired) {
+        if (!startedEngines.isDone()) {
+            return List.of();
+        }
+        CompletableFuture<List<EngineStatus>> statuses = startedEngines.join().query(EngineStatus::of);
+        return isImpaired
+                ? statuses.completeOnTimeout(List.of(), IMPAIRED_STATUS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                        .join()
+                : statuses.orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     }
 
     private record EngineStatus(

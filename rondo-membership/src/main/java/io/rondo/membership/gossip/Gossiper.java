@@ -13,7 +13,6 @@ import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
-import io.rondo.protocol.api.Register;
 import io.rondo.protocol.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -74,13 +73,16 @@ public final class Gossiper {
 
     /** Starts gossip, once the node has joined. */
     public void start() {
-        Register schema = registers.get(RegisterName.SCHEMA);
-        table.publishOwnStatus(schema.getCached().version());
-        schema.addListener(value -> table.publishOwnStatus(value.version()));
+        renewStatus();
+        registers.get(RegisterName.SCHEMA).addListener(value -> table.publishOwnStatus(value.version()));
         for (RegisterName name : RegisterName.values()) {
             registers.get(name).addListener(value -> scheduleAnnouncement());
         }
         context.scheduler.defer(this::pingNeighbors);
+    }
+
+    public void renewStatus() {
+        table.publishOwnStatus(registers.get(RegisterName.SCHEMA).getCached().version());
     }
 
     public void onStateChange(ClusterState registered) {

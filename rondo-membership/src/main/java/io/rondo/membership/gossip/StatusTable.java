@@ -149,6 +149,11 @@ public final class StatusTable implements Liveness {
             context.scheduler.schedule(REFUTATION_TIMEOUT_MICROS, () -> markDown(status));
         } else if (!wasUp && !status.isSuspected()) {
             reportLiveness(status.nodeId(), true);
+        } else if (previous != null
+                && wasUp
+                && status.nodeId() != context.getNodeId()
+                && status.schemaVersion() == previous.status.schemaVersion()) {
+            context.host.listener().onStatusRenewal(context.getState().getNode(status.nodeId()));
         }
     }
 

@@ -20,6 +20,9 @@ public interface MembershipListener {
     /** Another node came up or went down. Every node starts as down. */
     void onLivenessChange(Node node, boolean isUp);
 
+    /** Another node that is up has restarted, refuted a suspicion, or called {@code Membership.renewStatus}. */
+    default void onStatusRenewal(Node node) {}
+
     /** This node has been deleted from the directory. It holds no range, and the host stops it. */
     void onRemoved();
 

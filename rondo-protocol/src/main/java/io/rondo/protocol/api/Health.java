@@ -5,9 +5,9 @@ public enum Health {
     /** The engine shares no range with another node. */
     UNKNOWN,
     GOOD,
-    /** The other replicas find it far slower than each other, and its syncs explain that. */
+    /** Its syncs take far longer than those of a majority. */
     SLOW_DISK,
-    /** The same, for another reason. */
+    /** Its round trips take far longer than those of a majority, because of its network or its processor. */
     SLOW,
     /** No other replica responds. */
     ISOLATED

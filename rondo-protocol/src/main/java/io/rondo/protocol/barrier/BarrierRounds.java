@@ -34,6 +34,9 @@ public final class BarrierRounds {
     private static final long NOT_DUE = Long.MAX_VALUE;
     private static final int BUSY_TXN_COUNT = 64;
 
+    /** The last of three replicas starts its barrier within this time. */
+    private static final int MAX_DEFERRED_INTERVALS = 9;
+
     /** Every range counts as busy from {@code maxStateBytes} divided by this. */
     private static final int BUSY_MEMORY_DIVISOR = 16;
 
@@ -132,7 +135,7 @@ public final class BarrierRounds {
         }
         if (schedule.dueMicros == NOT_DUE) {
             schedule.dueMicros = nowMicros + chooseDelayMicros(range, isUndrained);
-        } else if (nowMicros >= schedule.dueMicros) {
+        } else if (nowMicros >= schedule.dueMicros && !defersToRelay(range, nowMicros - schedule.dueMicros)) {
             schedule.dueMicros = NOT_DUE;
             if (handshake.isVoter(range)) {
                 startRound(range, schedule);
@@ -235,6 +238,13 @@ public final class BarrierRounds {
                                         || outbox.getMessageVersion(nodeId) >= BarrierScope.DIGEST_VERSION)
                 ? range.computeDigest(range.getComplete().getLowestMicros(), micros)
                 : null;
+    }
+
+    /** Only the barriers of the relaying replica reach both ends of a broken link. The watermark would pass an end that misses one. */
+    private boolean defersToRelay(RangeState range, long overdueMicros) {
+        return overdueMicros < MAX_DEFERRED_INTERVALS * settings.barrierIntervalMicros()
+                && !schedules[range.getIndex()].needsList
+                && ring.getShards(range.getIndex()).voters().stream().anyMatch(failureDetector::isRelayed);
     }
 
     /** One replica of each range goes first. The others start only if its barrier does not arrive. */

@@ -264,7 +264,7 @@ final class Proposal {
     private boolean isOwnSyncSlow() {
         int nodeId = coordinator.self.getNodeId();
         return txn != null
-                && coordinator.outbox.getExpectedSyncMicros() > coordinator.settings.minRetryMicros() / 2
+                && coordinator.outbox.getExpectedSyncMicros() > coordinator.roundTrips.getVoteMarginMicros()
                 && votes.holdsOnEveryToken(index -> {
                     int promptMask = getPromptMask(index);
                     return (promptMask & shards[index].getBit(nodeId)) == 0

@@ -66,6 +66,8 @@ public enum Event {
     /** A read shared the probe of another, and is not counted as local or forwarded. */
     READ_MERGED,
     READ_HEDGED,
+    /** A decision or an outcome was passed on to a replica that its coordinator cannot reach. */
+    DECISION_RELAYED,
     BARRIER_COMPLETED,
     /** A replica had not applied the transactions of a barrier's digest, and repeated the barrier with full lists. */
     BARRIER_DIGEST_DIFFERED,

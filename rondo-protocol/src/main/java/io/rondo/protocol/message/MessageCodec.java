@@ -59,7 +59,7 @@ public final class MessageCodec {
             new Type(RepairReply.class, RepairReply::readFrom),
             new Type(ScrubReply.class, ScrubReply::readFrom),
             new Type(ApplyDelta.class, ApplyDelta::readFrom),
-            new Type(Outlier.class, Outlier::readFrom),
+            new Type(HealthReport.class, HealthReport::readFrom),
             new Type(Eviction.class, Eviction::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {

@@ -3,9 +3,12 @@ package io.rondo.protocol.runtime;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.txn.TxnId;
+import java.util.List;
 
 /** Suspects the peers that owe a response for longer than their timeout. No safety rule depends on it. */
 public final class FailureDetector {
+    private static final int LONG_SILENCE_IN_MAX_TIMEOUTS = 4;
+
     private final Identity self;
     private final Scheduler scheduler;
     private final Peers peers;
@@ -35,9 +38,12 @@ public final class FailureDetector {
 
     /**
      * Whether a majority has been silent for so long that a pause is an unlikely cause, and has also had the time to
-     * answer a ping since {@code sinceMicros}.
+     * answer a ping since {@code sinceMicros}. After a long silence that wait is futile, and delays the client's next node.
      */
     public boolean isMajorityLost(Shards shards, long sinceMicros) {
+        if (!shards.hasMajority(getResponsiveMask(shards, LONG_SILENCE_IN_MAX_TIMEOUTS * maxTimeoutMicros))) {
+            return true;
+        }
         long confirmationMicros = 0;
         for (int index = 0; index < shards.voters().size(); index++) {
             confirmationMicros = Math.max(
@@ -51,11 +57,24 @@ public final class FailureDetector {
                 && scheduler.getNowMicros() - sinceMicros >= Math.min(confirmationMicros, 3 * maxTimeoutMicros / 2);
     }
 
-    /** Whether the coordinator of {@code id} is suspected, or is known to have restarted since. */
+    /** Whether the coordinator of {@code id} has restarted since, or is suspected and no replica relays its decisions. */
     public boolean isCoordinatorUnreachable(TxnId id) {
         int incarnation =
                 id.getNodeId() == self.getNodeId() ? self.getIncarnation() : peers.getPeer(id.getNodeId()).incarnation;
-        return incarnation > id.getIncarnation() || isSuspected(id.getNodeId());
+        return incarnation > id.getIncarnation() || (isSuspected(id.getNodeId()) && !isRelayed(id.getNodeId()));
+    }
+
+    /** Whether {@code nodeId} is suspected, but responds to another replica. */
+    public boolean isRelayed(int nodeId) {
+        return isSuspected(nodeId) && scheduler.getNowMicros() < peers.getPeer(nodeId).relayedUntilMicros;
+    }
+
+    /** The suspected nodes that have been silent for more than {@code minSilenceMicros}. */
+    List<Integer> listSilentNodes(long minSilenceMicros) {
+        return peers.streamPeers()
+                .map(peer -> peer.nodeId)
+                .filter(nodeId -> isSilent(nodeId, minSilenceMicros))
+                .toList();
     }
 
     /** How long {@code nodeId} has owed a response. */

@@ -1,132 +1,123 @@
 package io.rondo.protocol.runtime;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.api.ClientLoad;
 import io.rondo.protocol.api.Health;
-import io.rondo.protocol.message.Outlier;
-import io.rondo.protocol.message.Ping;
-import io.rondo.protocol.message.Pong;
+import io.rondo.protocol.api.HealthAssessment;
+import io.rondo.protocol.message.HealthReport;
 import io.rondo.protocol.ring.NodeSet;
-import io.rondo.protocol.ring.Ring;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArraySet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
- * Finds out whether other replicas would serve this engine's clients better. An engine cannot tell its own slowness from that of
- * all its peers, so the peers judge. It is slow only if each of them that responds reports it as an {@link Outlier}.
- * See journal/sick-nodes.md.
+ * Finds out whether other replicas would serve this engine's clients better. The engine is slow only if a majority of each of its
+ * ranges serves clients and reports far better measurements, so a majority is never slow. See journal/sick-nodes.md.
  */
 public final class HealthCheck {
-    private static final int OUTLIER_FACTOR = 8;
+    private static final int ROUND_TRIP_FACTOR = 3;
+    private static final int SYNC_FACTOR = 8;
 
-    private final Identity self;
-    private final Ring ring;
+    private final Peers peers;
     private final FailureDetector failureDetector;
-    private final RoundTrips roundTrips;
+    private final HealthReports reports;
     private final Outbox outbox;
-    private final long minOutlierMicros;
+    private final long marginMicros;
     private final long maxSilenceMicros;
 
-    /** The peers whose last pong came with a report, and the time of its ping. */
-    private final Int2LongMap reportMicrosByNodeId = new Int2LongOpenHashMap();
-
-    /** The peers to measure again. A ping in response to a ping could go on forever. */
-    private final IntSet reportedNodeIds = new IntArraySet();
-
-    private NodeSet otherReplicas = NodeSet.EMPTY;
-    private int epoch;
+    /** A coordinator bypasses shorter syncs at the cost of one round trip, which is also the cost of a refusal. */
+    private final long minSlowSyncMicros;
 
     public HealthCheck(
-            Identity self,
-            Settings settings,
-            Ring ring,
-            FailureDetector failureDetector,
-            RoundTrips roundTrips,
-            Outbox outbox) {
-        this.self = self;
-        this.ring = ring;
+            Settings settings, Peers peers, FailureDetector failureDetector, HealthReports reports, Outbox outbox) {
+        this.peers = peers;
         this.failureDetector = failureDetector;
-        this.roundTrips = roundTrips;
+        this.reports = reports;
         this.outbox = outbox;
-        this.minOutlierMicros = settings.requestTimeoutMicros() / 30;
-        this.maxSilenceMicros = settings.requestTimeoutMicros() / 3;
+        this.marginMicros = settings.minRetryMicros() / 2;
+        this.maxSilenceMicros = settings.getMaxTimeoutMicros();
+        this.minSlowSyncMicros = maxSilenceMicros / 10;
     }
 
-    /** Call before the pong is sent. */
-    public void reportIfOutlier(Address sender, Ping ping) {
-        int nodeId = sender.nodeId();
-        long latencyMicros = roundTrips.getLatencyMicros(nodeId);
-        // A node that has always been distant is not impaired, and may have clients nearby.
-        if (latencyMicros < Math.max(minOutlierMicros, OUTLIER_FACTOR * roundTrips.getLowestLatencyMicros(nodeId))
-                || !roundTrips.hasRecentPing(nodeId)
-                || !getOtherReplicas().contains(nodeId)) {
-            return;
+    /** Pings the other replicas while any of them may be impaired, so that later calls, theirs too, have current measurements. */
+    public HealthAssessment assessHealth(ClientLoad load, boolean isCatchingUp) {
+        reports.setLoad(load);
+        Health health = compareWithReplicas();
+        long lastMicros = getMinimum(RoundTripEstimator::getRecentMicros);
+        if (health != Health.GOOD
+                || !load.isServing()
+                || streamReports().anyMatch(report -> needsMeasurement(report, lastMicros))) {
+            reports.getOtherReplicas().stream().forEach(failureDetector::probeNode);
         }
-        if (getOtherReplicas().stream()
-                .mapToLong(roundTrips::getLatencyMicros)
-                .anyMatch(micros -> micros > 0 && OUTLIER_FACTOR * micros < latencyMicros)) {
-            reportedNodeIds.add(nodeId);
-            outbox.send(sender, new Outlier(ping.sentMicros()));
-        }
+        return new HealthAssessment(health, isCatchingUp, getPeerLoad());
     }
 
-    public void onOutlier(int nodeId, Outlier report) {
-        reportMicrosByNodeId.put(nodeId, report.sentMicros());
-    }
-
-    public void onPong(int nodeId, Pong pong) {
-        if (reportMicrosByNodeId.getOrDefault(nodeId, Long.MAX_VALUE) < pong.sentMicros()) {
-            reportMicrosByNodeId.remove(nodeId);
-        }
-    }
-
-    /** Pings the other replicas while there is any doubt, so that a later call has current reports. */
-    public Health checkHealth() {
-        reportedNodeIds.intStream().forEach(failureDetector::probeNode);
-        reportedNodeIds.clear();
-        NodeSet others = getOtherReplicas();
-        int silentCount = 0;
-        int reportCount = 0;
-        long slowestMicros = 0;
-        for (int index = 0; index < others.size(); index++) {
-            int nodeId = others.get(index);
-            if (failureDetector.getSilenceMicros(nodeId) > maxSilenceMicros) {
-                silentCount++;
-            } else if (reportMicrosByNodeId.containsKey(nodeId)) {
-                reportCount++;
-                slowestMicros = Math.max(slowestMicros, roundTrips.getLatencyMicros(nodeId));
-            }
-        }
-        if (reportCount > 0 || silentCount == others.size()) {
-            others.stream().forEach(failureDetector::probeNode);
-        }
-        if (silentCount == others.size()) {
-            return silentCount == 0 ? Health.UNKNOWN : Health.ISOLATED;
-        } else if (reportCount + silentCount < others.size() || reportCount <= silentCount) {
-            return Health.GOOD;
+    private Health compareWithReplicas() {
+        NodeSet others = reports.getOtherReplicas();
+        if (others.stream().allMatch(nodeId -> failureDetector.getSilenceMicros(nodeId) > maxSilenceMicros)) {
+            return others.size() == 0 ? Health.UNKNOWN : Health.ISOLATED;
         }
         long syncMicros = outbox.getExpectedSyncMicros();
-        // A pong waits for up to two syncs.
-        if (2 * syncMicros < minOutlierMicros) {
-            return Health.SLOW;
+        if (syncMicros > minSlowSyncMicros
+                && hasServingMajorities(report -> syncMicros > SYNC_FACTOR * report.syncMicros()
+                        && isMuchLonger(syncMicros, report.roundTripMicros()))) {
+            return Health.SLOW_DISK;
         }
-        // Two replicas with slow disks report each other, and the majority needs one of them.
-        return syncMicros > OUTLIER_FACTOR * slowestMicros ? Health.SLOW_DISK : Health.GOOD;
+        long roundTripMicros = reports.getNearestRoundTripMicros();
+        // A node that has always been distant is not impaired, and may have clients nearby. A pong waits for the peer's
+        // sync.
+        return isMuchLonger(roundTripMicros, getMinimum(RoundTripEstimator::getLowestMicros))
+                        && hasServingMajorities(report -> report.roundTripMicros() > 0
+                                && isMuchLonger(roundTripMicros, report.roundTripMicros() + report.syncMicros()))
+                ? Health.SLOW
+                : Health.GOOD;
     }
 
-    private NodeSet getOtherReplicas() {
-        if (epoch != ring.getEpoch()) {
-            epoch = ring.getEpoch();
-            NodeSet replicas = NodeSet.EMPTY;
-            for (int range = self.getLoopIndex(); range < ring.getRanges().getCount(); range += self.getLoopCount()) {
-                NodeSet voters = ring.getShards(range).voters();
-                replicas = voters.contains(self.getNodeId()) ? replicas.union(voters) : replicas;
-            }
-            otherReplicas = NodeSet.of(replicas.stream()
-                    .filter(nodeId -> nodeId != self.getNodeId())
-                    .toArray());
-        }
-        return otherReplicas;
+    private boolean needsMeasurement(HealthReport report, long lastRoundTripMicros) {
+        return !report.load().isServing() || isMuchLonger(report.roundTripMicros(), lastRoundTripMicros);
+    }
+
+    private boolean isMuchLonger(long micros, long otherMicros) {
+        return micros > ROUND_TRIP_FACTOR * otherMicros + marginMicros;
+    }
+
+    private ClientLoad getPeerLoad() {
+        return streamReports()
+                .map(HealthReport::load)
+                .filter(ClientLoad::isServing)
+                .reduce((first, second) -> new ClientLoad(
+                        Math.min(first.requestsPerSecond(), second.requestsPerSecond()),
+                        Math.max(first.latencyMicros(), second.latencyMicros()),
+                        Math.max(first.loopDelayMicros(), second.loopDelayMicros()),
+                        true))
+                .filter(_ -> hasServingMajorities(_ -> true))
+                .orElse(ClientLoad.NOT_SERVING);
+    }
+
+    /** Whether the other replicas that serve clients, reach each other and meet {@code condition} are a majority of each own shard. */
+    private boolean hasServingMajorities(Predicate<HealthReport> condition) {
+        NodeSet candidates = selectReplicas(
+                reports.getOtherReplicas(), report -> report.load().isServing() && condition.test(report));
+        NodeSet connected = selectReplicas(
+                candidates, report -> report.silentNodeIds().stream().noneMatch(candidates::contains));
+        return reports.getOwnShards().stream().allMatch(shards -> shards.hasMajority(shards.getMask(connected)));
+    }
+
+    private NodeSet selectReplicas(NodeSet nodes, Predicate<HealthReport> condition) {
+        return NodeSet.of(nodes.stream()
+                .filter(nodeId -> Stream.ofNullable(reports.findReport(nodeId)).anyMatch(condition))
+                .toArray());
+    }
+
+    private Stream<HealthReport> streamReports() {
+        return reports.getOtherReplicas().stream().mapToObj(reports::findReport).filter(Objects::nonNull);
+    }
+
+    private long getMinimum(ToLongFunction<RoundTripEstimator> statistic) {
+        return reports.getOtherReplicas().stream()
+                .mapToLong(nodeId -> statistic.applyAsLong(peers.getPeer(nodeId).roundTrip))
+                .min()
+                .orElse(0);
     }
 }

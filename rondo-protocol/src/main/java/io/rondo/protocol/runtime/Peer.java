@@ -1,5 +1,8 @@
 package io.rondo.protocol.runtime;
 
+import io.rondo.protocol.message.HealthReport;
+import org.jspecify.annotations.Nullable;
+
 /** What an engine has measured of one other node. */
 final class Peer {
     static final long NEVER = Long.MAX_VALUE;
@@ -16,6 +19,18 @@ final class Peer {
     long nextPingMicros;
     long lastAnsweredPingMicros = Long.MIN_VALUE;
     int incarnation;
+
+    @Nullable
+    HealthReport report;
+
+    long reportExpiryMicros;
+    long nextReportMicros;
+
+    /** The peer's event loops that have been sent a report in the interval before {@link #nextReportMicros}. */
+    long reportedLoopMask;
+
+    /** Until then, another replica is known to reach the peer and to relay its decisions. */
+    long relayedUntilMicros = Long.MIN_VALUE;
 
     Peer(int nodeId, RequestWindow window, RoundTripEstimator roundTrip) {
         this.nodeId = nodeId;

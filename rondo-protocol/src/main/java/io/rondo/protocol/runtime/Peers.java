@@ -7,7 +7,9 @@ import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.txn.Notice;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,9 @@ public final class Peers {
     public void onRestart(Notice notice) {
         Peer peer = getPeer(notice.nodeId());
         peer.incarnation = Math.max(peer.incarnation, notice.incarnation());
+        if (peer.unansweredSinceMicros != Peer.NEVER) {
+            pingUrgently(peer.nodeId);
+        }
     }
 
     /** Pings {@code nodeId}, unless the last ping was too recent. */
@@ -96,6 +101,10 @@ public final class Peers {
     @Nullable
     Peer findPeer(int nodeId) {
         return nodeId < peersByNodeId.length ? peersByNodeId[nodeId] : null;
+    }
+
+    Stream<Peer> streamPeers() {
+        return Arrays.stream(peersByNodeId).filter(Objects::nonNull);
     }
 
     Peer getPeer(int nodeId) {

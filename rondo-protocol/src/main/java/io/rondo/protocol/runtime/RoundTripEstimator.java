@@ -15,6 +15,7 @@ final class RoundTripEstimator {
     private long windowEndMicros;
     private long lastSampleMicros;
     private long latestMicros;
+    private long previousMicros;
     private long lowestMicros;
 
     RoundTripEstimator(long minTimeoutMicros, long maxTimeoutMicros) {
@@ -25,6 +26,7 @@ final class RoundTripEstimator {
 
     /** A sample counts as at most three timeouts, so that one long pause does not inflate the timeout for long. */
     void addSample(long sentMicros, long nowMicros) {
+        previousMicros = latestMicros;
         latestMicros = Math.max(1, nowMicros - sentMicros);
         lowestMicros = meanMicros == 0 ? latestMicros : Math.min(lowestMicros, latestMicros);
         long sampleMicros = Math.clamp(nowMicros - sentMicros, 1, 3 * timeoutMicros);
@@ -66,9 +68,13 @@ final class RoundTripEstimator {
         return minimumMicros;
     }
 
-    /** The last sample, or 0 before the first. */
-    long getLatestMicros() {
-        return latestMicros;
+    /** The smoothed round trip, unless the last two samples were both lower. */
+    long getRecentMicros() {
+        return Math.min(meanMicros, Math.max(latestMicros, previousMicros));
+    }
+
+    boolean hasSampleSince(long micros) {
+        return meanMicros > 0 && lastSampleMicros >= micros;
     }
 
     /** The lowest sample ever, or the longest timeout before the first. */

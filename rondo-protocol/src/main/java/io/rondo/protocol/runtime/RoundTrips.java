@@ -7,8 +7,8 @@ import io.rondo.protocol.ring.Shards;
 public final class RoundTrips {
     private static final int OUTLIER_FACTOR = 2;
 
-    /** The slow path takes two round trips to a majority. The third is a margin for noise. */
-    private static final int MAX_AWAITED_ROUND_TRIPS = 3;
+    /** The slow path takes two round trips to a majority. */
+    private static final int MAX_AWAITED_ROUND_TRIPS = 2;
 
     private final Identity self;
     private final Scheduler scheduler;
@@ -83,7 +83,7 @@ public final class RoundTrips {
         int liveMask = failureDetector.getLiveMask(shards);
         int mask = liveMask;
         for (int index = 0; index < shards.voters().size(); index++) {
-            long excessMicros = getVoteMicros(shards.voters().get(index), syncMicros) - minTimeoutMicros / 2;
+            long excessMicros = getVoteMicros(shards.voters().get(index), syncMicros) - getVoteMarginMicros();
             if (excessMicros > 0
                     && shards.hasMajority(
                             liveMask & getMaskWithin(shards, excessMicros / MAX_AWAITED_ROUND_TRIPS, syncMicros))) {
@@ -91,6 +91,11 @@ public final class RoundTrips {
             }
         }
         return mask;
+    }
+
+    /** A vote that takes less than this is always awaited. */
+    public long getVoteMarginMicros() {
+        return minTimeoutMicros / 5;
     }
 
     /** The nearest of the voters in the non-empty {@code mask}, unsuspected and with room if possible. */
@@ -108,21 +113,6 @@ public final class RoundTrips {
             }
         }
         return nearestNodeId;
-    }
-
-    /** The last round trip to {@code nodeId}, or the age of an unanswered ping if that is longer; 0 before the first ping. */
-    long getLatencyMicros(int nodeId) {
-        Peer peer = peers.getPeer(nodeId);
-        return Math.max(peer.roundTrip.getLatestMicros(), peer.window.getPingAgeMicros(scheduler.getNowMicros()));
-    }
-
-    /** Whether {@code nodeId} was pinged within the last request timeout, so that its latency is current. */
-    boolean hasRecentPing(int nodeId) {
-        return scheduler.getNowMicros() - peers.getPeer(nodeId).lastPingMicros < 3 * maxTimeoutMicros;
-    }
-
-    long getLowestLatencyMicros(int nodeId) {
-        return peers.getPeer(nodeId).roundTrip.getLowestMicros();
     }
 
     private int getMaskWithin(Shards shards, long limitMicros, long syncMicros) {

@@ -18,6 +18,7 @@ import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.request.RowsMessage;
 import io.rondo.cql.request.Session;
 import io.rondo.server.loop.EventLoop;
+import io.rondo.server.loop.Sockets;
 import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
 import java.util.List;
@@ -52,6 +53,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final EventLoop loop = EventLoop.getCurrent();
     private final RequestProcessor processor;
     private final ClientLimits limits;
+    private final ClientAdmission admission;
     private final Session session = new Session(this);
     private final Handshake handshake;
     private final JavaDriverEventFilter javaDriverEventFilter = new JavaDriverEventFilter();
@@ -62,7 +64,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final ScheduledFuture<?> handshakeTimer;
     private final AnnouncementDelay announcementDelay;
     private @Nullable ByteBuf output;
-    private @Nullable ConnectionDrain drain;
+    private volatile @Nullable ConnectionDrain drain;
     private int outputCapacity = MIN_OUTPUT_CAPACITY;
     private int loginResponseCount;
     private boolean isFlushScheduled;
@@ -72,6 +74,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             Channel channel,
             RequestProcessor processor,
             ClientLimits limits,
+            ClientAdmission admission,
             Semaphore largeFrameBytes,
             Semaphore pendingRequestBytes,
             ResponseBacklog responseBacklog,
@@ -79,6 +82,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.channel = channel;
         this.processor = processor;
         this.limits = limits;
+        this.admission = admission;
         this.announcementDelay = announcementDelay;
         handshake = new Handshake(processor.requiresLogin(), session);
         reader = new FrameReader(this, largeFrameBytes, channel.eventLoop(), limits.frameTimeout());
@@ -121,6 +125,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         try {
             RequestFrame frame = Frames.decode(bytes, handshake.usesCompression(), getMaxBodyLength());
             Message response = handshake.answer(frame.message());
+            if (response == null && isRefusedBySlowStart(frame)) {
+                response = ClientAdmission.REFUSAL;
+            }
             if (response == null) {
                 pendingRequests.add(streamId, frame.byteCount());
                 if (drain == null) {
@@ -201,13 +208,29 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         loop.execute(() -> {
             if (drain == null) {
                 drain = new ConnectionDrain(
-                        (streamId, error) -> respond(streamId, processor.toError(error), List.of()));
-                if (handshake.isJavaDriver() && !isControlConnection()) {
-                    drain.holdRefusals(channel.eventLoop(), this::scheduleFlush);
-                }
+                        handshake.isJavaDriver() && !isControlConnection(),
+                        channel.eventLoop(),
+                        (streamId, error) -> respond(streamId, processor.toError(error), List.of()),
+                        this::scheduleFlush);
             }
             scheduleFlush();
         });
+    }
+
+    /** Does not need the loop. Thread-safe. */
+    void abortUnlessDraining() {
+        if (drain == null) {
+            Sockets.shutDownSocket(channel);
+        }
+    }
+
+    /** A driver's own queries are not prepared, and cannot go to another node. */
+    private boolean isRefusedBySlowStart(RequestFrame frame) {
+        return admission.isLimited()
+                && drain == null
+                && handshake.skipsBootstrappingNodes()
+                && frame.findPreparedId() != null
+                && !admission.tryAdmit(pendingRequests.getCount());
     }
 
     private boolean isControlConnection() {
@@ -346,7 +369,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private void flush() {
         isFlushScheduled = false;
         writeOutput();
-        if (drain != null && !drain.isHolding() && pendingRequests.getCount() == 0 && !isPaused) {
+        if (drain != null && pendingRequests.getCount() == 0 && !isPaused && drain.tryFinish()) {
             var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         } else {
             channel.flush();

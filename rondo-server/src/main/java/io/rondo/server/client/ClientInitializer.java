@@ -16,6 +16,7 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
 
     private final RequestProcessor processor;
     private final ClientLimits limits;
+    private final ClientAdmission admission = new ClientAdmission();
     private final DoubleSupplier joinProgress;
     private final Semaphore largeFrameBytes;
     private final Semaphore pendingRequestBytes;
@@ -46,6 +47,7 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
                 channel,
                 processor,
                 limits,
+                admission,
                 largeFrameBytes,
                 pendingRequestBytes,
                 responseBacklog,
@@ -54,6 +56,10 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.pipeline().addLast(connection);
         var _ = channel.closeFuture().addListener(_ -> removeConnection(connection));
+    }
+
+    public ClientAdmission getAdmission() {
+        return admission;
     }
 
     public int getConnectionCount() {
@@ -85,6 +91,11 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
     /** Closes each connection once its requests are answered. */
     public synchronized void drainOpenConnections() {
         connections.forEach(ClientConnection::drain);
+    }
+
+    /** Ends the connections whose blocked event loop has not begun to drain them. */
+    public synchronized void abortBlockedConnections() {
+        connections.forEach(ClientConnection::abortUnlessDraining);
     }
 
     private synchronized void removeConnection(ClientConnection connection) {

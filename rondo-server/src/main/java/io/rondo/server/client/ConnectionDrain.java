@@ -17,31 +17,44 @@ final class ConnectionDrain {
     /** The Java driver tries a busy node last once that has sent no response for 200 ms. */
     private static final long HOLD_MILLIS = 250;
 
+    private enum Phase {
+        AWAITING_RESPONSES,
+        HOLDING,
+        FINISHED
+    }
+
+    private final boolean isJavaDriver;
+    private final ScheduledExecutorService loop;
     private final BiConsumer<Integer, CqlException> responder;
+    private final Runnable onRelease;
     private final List<RequestFrame> heldFrames = new ArrayList<>();
-    private boolean isJavaDriver;
-    private boolean isHolding;
+    private Phase phase = Phase.AWAITING_RESPONSES;
 
-    /** @param responder receives the stream ID and the error of each refused request */
-    ConnectionDrain(BiConsumer<Integer, CqlException> responder) {
+    /**
+     * @param responder receives the stream ID and the error of each refused request
+     * @param onRelease runs after the held refusals, and must lead to another {@link #tryFinish}
+     */
+    ConnectionDrain(
+            boolean isJavaDriver,
+            ScheduledExecutorService loop,
+            BiConsumer<Integer, CqlException> responder,
+            Runnable onRelease) {
+        this.isJavaDriver = isJavaDriver;
+        this.loop = loop;
         this.responder = responder;
+        this.onRelease = onRelease;
     }
 
-    /** Diverts the Java driver, which prefers the replica with fewer requests in flight. Prompt refusals would attract it. */
-    void holdRefusals(ScheduledExecutorService loop, Runnable onRelease) {
-        isJavaDriver = true;
-        isHolding = true;
-        Runnable release = () -> {
-            isHolding = false;
-            heldFrames.forEach(this::refuseRequest);
-            heldFrames.clear();
-            onRelease.run();
-        };
-        var _ = loop.schedule(release, HOLD_MILLIS, TimeUnit.MILLISECONDS);
-    }
-
-    boolean isHolding() {
-        return isHolding;
+    /**
+     * Call when no request is pending. Returns whether the connection may close. The Java driver prefers the replica with fewer
+     * requests in flight, so prompt refusals attract it, and it is first diverted by held ones.
+     */
+    boolean tryFinish() {
+        if (isJavaDriver && phase == Phase.AWAITING_RESPONSES) {
+            phase = Phase.HOLDING;
+            var _ = loop.schedule(this::releaseRefusals, HOLD_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        return phase != Phase.HOLDING;
     }
 
     /**
@@ -49,15 +62,22 @@ final class ConnectionDrain {
      * close. When the {@code PREPARE} fails, the request goes to the next node, idempotent or not.
      */
     void refuseRequest(RequestFrame frame) {
-        if (isHolding) {
+        if (phase == Phase.HOLDING) {
             heldFrames.add(frame);
             return;
         }
-        byte[] preparedId = isJavaDriver ? frame.findPreparedId() : null;
+        byte[] preparedId = phase == Phase.FINISHED ? frame.findPreparedId() : null;
         responder.accept(
                 frame.streamId(),
                 preparedId != null
                         ? new UnpreparedException(preparedId)
                         : CqlException.unavailable("This node is closing the connection; nothing was applied"));
+    }
+
+    private void releaseRefusals() {
+        phase = Phase.FINISHED;
+        heldFrames.forEach(this::refuseRequest);
+        heldFrames.clear();
+        onRelease.run();
     }
 }

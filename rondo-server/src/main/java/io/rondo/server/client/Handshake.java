@@ -40,6 +40,7 @@ final class Handshake {
     private boolean isStarted;
     private boolean usesCompression;
     private boolean isJavaDriver;
+    private boolean skipsBootstrappingNodes;
 
     Handshake(boolean requiresLogin, Session session) {
         this.requiresLogin = requiresLogin;
@@ -73,6 +74,11 @@ final class Handshake {
         return isJavaDriver;
     }
 
+    /** Whether the driver is known to send a request to the next node after {@code IsBootstrapping}. */
+    boolean skipsBootstrappingNodes() {
+        return skipsBootstrappingNodes;
+    }
+
     boolean isRegisteredFor(String eventType) {
         return eventTypes.contains(eventType);
     }
@@ -86,7 +92,9 @@ final class Handshake {
             throw CqlException.protocol("Unsupported compression algorithm '" + compression + "'; use " + LZ4);
         }
         usesCompression = compression != null;
-        isJavaDriver = startup.options.getOrDefault("DRIVER_NAME", "").contains("Java ");
+        String driverName = startup.options.getOrDefault("DRIVER_NAME", "");
+        isJavaDriver = driverName.contains("Java ");
+        skipsBootstrappingNodes = isJavaDriver || driverName.contains("Python ");
         isStarted = true;
         return requiresLogin ? new Authenticate(AUTHENTICATOR) : new Ready();
     }

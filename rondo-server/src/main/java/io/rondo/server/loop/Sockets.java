@@ -20,6 +20,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.channels.NotYetConnectedException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -81,6 +82,18 @@ public final class Sockets {
     public static void setAcknowledgementTimeout(Channel channel, int timeoutMillis) {
         if (HAS_EPOLL) {
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMillis);
+        }
+    }
+
+    /** Disconnects the peer of {@code channel} from any thread, if it runs on epoll. Its loop later closes the channel. */
+    public static void shutDownSocket(Channel channel) {
+        if (channel instanceof EpollSocketChannel epollChannel
+                && epollChannel.fd() instanceof io.netty.channel.unix.Socket socket) {
+            try {
+                socket.shutdown();
+            } catch (IOException | NotYetConnectedException _) {
+                // The connection has already ended.
+            }
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /** A histogram with power-of-two buckets for one writing thread, which needs no atomic instruction. */
 final class LoopHistogram {
@@ -25,6 +26,14 @@ final class LoopHistogram {
         int index = Math.clamp((long) exponent - firstExponent, 0, counts.length() - 1);
         counts.setOpaque(index, counts.getPlain(index) + 1);
         sum.setOpaque(sum.getPlain() + value);
+    }
+
+    long getCount() {
+        return IntStream.range(0, counts.length()).mapToLong(counts::get).sum();
+    }
+
+    long getSum() {
+        return sum.get();
     }
 
     /** Adds up {@code histograms}, which have equal buckets, and divides their values by {@code divisor}. */

@@ -92,6 +92,15 @@ public final class LoopMetrics implements Observer {
         nextLogMicros = nowMicros + MIN_LOG_INTERVAL_MICROS;
     }
 
+    public long getRequestCount() {
+        return readLatencyMicros.getCount() + writeLatencyMicros.getCount();
+    }
+
+    /** The sum of the latencies of all requests. */
+    public long getRequestMicros() {
+        return readLatencyMicros.getSum() + writeLatencyMicros.getSum();
+    }
+
     public long getEventCount(Event event) {
         return eventCounts.get(event.ordinal());
     }

@@ -101,9 +101,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!channel.isOpen()) {
+            return; // Each of thousands of queued frames fails with the channel.
+        }
         if (cause instanceof IOException) {
             LOGGER.debug("The connection with {} failed", channel.remoteAddress(), cause);
-        } else if (channel.isOpen()) {
+        } else {
             LOGGER.warn("Closing the connection with {}: {}", channel.remoteAddress(), cause.toString());
         }
         close();

@@ -138,6 +138,11 @@ public final class EngineGroup implements EngineTransport.Receiver {
         return supplyOnEachLoop(index -> function.apply(engines.get(index)));
     }
 
+    /** The same for one engine. */
+    public <T> CompletableFuture<T> queryLoop(int loopIndex, Function<Engine, T> function) {
+        return loops.get(loopIndex).supply(() -> function.apply(engines.get(loopIndex)));
+    }
+
     /** Passes each engine to {@code action} on its loop. */
     public void runOnEach(Consumer<Engine> action) {
         IntStream.range(0, loops.size()).forEach(index -> runOnLoop(index, action));

@@ -24,7 +24,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +31,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -265,21 +265,22 @@ class NativeProtocolTest {
             node.initializer.drainOpenConnections();
             CompletableFuture.runAsync(() -> {}, node.loop).get();
 
-            driver.send(RawClient.encode(3, new Query(SELECT)));
-            driver.send(RawClient.encode(4, new Execute(id, QueryOptions.DEFAULT)));
-            driver.send(RawClient.encode(5, Options.INSTANCE));
-            Map<Integer, Message> responses = new HashMap<>();
-            while (responses.size() < 4) {
-                Frame response = driver.receive();
-                responses.put(response.streamId, response.message);
-                if (response.streamId == 5) {
-                    started.run();
-                }
-            }
+            Execute execute = new Execute(id, QueryOptions.DEFAULT);
+            assertError(driver.call(execute), ErrorCode.UNAVAILABLE, "nothing was applied");
 
-            assertThat(responses.get(2)).isInstanceOf(Rows.class);
-            assertError(responses.get(3), ErrorCode.UNAVAILABLE, "nothing was applied");
-            assertError(responses.get(4), ErrorCode.UNPREPARED, "no prepared statement");
+            // The loop finds the next request in its socket when it has sent the last result.
+            CompletableFuture<Boolean> sent = new CompletableFuture<>();
+            CountDownLatch blocked = new CountDownLatch(1);
+            node.loop.execute(() -> {
+                blocked.countDown();
+                sent.join();
+                started.run();
+            });
+            blocked.await();
+            driver.send(RawClient.encode(3, execute));
+            sent.complete(true);
+            assertThat(driver.receive().message).isInstanceOf(Rows.class);
+            assertError(driver.receive().message, ErrorCode.UNPREPARED, "no prepared statement");
             assertThat(driver.isClosedByServer()).isTrue();
             assertThat(delayed).isEmpty();
         }

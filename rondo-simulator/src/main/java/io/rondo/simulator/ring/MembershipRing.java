@@ -7,6 +7,7 @@ import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.protocol.message.HealthReport;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
@@ -118,6 +119,7 @@ public final class MembershipRing implements ControlPlane {
         return message instanceof Probe
                 || message instanceof ProbeReply
                 || message instanceof Ping
+                || message instanceof HealthReport
                 || message instanceof Pong;
     }
 

@@ -2,7 +2,9 @@ package io.rondo.simulator.scenario;
 
 import static io.rondo.protocol.api.Health.GOOD;
 import static io.rondo.protocol.api.Health.ISOLATED;
+import static io.rondo.protocol.api.Health.SLOW;
 import static io.rondo.protocol.api.Health.SLOW_DISK;
+import static io.rondo.simulator.scenario.Packets.involving;
 import static io.rondo.simulator.scenario.Packets.sentBy;
 import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
@@ -11,9 +13,17 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.api.ClientLoad;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Health;
 import io.rondo.protocol.host.Event;
+import io.rondo.simulator.cluster.Packet;
+import io.rondo.simulator.cluster.SimulatedNetwork;
+import io.rondo.simulator.workload.Operation;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The nodes 1, 2 and 3 are replicas, and node 4 is none. All times are simulated. */
 class SickNodeScenarioTest {
     private final Scenario scenario = Scenario.withThreeReplicas(4);
+    private final List<ClientLoad> loads = new ArrayList<>(Collections.nCopies(3, new ClientLoad(125, 1000, 0, true)));
 
     @ParameterizedTest
     @ValueSource(longs = {20, 3000})
@@ -90,6 +101,82 @@ class SickNodeScenarioTest {
         scenario.finish();
     }
 
+    @Test
+    void slowNetworkIsReportedUntilItRecovers() {
+        runLoad(300);
+        delayPackets(sentBy(3), 100 * MILLISECOND);
+        assertThat(runLoad(1500)).containsExactly(GOOD, GOOD, SLOW);
+
+        scenario.healNetwork();
+        assertThat(runLoad(500)).containsOnly(GOOD);
+        scenario.finish();
+    }
+
+    @Test
+    void slowNetworkOfAMajorityIsNotReported() {
+        runLoad(300);
+        delayPackets(sentBy(2), 30 * MILLISECOND);
+        delayPackets(sentBy(3), 40 * MILLISECOND);
+        runLoad(1500);
+        for (int index = 0; index < 50; index++) {
+            assertThat(runLoad(20)).containsOnly(GOOD);
+        }
+        scenario.finish();
+    }
+
+    @Test
+    void slowNodeIsNotReportedWhileAnotherReplicaHasNoClients() {
+        runLoad(300);
+        delayPackets(sentBy(3), 100 * MILLISECOND);
+        runLoad(1500);
+        loads.set(0, ClientLoad.NOT_SERVING);
+        assertThat(runLoad(1000)).containsOnly(GOOD);
+        scenario.finish();
+    }
+
+    @Test
+    void thirdReplicaRelaysOutcomesAcrossABrokenLink() {
+        runLoad(100);
+        scenario.block(involving(1).and(involving(2)));
+        assertThat(runLoad(1000)).containsOnly(GOOD);
+        long catchUpCount = scenario.getEventCount(Event.CATCH_UP_FROM_JOURNAL);
+        runLoad(2000);
+        assertThat(scenario.getEventCount(Event.CATCH_UP_FROM_JOURNAL)).isEqualTo(catchUpCount);
+        scenario.runFor(20 * MILLISECOND);
+        long fetchCount = scenario.getEventCount(Event.FETCH_SENT);
+        long recoveryCount = scenario.getEventCount(Event.RECOVERY_STARTED);
+
+        for (int nodeId = 1; nodeId <= 2; nodeId++) {
+            int previousVersion = scenario.readVersion(3, TOKEN_A);
+            scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A));
+            long startMicros = scenario.getNowMicros();
+            assertThat(scenario.readVersion(3 - nodeId, TOKEN_A)).isGreaterThan(previousVersion);
+            assertThat(scenario.getNowMicros() - startMicros).isLessThan(MILLISECOND);
+        }
+        assertThat(scenario.getEventCount(Event.FETCH_SENT)).isEqualTo(fetchCount);
+        assertThat(scenario.getEventCount(Event.RECOVERY_STARTED)).isEqualTo(recoveryCount);
+        scenario.finish();
+    }
+
+    @Test
+    void writeFailsAtOnceAfterALongLossOfTheMajority() {
+        runLoad(100);
+        scenario.block(involving(3));
+        scenario.awaitAnswer(scenario.append(3, TOKEN_B));
+        scenario.runFor(5 * SECOND);
+
+        long startMicros = scenario.getNowMicros();
+        assertThat(scenario.awaitAnswer(scenario.append(3, TOKEN_B + 1)))
+                .isEqualTo(new Operation.Answer.Failed(Failure.UNAVAILABLE));
+        assertThat(scenario.getNowMicros() - startMicros).isLessThan(MILLISECOND);
+        scenario.finish();
+    }
+
+    private void delayPackets(Predicate<Packet> selector, long delayMicros) {
+        SimulatedNetwork network = scenario.getNetwork();
+        network.addRule((packet, delivery) -> network.delay(selector.test(packet) ? delayMicros : 0, delivery));
+    }
+
     /** Writes through every node, and returns the last health of the replicas. */
     private List<Health> runLoad(int durationMillis) {
         List<Health> results = List.of();
@@ -97,7 +184,9 @@ class SickNodeScenarioTest {
             scenario.append(1 + index % 4, TOKEN_A);
             scenario.runFor(2 * MILLISECOND);
             results = IntStream.of(1, 2, 3)
-                    .mapToObj(nodeId -> scenario.getEngine(nodeId).checkHealth())
+                    .mapToObj(nodeId -> scenario.getEngine(nodeId)
+                            .assessHealth(loads.get(nodeId - 1))
+                            .health())
                     .toList();
         }
         return results;

@@ -1,0 +1,140 @@
+package io.rondo.server.health;
+
+import io.rondo.membership.Membership;
+import io.rondo.protocol.api.Health;
+import io.rondo.server.client.ClientInitializer;
+import io.rondo.server.loop.EventLoop;
+import io.rondo.server.metrics.LoopMetrics;
+import io.rondo.server.routing.EngineGroup;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Samples the node's health periodically, and applies {@link SheddingPolicy} and {@link ClientSlowStart} to its clients. */
+public final class HealthMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
+    private static final long IDLE_INTERVAL_MICROS = 250_000;
+    private static final long ACTIVE_INTERVAL_MICROS = 50_000;
+
+    /** A sample that is this late shows a pause, after which the node has to catch up. */
+    private static final long MIN_PAUSE_MICROS = 1_500_000;
+
+    private static final long MAX_START_DELAY_MICROS = 15_000_000;
+
+    /** A restarted replica finds out that it lags from its peers' next barriers. */
+    private static final long READINESS_CONFIRMATION_MICROS = 500_000;
+
+    private static final long DRAIN_TIMEOUT_MICROS = 500_000;
+
+    private final HealthSampler sampler;
+    private final ClientInitializer clients;
+    private final Runnable onReopen;
+    private final Thread thread = Thread.ofPlatform().name("health").daemon().unstarted(this::runChecks);
+    private final CompletableFuture<Boolean> readiness = new CompletableFuture<>();
+    private final long startMicros = EventLoop.getMonotonicMicros();
+    private volatile Health health = Health.GOOD;
+
+    // Confined to the thread.
+    private final SheddingPolicy shedding = new SheddingPolicy();
+    private final ClientSlowStart slowStart = new ClientSlowStart();
+    private long readyMicros;
+    private long refusalCount;
+    private long closingMicros;
+
+    /** @param onReopen runs when the node allows client connections again */
+    public HealthMonitor(
+            EngineGroup engines,
+            List<LoopMetrics> metrics,
+            Membership membership,
+            ClientInitializer clients,
+            Runnable onReopen) {
+        this.sampler = new HealthSampler(engines, metrics, membership);
+        this.clients = clients;
+        this.onReopen = onReopen;
+    }
+
+    /** The future completes when the node should open its client port: at once, unless other replicas are serving many requests. */
+    public CompletableFuture<?> start(Consumer<Throwable> failureHandler) {
+        thread.setUncaughtExceptionHandler((_, cause) -> failureHandler.accept(cause));
+        thread.start();
+        return readiness;
+    }
+
+    public void stop() {
+        thread.interrupt();
+    }
+
+    /** Why the node sheds its clients, or null if it serves them. Thread-safe. */
+    public @Nullable String findImpairment() {
+        return switch (health) {
+            case GOOD, UNKNOWN -> null;
+            case SLOW_DISK -> "its disk is much slower than those of the other replicas";
+            case SLOW -> "its network or processor is much slower than those of the other replicas";
+            case ISOLATED -> "it reaches no majority of any range";
+        };
+    }
+
+    private void runChecks() {
+        long intervalMicros = 0;
+        while (!thread.isInterrupted()) {
+            HealthSample sample = sampler.takeSample(
+                    intervalMicros, readiness.isDone() && health == Health.GOOD && !slowStart.isActive());
+            applySample(sample);
+            intervalMicros = shedding.isInDoubt() || sample.isBusy() ? ACTIVE_INTERVAL_MICROS : IDLE_INTERVAL_MICROS;
+        }
+    }
+
+    private void applySample(HealthSample sample) {
+        LOGGER.trace("{}, limit {}", sample, slowStart.getLimit());
+        if (!readiness.isDone() || health != Health.GOOD || sample.elapsedMicros() >= MIN_PAUSE_MICROS) {
+            slowStart.restart();
+        }
+        long previousRefusalCount = refusalCount;
+        refusalCount = clients.getAdmission().getRefusalCount();
+        slowStart.addSample(sample, refusalCount > previousRefusalCount);
+        clients.getAdmission().setLimit(slowStart.getLimit());
+        if (readiness.isDone()) {
+            updateShedding(sample);
+        } else {
+            updateReadiness(sample);
+        }
+    }
+
+    private void updateReadiness(HealthSample sample) {
+        boolean isReady = sample.health() == Health.GOOD && !sample.isCatchingUp();
+        readyMicros = isReady ? readyMicros + sample.elapsedMicros() : 0;
+        if (!sample.hasBusyPeers()
+                || readyMicros >= READINESS_CONFIRMATION_MICROS
+                || EventLoop.getMonotonicMicros() - startMicros >= MAX_START_DELAY_MICROS) {
+            readiness.complete(true);
+        }
+    }
+
+    private void updateShedding(HealthSample sample) {
+        boolean hasClosedConnections = shedding.closesConnections();
+        shedding.addSample(sample);
+        if (shedding.closesConnections() != hasClosedConnections) {
+            clients.setAllowsConnections(hasClosedConnections);
+            closingMicros = 0;
+            if (hasClosedConnections) {
+                onReopen.run();
+            }
+        } else if (hasClosedConnections) {
+            closingMicros += sample.elapsedMicros();
+            if (closingMicros >= DRAIN_TIMEOUT_MICROS && sample.hasBlockedLoop()) {
+                clients.abortBlockedConnections();
+            }
+        }
+        if (shedding.getHealth() != health) {
+            health = shedding.getHealth();
+            if (health == Health.GOOD) {
+                LOGGER.info("Serving clients again");
+            } else {
+                LOGGER.warn("This node sheds its clients, because {}", findImpairment());
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.rondo.server.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.ClientLoad;
+import io.rondo.protocol.api.Health;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ClientSlowStartTest {
+    private static final int INTERVAL_MICROS = 50_000;
+    private static final int PEER_LATENCY_MICROS = 2000;
+    private static final int COLD_LATENCY_MICROS = 20_000;
+
+    private final ClientSlowStart slowStart = new ClientSlowStart();
+    private int offeredPerSecond = 32_000;
+    private int connectionCount = 8;
+
+    @BeforeEach
+    void restartNode() {
+        slowStart.restart();
+    }
+
+    @Test
+    void fastNodeHasItsWholeShareWithinSeconds() {
+        assertThat(runLoad(PEER_LATENCY_MICROS, 1)).isLessThan(offeredPerSecond / 2);
+        assertThat(runLoad(PEER_LATENCY_MICROS, 2)).isEqualTo(offeredPerSecond);
+        runLoad(PEER_LATENCY_MICROS, 1);
+        assertThat(slowStart.isActive()).isFalse();
+    }
+
+    @Test
+    void slowNodeGetsASmallShareThatGrowsToTheWhole() {
+        assertThat(runLoad(COLD_LATENCY_MICROS, 10)).isBetween(800L, 1200L);
+        assertThat(runLoad(COLD_LATENCY_MICROS, 20)).isBetween(6500L, 9000L);
+        runLoad(COLD_LATENCY_MICROS, 30);
+        assertThat(slowStart.getLimit()).isInfinite();
+    }
+
+    @Test
+    void limitAlsoHoldsForManyConnectionsWithFewRequests() {
+        connectionCount = 10_000;
+        assertThat(runLoad(COLD_LATENCY_MICROS, 3)).isLessThan(offeredPerSecond / 3);
+    }
+
+    @Test
+    void nothingIsRefusedWhileTheOtherReplicasHaveFewRequests() {
+        offeredPerSecond = 900;
+        runLoad(COLD_LATENCY_MICROS, 1);
+        assertThat(slowStart.getLimit()).isInfinite();
+
+        offeredPerSecond = 32_000;
+        assertThat(runLoad(COLD_LATENCY_MICROS, 1))
+                .as("a later load, as on a new cluster")
+                .isEqualTo(offeredPerSecond);
+    }
+
+    /** Returns the last admitted rate, which follows from the limit by Little's law. */
+    private long runLoad(int latencyMicros, int durationSeconds) {
+        long admittedPerSecond = 0;
+        for (int index = 0; index < durationSeconds * 1_000_000 / INTERVAL_MICROS; index++) {
+            admittedPerSecond =
+                    (long) Math.min(offeredPerSecond, connectionCount * slowStart.getLimit() * 1e6 / latencyMicros);
+            ClientLoad load = new ClientLoad(admittedPerSecond, latencyMicros, 0, true);
+            ClientLoad peerLoad = new ClientLoad(offeredPerSecond, PEER_LATENCY_MICROS, 0, true);
+            slowStart.addSample(
+                    new HealthSample(INTERVAL_MICROS, 0, Health.GOOD, false, false, 0.5, load, peerLoad),
+                    admittedPerSecond < offeredPerSecond);
+        }
+        return admittedPerSecond;
+    }
+}

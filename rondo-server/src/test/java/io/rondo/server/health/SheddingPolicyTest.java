@@ -1,0 +1,130 @@
+package io.rondo.server.health;
+
+import static io.rondo.protocol.api.Health.GOOD;
+import static io.rondo.protocol.api.Health.ISOLATED;
+import static io.rondo.protocol.api.Health.SLOW;
+import static io.rondo.protocol.api.Health.SLOW_DISK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.ClientLoad;
+import io.rondo.protocol.api.Health;
+import org.junit.jupiter.api.Test;
+
+class SheddingPolicyTest {
+    private static final int INTERVAL_MILLIS = 50;
+
+    private final SheddingPolicy policy = new SheddingPolicy();
+    private ClientLoad load = new ClientLoad(10_000, 1000, 200, true);
+    private ClientLoad peerLoad = load;
+    private double loopUtilization = 0.25;
+    private long delayMicros;
+    private boolean hasBlockedLoop;
+
+    @Test
+    void slowNodeRefusesFirstAndThenClosesItsConnections() {
+        assertThat(addSamples(SLOW, 350)).isEqualTo(GOOD);
+        assertThat(addSamples(SLOW, 50)).isEqualTo(SLOW);
+        assertThat(policy.closesConnections()).isFalse();
+        addSamples(SLOW, 400);
+        assertThat(policy.closesConnections()).isTrue();
+
+        assertThat(addSamples(GOOD, 500)).isEqualTo(GOOD);
+        assertThat(policy.closesConnections()).isFalse();
+    }
+
+    @Test
+    void shortStallsShedNothing() {
+        for (int index = 0; index < 10; index++) {
+            assertThat(addSamples(SLOW_DISK, 700)).isEqualTo(GOOD);
+            addSamples(GOOD, 1400);
+        }
+        policy.addSample(new HealthSample(5_000_000, 5_000_000, SLOW, false, false, 0, load, peerLoad));
+        assertThat(policy.getHealth()).isEqualTo(GOOD);
+    }
+
+    @Test
+    void nodeWithBusyLoopsKeepsItsClientsUnlessTheyArePrompt() {
+        loopUtilization = 0.9;
+        delayMicros = 20_000;
+        assertThat(addSamples(SLOW, 10_000)).isEqualTo(GOOD);
+        delayMicros = 200;
+        assertThat(addSamples(SLOW, 400)).isEqualTo(SLOW);
+    }
+
+    @Test
+    void nodeWithMostOfTheRequestsKeepsItsClients() {
+        load = new ClientLoad(30_000, 1000, 200, true);
+        assertThat(addSamples(SLOW, 10_000)).isEqualTo(GOOD);
+    }
+
+    @Test
+    void nodeServesAtOnceWhenTheOtherReplicasAreNoMajority() {
+        addSamples(SLOW, 1000);
+        peerLoad = ClientLoad.NOT_SERVING;
+        assertThat(addSamples(GOOD, INTERVAL_MILLIS)).isEqualTo(GOOD);
+        assertThat(policy.closesConnections()).isFalse();
+    }
+
+    @Test
+    void connectionsStayOpenWhileNoClientUsesTheOtherReplicas() {
+        addSamples(SLOW, 400);
+        peerLoad = new ClientLoad(0, 0, 0, true);
+        assertThat(addSamples(SLOW, 10_000)).isEqualTo(SLOW);
+        assertThat(policy.closesConnections()).isFalse();
+    }
+
+    @Test
+    void slowDiskClosesConnectionsOnlyIfItBlocksALoop() {
+        assertThat(addSamples(SLOW_DISK, 10_000)).isEqualTo(SLOW_DISK);
+        assertThat(policy.closesConnections()).isFalse();
+        hasBlockedLoop = true;
+        addSamples(SLOW_DISK, INTERVAL_MILLIS);
+        assertThat(policy.closesConnections()).isTrue();
+    }
+
+    @Test
+    void lateThreadsShedClientsOnlyUnderLoad() {
+        delayMicros = 20_000;
+        peerLoad = new ClientLoad(500, 1000, 200, true);
+        load = peerLoad;
+        assertThat(addSamples(SLOW, 10_000)).isEqualTo(GOOD);
+        peerLoad = new ClientLoad(10_000, 1000, 8000, true);
+        assertThat(addSamples(GOOD, 10_000)).as("all nodes are late").isEqualTo(GOOD);
+        peerLoad = new ClientLoad(10_000, 1000, 200, true);
+        assertThat(addSamples(GOOD, 400)).isEqualTo(SLOW);
+    }
+
+    @Test
+    void isolationOfAnIdleNodeEndsWithTheFirstGoodSample() {
+        peerLoad = ClientLoad.NOT_SERVING;
+        assertThat(addSamples(ISOLATED, 1000)).isEqualTo(ISOLATED);
+        assertThat(addSamples(GOOD, INTERVAL_MILLIS)).isEqualTo(GOOD);
+    }
+
+    @Test
+    void eachRelapseDoublesTheRecoveryTime() {
+        for (int recoveryMillis : new int[] {500, 1000, 2000, 4000, 8000, 8000}) {
+            addSamples(SLOW, 400);
+            assertThat(addSamples(GOOD, recoveryMillis - INTERVAL_MILLIS)).isEqualTo(SLOW);
+            assertThat(addSamples(GOOD, INTERVAL_MILLIS)).isEqualTo(GOOD);
+        }
+        addSamples(GOOD, 30_000);
+        addSamples(SLOW, 400);
+        assertThat(addSamples(GOOD, 500)).isEqualTo(GOOD);
+    }
+
+    private Health addSamples(Health health, int durationMillis) {
+        for (int index = 0; index < durationMillis / INTERVAL_MILLIS; index++) {
+            policy.addSample(new HealthSample(
+                    1000 * INTERVAL_MILLIS,
+                    delayMicros,
+                    health,
+                    false,
+                    hasBlockedLoop,
+                    loopUtilization,
+                    load,
+                    peerLoad));
+        }
+        return policy.getHealth();
+    }
+}
