@@ -124,6 +124,7 @@ The simulator now checks the rule itself: no confirmed time is 0.5 s ahead of on
 | A joiner and one old replica confirmed a time as a majority of the target set, which the settling nodes had not heard of. | Only deciding sets count, and no answer from a newer epoch. |
 | A node promised a ballot, then stepped to a returning minority and confirmed its time, while that minority accepted the ballot. I had judged this race too narrow to matter, but the end of a partition opens both windows at once. | After a promise, a node advances only to a time that is in use. |
 | A pong for the previous process of a node passed for a fresh sample, seconds off. Release 0.4.0 has this too. | Each process adds a random offset to the time in its pings. |
+| Later, 1 of 3,000 seeds: each node took the earliest time that a round trip of up to 400 ms allowed, and two such steps lost 503 ms. | The middle of a round trip of at most 250 ms, and a proposer does not follow its acceptors back. |
 
 A suspension remains outside the rule, because a machine whose clocks have all stopped cannot know it. A jump of the wall clock would reveal some, but then wrong wall clocks could make writes fail.
 

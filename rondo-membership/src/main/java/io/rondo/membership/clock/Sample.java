@@ -3,6 +3,7 @@ package io.rondo.membership.clock;
 import io.rondo.membership.message.ClockState;
 import io.rondo.membership.message.ControlMessage.Pong;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * One exchange with a peer. Its clocks are given as origins on this node's monotonic clock.
@@ -10,8 +11,8 @@ import java.util.function.Predicate;
  * @param wallErrorMicros the largest error of {@code wallOriginMicros}
  */
 record Sample(String zone, long wallOriginMicros, long wallErrorMicros, Pong pong, long receivedMicros) {
-    /** The largest error of a cluster time that may start a TTL. */
-    static final long PRECISION_MICROS = 400_000;
+    /** Half of this is the largest error with which a settled time passes from one node to the next. */
+    private static final long PRECISE_ROUND_TRIP_MICROS = 250_000;
 
     boolean hasClusterTime() {
         return pong.clusterMicros() != 0;
@@ -38,7 +39,7 @@ record Sample(String zone, long wallOriginMicros, long wallErrorMicros, Pong pon
     }
 
     boolean isPrecise() {
-        return receivedMicros - pong.pingSentMicros() <= PRECISION_MICROS;
+        return receivedMicros - pong.pingSentMicros() <= PRECISE_ROUND_TRIP_MICROS;
     }
 
     /** The peer's cluster time if the answer took no time. Nodes that adopt this from each other never gain time. */
@@ -48,6 +49,14 @@ record Sample(String zone, long wallOriginMicros, long wallErrorMicros, Pong pon
 
     long getHighestOriginMicros() {
         return pong.clusterMicros() - pong.pingSentMicros();
+    }
+
+    /** The first of a node's own clocks that is consistent with this sample, and so more precise, or else the middle. */
+    long estimateOrigin(long... ownOriginsMicros) {
+        return LongStream.of(ownOriginsMicros)
+                .filter(origin -> clampOrigin(origin) == origin)
+                .findFirst()
+                .orElse((getLowestOriginMicros() + getHighestOriginMicros()) / 2);
     }
 
     /** Of the cluster times that the peer may have, the one nearest to {@code originMicros}. */

@@ -23,6 +23,7 @@ record SavedTime(
     /** Release 0.4.0 saved its time this often. */
     private static final long LEGACY_LEAD_MICROS = 600_000_000;
 
+    private static final long MAX_ERROR_MICROS = 120_000;
     private static final String FILE_NAME = "clock";
 
     record Reading(String bootId, long uptimeMicros, long wallMicros) {
@@ -41,7 +42,7 @@ record SavedTime(
             long errorMicros = Math.abs(system.getWallMicros() - wallMicros - elapsedMicros);
             return isSameBoot(system)
                     && elapsedMicros >= 0
-                    && errorMicros + elapsedMicros / ClockEstimator.SLEW_DIVISOR <= Sample.PRECISION_MICROS;
+                    && errorMicros + elapsedMicros / ClockEstimator.SLEW_DIVISOR <= MAX_ERROR_MICROS;
         }
 
         private boolean isSameBoot(SystemClock system) {

@@ -5,7 +5,6 @@ import io.rondo.membership.message.ClockState.Status;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 
 /**
  * Keeps a node from starting a TTL at a time that is behind. Nodes that have lost count of the time agree on a new one by Paxos, with
@@ -96,16 +95,14 @@ final class Settlement {
         promiseBallot(Math.max(peer.ballot(), peer.promisedBallot()));
         if (!clock.isTrusted()) {
             adoptTime(sample, peer.ballot(), peer.status());
-        } else if (breaksPromise(sample, peer)) {
-            return;
-        } else if (peer.ballot() == ballot && peer.status() == Status.RESUMED) {
-            if (status == Status.RESUMED) {
+        } else if (peer.ballot() >= ballot && !breaksPromise(sample, peer)) {
+            if (peer.ballot() > ballot
+                    || peer.status().compareTo(status) > 0
+                    || (peer.status() == Status.SETTLED && sample.isConfirmed() && !clock.isConfirmed())) {
+                followPeer(sample, peer);
+            } else if (peer.status() == status && status != Status.SETTLED) {
                 setTime(Math.max(clock.getOriginMicros(), sample.getLowestOriginMicros()), ballot, status);
             }
-        } else if (peer.ballot() > ballot
-                || (peer.ballot() == ballot
-                        && (peer.status().compareTo(status) > 0 || (sample.isConfirmed() && !clock.isConfirmed())))) {
-            followPeer(sample, peer);
         }
     }
 
@@ -139,7 +136,9 @@ final class Settlement {
         for (Sample sample : samples.getAll()) {
             ClockState peer = sample.pong().clockState();
             if (peer != null && sample.hasClusterTime() && peer.ballot() >= highestBallot) {
-                long peerMicros = sample.getLowestOriginMicros();
+                long peerMicros = sample.isPrecise()
+                        ? sample.estimateOrigin(clock.getOriginMicros())
+                        : sample.getLowestOriginMicros();
                 originMicros = peer.ballot() > highestBallot ? peerMicros : Math.max(originMicros, peerMicros);
                 highestBallot = peer.ballot();
             }
@@ -178,15 +177,9 @@ final class Settlement {
             setTime(ownMicros, ballot, status == Status.SETTLED ? status : newStatus);
             return;
         }
-        // One of the node's own clocks is more precise than the sample if it is consistent with it. The peer may also
-        // have taken its time from this node, and lost the delay of a message.
-        long maxMicros = 2 * sample.getHighestOriginMicros() - sample.getLowestOriginMicros();
-        long originMicros = LongStream.of(ownMicros, clock.getWallOriginMicros())
-                .filter(origin -> sample.isPrecise()
-                        && origin >= sample.getLowestOriginMicros()
-                        && origin <= Math.min(maxMicros, sample.getHighestOriginMicros() + Samples.AGREEMENT_MICROS))
-                .findFirst()
-                .orElse(sample.getLowestOriginMicros());
+        long originMicros = sample.isPrecise()
+                ? sample.estimateOrigin(ownMicros, clock.getWallOriginMicros())
+                : sample.getLowestOriginMicros();
         setTime(
                 Math.max(originMicros, getUsedOriginMicros()),
                 newBallot,
