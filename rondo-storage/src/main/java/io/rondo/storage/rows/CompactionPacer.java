@@ -1,43 +1,76 @@
 package io.rondo.storage.rows;
 
+import java.util.List;
 import org.rocksdb.RateLimiter;
 
 /**
  * Spreads compactions over time. They sleep after each slice of output, so they take neither a loop's core nor the journal's disk
- * for long. So that they cannot starve, their rate doubles with each file by which level 0 exceeds its usual size, or with every
- * eighth flush since they last had no work, whichever is more. One thread at a time may call.
+ * for long. Their rate follows that at which files are ingested, and rises with their backlog. One thread at a time may call.
+ *
+ * <p>The backlog is counted in flushes: all of level 0, and whatever the other levels hold beyond their targets.
  */
 final class CompactionPacer implements AutoCloseable {
     /** About 0.2 ms of work. */
     static final int SLICE_BYTES = 64 << 10;
 
-    private static final long MIN_BYTES_PER_SECOND_AND_LOOP = 16 << 20;
+    /** Level 0 grows to this while it is being compacted. Each further flush doubles the rate. */
+    static final int USUAL_BACKLOG = DatabaseOptions.LEVEL0_FILES + 4;
+
+    private static final long MIN_BYTES_PER_SECOND_AND_LOOP = 4 << 20;
+
+    /** Compactions write about four bytes for each one that is ingested. */
+    private static final int RATE_PER_INGESTION_RATE = 6;
+
+    /** With small write buffers, one large row or copied file must not count as a long backlog. */
+    private static final long MIN_FLUSH_BYTES = 16 << 20;
+
+    private static final double MIN_WINDOW_SECONDS = 5;
     private static final int MAX_DOUBLINGS = 8;
-    private static final int BUSY_FLUSHES_PER_DOUBLING = 8;
     private static final long REFILL_PERIOD_MICROS = 1000;
 
+    private final long flushBytes;
     private final long minBytesPerSecond;
     private final RateLimiter rateLimiter;
-    private long busyFlushCount;
+    private long windowStartNanos;
+    private long windowBytes;
+    private long ingestedBytesPerSecond;
 
-    CompactionPacer(int loopCount) {
+    CompactionPacer(int loopCount, long flushBytes, long nowNanos) {
+        this.flushBytes = flushBytes;
         minBytesPerSecond = MIN_BYTES_PER_SECOND_AND_LOOP * loopCount;
         rateLimiter = new RateLimiter(minBytesPerSecond, REFILL_PERIOD_MICROS);
+        windowStartNanos = nowNanos;
     }
 
     RateLimiter getRateLimiter() {
         return rateLimiter;
     }
 
-    void countFlush() {
-        busyFlushCount++;
+    void countIngestion(long byteCount, long nowNanos) {
+        windowBytes += byteCount;
+        double windowSeconds = (nowNanos - windowStartNanos) / 1e9;
+        if (windowSeconds >= MIN_WINDOW_SECONDS) {
+            ingestedBytesPerSecond = (long) (windowBytes / windowSeconds);
+            windowStartNanos = nowNanos;
+            windowBytes = 0;
+        }
     }
 
-    void adjustRate(int level0FileCount, boolean hasWork) {
-        busyFlushCount = hasWork ? busyFlushCount : 0;
-        long doublingCount =
-                Math.max(level0FileCount - DatabaseOptions.LEVEL0_FILES, busyFlushCount / BUSY_FLUSHES_PER_DOUBLING);
-        rateLimiter.setBytesPerSecond(minBytesPerSecond << Math.min(doublingCount, MAX_DOUBLINGS));
+    /** Level 0 counts with its bytes too, because RocksDB merges its files with each other while the next level is busy. */
+    long computeBacklog(int level0FileCount, List<Long> levelBytes) {
+        long excessBytes = 0;
+        long targetBytes = levelBytes.stream().skip(1).max(Long::compare).orElse(0L);
+        for (int level = levelBytes.size() - 2; level > 0; level--) {
+            targetBytes = Math.max(
+                    targetBytes / DatabaseOptions.LEVEL_SIZE_RATIO, DatabaseOptions.BASE_LEVEL_FLUSHES * flushBytes);
+            excessBytes += Math.max(0, levelBytes.get(level) - targetBytes);
+        }
+        return Math.max(level0FileCount, (levelBytes.getFirst() + excessBytes) / Math.max(flushBytes, MIN_FLUSH_BYTES));
+    }
+
+    void adjustRate(long backlog) {
+        long bytesPerSecond = Math.max(minBytesPerSecond, RATE_PER_INGESTION_RATE * ingestedBytesPerSecond);
+        rateLimiter.setBytesPerSecond(bytesPerSecond << Math.clamp(backlog - USUAL_BACKLOG, 0, MAX_DOUBLINGS));
     }
 
     @Override

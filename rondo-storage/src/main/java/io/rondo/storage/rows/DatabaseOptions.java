@@ -23,10 +23,16 @@ import org.rocksdb.Status;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteOptions;
 
-/** The configuration of RocksDB. journal/write-buffer.md has the measurements behind it. */
+/** The configuration of RocksDB. journal/compaction.md has the measurements behind it. */
 final class DatabaseOptions implements AutoCloseable {
-    /** The number of flushes that one compaction merges into the next level, which is as large as they are together. */
-    static final int LEVEL0_FILES = 8;
+    /** The number of flushes that one compaction merges into the next level. */
+    static final int LEVEL0_FILES = 16;
+
+    /** The size of that level in full write buffers, which is about that of those flushes' files. */
+    static final int BASE_LEVEL_FLUSHES = 12;
+
+    /** A lower ratio writes less, and keeps more overwritten rows. */
+    static final int LEVEL_SIZE_RATIO = 5;
 
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int INDEX_RESTART_INTERVAL = 8;
@@ -62,7 +68,7 @@ final class DatabaseOptions implements AutoCloseable {
     /** The listeners run on RocksDB's threads, and must not block. */
     DatabaseOptions(RowStoreOptions storeOptions, Consumer<Status> errorListener, Runnable compactionListener) {
         long flushBytes = (long) storeOptions.writeBufferBytes() * storeOptions.loopCount();
-        pacer = new CompactionPacer(storeOptions.loopCount());
+        pacer = new CompactionPacer(storeOptions.loopCount(), flushBytes, System.nanoTime());
         listener =
                 new AbstractEventListener(
                         AbstractEventListener.EnabledEventCallback.ON_BACKGROUND_ERROR,
@@ -129,7 +135,9 @@ final class DatabaseOptions implements AutoCloseable {
     private void configureCompaction(int loopCount, long flushBytes) {
         options.setMaxBackgroundJobs(Math.max(2, loopCount))
                 .setLevel0FileNumCompactionTrigger(LEVEL0_FILES)
-                .setMaxBytesForLevelBase(LEVEL0_FILES * flushBytes)
+                .setMaxBytesForLevelBase(BASE_LEVEL_FLUSHES * flushBytes)
+                .setMaxBytesForLevelMultiplier(LEVEL_SIZE_RATIO)
+                .setUseDirectIoForFlushAndCompaction(Boolean.getBoolean("dio"))
                 .setTargetFileSizeBase(Math.clamp(flushBytes / 2, 8L << 20, 128L << 20))
                 .setRateLimiter(pacer.getRateLimiter())
                 .setWritableFileMaxBufferSize(CompactionPacer.SLICE_BYTES)

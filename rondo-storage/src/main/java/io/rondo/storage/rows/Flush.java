@@ -7,7 +7,6 @@ import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Write.DeleteInterval;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -34,9 +33,6 @@ final class Flush implements AutoCloseable {
 
     private static final int SEEK_COST_BYTES = 4096;
 
-    /** How much faster the file is read than written. */
-    private static final int READ_SPEEDUP = 4;
-
     private record Source(EntryCursor cursor, ByteBuffer keyView, ByteBuffer valueView) implements Comparable<Source> {
         /** No two loops have a token in common. */
         @Override
@@ -56,9 +52,7 @@ final class Flush implements AutoCloseable {
     /** The database's keys in the interval that was last taken from {@link #intervals}. */
     private final Queue<byte[]> deletedKeys = new ArrayDeque<>();
 
-    /** The metadata that the finished file replaces, and the file, open for reading. */
-    private record FinishedFile(
-            StoreMetadata oldMetadata, StoreMetadata newMetadata, FileChannel channel, ByteBuffer chunk) {}
+    private record FinishedFile(StoreMetadata oldMetadata, StoreMetadata newMetadata) {}
 
     private @Nullable FinishedFile finished;
 
@@ -86,16 +80,14 @@ final class Flush implements AutoCloseable {
     /** Does the work of about {@code sliceBytes}, and returns whether more remains. */
     boolean runSlice(int sliceBytes) throws IOException, RocksDBException {
         if (finished != null) {
-            // RocksDB's writer evicts its file from the page cache, where misses and the compaction should find it.
-            return finished.channel().read(finished.chunk().clear())
-                    == finished.chunk().capacity();
+            return false;
         }
         for (long costBytes = 0; costBytes < sliceBytes; ) {
             if (deletedKeys.isEmpty() && !intervals.isEmpty()) {
                 startDeletion(intervals.remove());
                 costBytes += SEEK_COST_BYTES;
             } else if (deletedKeys.isEmpty() && sources.isEmpty()) {
-                finished = finishFile(sliceBytes);
+                finished = finishFile();
                 break;
             } else {
                 costBytes += KEY_COST_BYTES + writeNextKey();
@@ -150,7 +142,7 @@ final class Flush implements AutoCloseable {
         return byteCount;
     }
 
-    private FinishedFile finishFile(int sliceBytes) throws IOException, RocksDBException {
+    private FinishedFile finishFile() throws IOException, RocksDBException {
         database.flushRangeDeletions();
         StoreMetadata oldMetadata = database.getMetadata();
         StoreMetadata newMetadata = oldMetadata;
@@ -166,8 +158,7 @@ final class Flush implements AutoCloseable {
             }
         }
         file.finish();
-        return new FinishedFile(
-                oldMetadata, newMetadata, FileChannel.open(path), ByteBuffer.allocate(READ_SPEEDUP * sliceBytes));
+        return new FinishedFile(oldMetadata, newMetadata);
     }
 
     /** Ingests the file. Returns false if damage was recorded meanwhile, which the file's metadata would erase. */
@@ -183,10 +174,7 @@ final class Flush implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         file.close();
-        if (finished != null) {
-            finished.channel().close();
-        }
     }
 }

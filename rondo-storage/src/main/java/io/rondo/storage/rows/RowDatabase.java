@@ -170,7 +170,6 @@ final class RowDatabase implements AutoCloseable {
 
     /** Ingests a file that holds {@code newMetadata}, unless the metadata is no longer {@code oldMetadata}. */
     boolean tryIngestFlush(Path file, StoreMetadata oldMetadata, StoreMetadata newMetadata) throws IOException {
-        guarded.getOptions().getPacer().countFlush();
         return guarded.tryCommit(oldMetadata, newMetadata, database -> ingestFiles(database, List.of(file)));
     }
 
@@ -187,6 +186,9 @@ final class RowDatabase implements AutoCloseable {
     }
 
     private void ingestFiles(RocksDB database, List<Path> files) throws RocksDBException {
+        long byteCount =
+                files.stream().mapToLong(file -> file.toFile().length()).sum();
+        guarded.getOptions().getPacer().countIngestion(byteCount, System.nanoTime());
         try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
             database.ingestExternalFile(
                     files.stream().map(Path::toString).toList(),
@@ -209,12 +211,16 @@ final class RowDatabase implements AutoCloseable {
                 .orElse(0);
     }
 
-    /** Adjusts the rate of compactions to their backlog, and returns the number of files in level 0. */
-    int paceCompactions() throws IOException {
+    /** Adjusts the rate of compactions to their backlog. Returns that, or 0 if RocksDB sees no work, so that nobody waits for it. */
+    long paceCompactions() throws IOException {
         int fileCount =
                 Integer.parseInt(guarded.execute(database -> database.getProperty("rocksdb.num-files-at-level0")));
-        guarded.getOptions().getPacer().adjustRate(fileCount, getPendingCompactionBytes() > 0);
-        return fileCount;
+        CompactionPacer pacer = guarded.getOptions().getPacer();
+        long backlog = getPendingCompactionBytes() > 0
+                ? pacer.computeBacklog(fileCount, getTables().getLevelBytes())
+                : 0;
+        pacer.adjustRate(backlog);
+        return backlog;
     }
 
     long getPendingCompactionBytes() throws IOException {

@@ -23,10 +23,10 @@ public final class RowWriter {
     /** Steps follow each other without a pause once an active buffer is this full. */
     private static final double URGENT_FILL_RATIO = 0.75;
 
-    /** The numbers of files in level 0 at which more wait for a compaction. Copies wait first, so that clients need not. */
-    private static final int MAX_LEVEL0_FILES_FOR_IMPORT = 2 * DatabaseOptions.LEVEL0_FILES;
+    /** The backlogs of compaction at which further files wait. Copies wait first, so that clients need not. */
+    private static final int MAX_BACKLOG_FOR_IMPORT = CompactionPacer.USUAL_BACKLOG + 2;
 
-    private static final int MAX_LEVEL0_FILES_FOR_FLUSH = 4 * DatabaseOptions.LEVEL0_FILES;
+    private static final int MAX_BACKLOG_FOR_FLUSH = CompactionPacer.USUAL_BACKLOG + 16;
 
     /** What a {@linkplain #runStep step} has found. */
     public enum Progress {
@@ -128,7 +128,7 @@ public final class RowWriter {
             return Progress.BLOCKED;
         }
         List<FrozenBuffer> buffers = listFrozenBuffers();
-        boolean isCompactionBehind = database.paceCompactions() >= MAX_LEVEL0_FILES_FOR_FLUSH;
+        boolean isCompactionBehind = database.paceCompactions() >= MAX_BACKLOG_FOR_FLUSH;
         if (buffers.isEmpty()) {
             return canWait && freezeBuffersIfNeeded() ? Progress.BLOCKED : Progress.IDLE;
         }
@@ -191,7 +191,7 @@ public final class RowWriter {
                 : imports.stream()
                         .filter(file -> isSynced(file.loopIndex(), file.journalPosition()))
                         .toList();
-        if (syncedImports.isEmpty() || (canWait && database.paceCompactions() >= MAX_LEVEL0_FILES_FOR_IMPORT)) {
+        if (syncedImports.isEmpty() || (canWait && database.paceCompactions() >= MAX_BACKLOG_FOR_IMPORT)) {
             return false;
         }
         for (Import file : syncedImports) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class TableCatalog implements AutoCloseable {
     private final List<TableSet> sets = new ArrayList<>();
     private volatile @Nullable TableSet currentSet;
     private volatile long memoryBytes;
+    private volatile List<Long> levelBytes = List.of(0L);
 
     /** {@code backgroundExecutor} closes files, which blocks if they are deleted. */
     public TableCatalog(Executor backgroundExecutor) {
@@ -101,12 +103,14 @@ public final class TableCatalog implements AutoCloseable {
             previousSet.streamMembers().forEach(member -> openFiles.put(member.name(), member.file()));
         }
         List<List<TableSet.Member>> sortedRuns = new ArrayList<>();
-        int previousLevel = 0;
+        List<Long> newLevelBytes = new ArrayList<>(List.of(0L));
         for (LiveFileMetaData description : database.getLiveFilesMetaData()) {
-            if (description.level() == 0 || description.level() != previousLevel) {
+            int level = description.level();
+            if (level == 0 || level >= newLevelBytes.size()) {
                 sortedRuns.add(new ArrayList<>());
+                newLevelBytes.addAll(Collections.nCopies(level + 1 - newLevelBytes.size(), 0L));
             }
-            previousLevel = description.level();
+            newLevelBytes.set(level, newLevelBytes.get(level) + description.size());
             String name = description.path() + description.fileName();
             TableFile file = openFiles.get(name);
             sortedRuns
@@ -119,6 +123,7 @@ public final class TableCatalog implements AutoCloseable {
         }
         TableSet set = new TableSet(sortedRuns, () -> backgroundExecutor.execute(this::closeUnusedFiles));
         sets.add(set);
+        levelBytes = List.copyOf(newLevelBytes);
         replaceCurrentSet(set);
     }
 
@@ -152,6 +157,11 @@ public final class TableCatalog implements AutoCloseable {
     /** The size of the current files' indexes and filters. */
     public long getMemoryBytes() {
         return memoryBytes;
+    }
+
+    /** The size of each level, up to the last that has files. */
+    public List<Long> getLevelBytes() {
+        return levelBytes;
     }
 
     private void closeUnusedFiles() {

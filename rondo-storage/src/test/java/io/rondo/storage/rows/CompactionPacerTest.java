@@ -1,0 +1,60 @@
+package io.rondo.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.rocksdb.RocksDB;
+
+class CompactionPacerTest {
+    private static final long FLUSH_BYTES = 100_000_000;
+
+    private CompactionPacer pacer;
+
+    @BeforeEach
+    void createPacer() {
+        RocksDB.loadLibrary();
+        pacer = new CompactionPacer(1, FLUSH_BYTES, 0);
+    }
+
+    @AfterEach
+    void closePacer() {
+        pacer.close();
+    }
+
+    @Test
+    void levelsWithinTheirTargetsAddNoBacklog() {
+        assertThat(computeBacklog(5, 3, 0, 0, 0, 12, 30, 150)).isEqualTo(5);
+    }
+
+    @Test
+    void fewLargeFilesInLevel0AreABacklog() {
+        assertThat(computeBacklog(10, 46, 0, 0, 0, 0, 12, 60)).isEqualTo(46);
+    }
+
+    @Test
+    void oversizedLevelIsABacklog() {
+        assertThat(computeBacklog(0, 0, 0, 0, 0, 0, 60, 30)).isEqualTo(48);
+    }
+
+    @Test
+    void rateFollowsIngestionsAndDoublesWithTheBacklog() {
+        pacer.countIngestion(FLUSH_BYTES, Duration.ofSeconds(2).toNanos());
+        pacer.countIngestion(FLUSH_BYTES, Duration.ofSeconds(20).toNanos());
+        pacer.adjustRate(CompactionPacer.USUAL_BACKLOG);
+        assertThat(pacer.getRateLimiter().getBytesPerSecond()).isEqualTo(60_000_000);
+        pacer.adjustRate(CompactionPacer.USUAL_BACKLOG + 2);
+        assertThat(pacer.getRateLimiter().getBytesPerSecond()).isEqualTo(240_000_000);
+    }
+
+    private long computeBacklog(int level0FileCount, long... levelFlushCounts) {
+        return pacer.computeBacklog(
+                level0FileCount,
+                LongStream.of(levelFlushCounts)
+                        .mapToObj(count -> count * FLUSH_BYTES)
+                        .toList());
+    }
+}
