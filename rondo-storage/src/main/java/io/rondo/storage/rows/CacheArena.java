@@ -1,6 +1,8 @@
 package io.rondo.storage.rows;
 
+import static java.lang.foreign.ValueLayout.JAVA_BOOLEAN;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_CHAR;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -10,9 +12,9 @@ import java.util.Arrays;
 import java.util.concurrent.Executor;
 
 /**
- * A lossy map from tokens to blocks of bytes outside the heap. Blocks are allocated in a ring, which overwrites the
- * oldest, and found through a set-associative index. An address counts the bytes ever allocated, so an overwritten
- * block is recognized by its address alone: eviction costs nothing, and the collector sees no object per block.
+ * A lossy map from tokens to blocks of bytes outside the heap. Blocks are allocated in a ring, and found through a set-associative
+ * index. The oldest block is overwritten, or moved to the new end if it was {@linkplain #markUsed used}, which closes the gaps of removed ones. An
+ * address counts the bytes ever allocated, so an overwritten block is recognized by its address alone.
  *
  * <p>The operations on bytes apply to the block that was last selected or allocated.
  */
@@ -22,8 +24,14 @@ final class CacheArena implements AutoCloseable {
 
     private static final int MAX_BLOCK_BYTES = 36 << 10;
     private static final int ALIGNMENT = 64;
-    /** The token and the capacity. */
-    private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+    /** {@code token:8 capacity:2 wasUsed:1}, and padding. */
+    private static final int HEADER_BYTES = 12;
+
+    private static final int CAPACITY_OFFSET = 8;
+    private static final int WAS_USED_OFFSET = 10;
+
+    /** Bounds the time of an allocation. */
+    private static final int MAX_MOVED_BYTES = 128 << 10;
 
     /** A set fills one cache line. */
     private static final int SET_BYTES = 64;
@@ -45,7 +53,11 @@ final class CacheArena implements AutoCloseable {
     /** For each token bucket, the address below which its blocks are invalid. */
     private final long[] validAddresses = new long[TokenBuckets.COUNT];
 
+    private long oldestAddress;
     private long nextAddress;
+
+    /** The offset at which allocation last returned to the start of the ring. */
+    private long wrapOffset;
 
     /** No valid block starts at or beyond this offset in the ring. The addresses of the rest are skipped. */
     private long usableBytes;
@@ -66,6 +78,7 @@ final class CacheArena implements AutoCloseable {
         bytes = memory.getSegment();
         // Address 0, that of an empty slot, thus counts as overwritten.
         firstAddress = 2 * ringBytes;
+        oldestAddress = firstAddress;
         nextAddress = firstAddress;
         usableBytes = ringBytes - MAX_BLOCK_BYTES;
     }
@@ -92,7 +105,7 @@ final class CacheArena implements AutoCloseable {
                 continue;
             }
             long address = (slot >>> TAG_BITS) * ALIGNMENT;
-            if (address >= nextAddress - ringBytes && address >= validAddresses[TokenBuckets.getBucket(token)]) {
+            if (address >= oldestAddress && address >= validAddresses[TokenBuckets.getBucket(token)]) {
                 selectAddress(setOffset + i, address);
                 if (selectedOffset < ringOffset + usableBytes && bytes.get(JAVA_LONG, selectedOffset) == token) {
                     return true;
@@ -115,15 +128,54 @@ final class CacheArena implements AutoCloseable {
     /** Allocates and selects a block of at least {@code length} bytes for {@code token}, which must have none. */
     void allocateBlock(long token, int length) {
         int blockBytes = (HEADER_BYTES + length + ALIGNMENT - 1) & -ALIGNMENT;
-        long nextOffset = nextAddress % ringBytes;
-        long address = nextOffset < usableBytes ? nextAddress : nextAddress - nextOffset + ringBytes;
-        nextAddress = address + blockBytes;
-        long hash = HashCommon.mix(token);
-        selectAddress(findOldestSlot(getSetOffset(hash)), address);
-        bytes.set(JAVA_LONG, selectedSlotOffset, ((address / ALIGNMENT) << TAG_BITS) | (hash & TAG_MASK));
+        int movedBytes = 0;
+        for (wrapAtEnd(); nextAddress + blockBytes > oldestAddress + ringBytes; wrapAtEnd()) {
+            movedBytes += evictOldestBlock(movedBytes < MAX_MOVED_BYTES);
+        }
+        takeNextAddress(findOldestSlot(getSetOffset(HashCommon.mix(token))), token, blockBytes);
         bytes.set(JAVA_LONG, selectedOffset, token);
-        bytes.set(JAVA_INT, selectedOffset + Long.BYTES, blockBytes - HEADER_BYTES);
+        bytes.set(JAVA_CHAR, selectedOffset + CAPACITY_OFFSET, (char) (blockBytes - HEADER_BYTES));
+        bytes.set(JAVA_BOOLEAN, selectedOffset + WAS_USED_OFFSET, false);
         memory.populateBeyond(selectedOffset);
+    }
+
+    private void takeNextAddress(long slotOffset, long token, int blockBytes) {
+        selectAddress(slotOffset, nextAddress);
+        bytes.set(JAVA_LONG, slotOffset, ((nextAddress / ALIGNMENT) << TAG_BITS) | (HashCommon.mix(token) & TAG_MASK));
+        nextAddress += blockBytes;
+    }
+
+    private void wrapAtEnd() {
+        long nextOffset = nextAddress % ringBytes;
+        if (nextOffset >= usableBytes) {
+            wrapOffset = nextOffset;
+            oldestAddress = nextAddress - nextOffset;
+            nextAddress = oldestAddress + ringBytes;
+        }
+    }
+
+    /** Returns the number of bytes that were moved instead. */
+    private int evictOldestBlock(boolean canMove) {
+        long address = oldestAddress;
+        if (address % ringBytes >= Math.min(wrapOffset, usableBytes)) {
+            oldestAddress += ringBytes - address % ringBytes;
+            return 0;
+        }
+        long offset = ringOffset + address % ringBytes;
+        long token = bytes.get(JAVA_LONG, offset);
+        int blockBytes = HEADER_BYTES + bytes.get(JAVA_CHAR, offset + CAPACITY_OFFSET);
+        boolean isMoved = canMove
+                && bytes.get(JAVA_BOOLEAN, offset + WAS_USED_OFFSET)
+                && selectBlock(token)
+                && selectedAddress == address;
+        oldestAddress += blockBytes;
+        if (!isMoved) {
+            return 0;
+        }
+        takeNextAddress(selectedSlotOffset, token, blockBytes);
+        MemorySegment.copy(bytes, offset, bytes, selectedOffset, blockBytes);
+        bytes.set(JAVA_BOOLEAN, selectedOffset + WAS_USED_OFFSET, false);
+        return blockBytes;
     }
 
     private long findOldestSlot(long setOffset) {
@@ -152,14 +204,12 @@ final class CacheArena implements AutoCloseable {
     }
 
     int getBlockCapacity() {
-        return bytes.get(JAVA_INT, selectedOffset + Long.BYTES);
+        return bytes.get(JAVA_CHAR, selectedOffset + CAPACITY_OFFSET);
     }
 
-    /** Whether the block is in the oldest third of the ring. Reallocating such blocks on use approximates LRU. */
-    boolean isBlockOld() {
-        long ageBytes = nextAddress - selectedAddress;
-        boolean hasWrapped = selectedOffset - ringOffset + ageBytes > ringBytes;
-        return (hasWrapped ? ageBytes - (ringBytes - usableBytes) : ageBytes) > usableBytes - usableBytes / 3;
+    /** Lets the block survive its next eviction. */
+    void markUsed() {
+        bytes.set(JAVA_BOOLEAN, selectedOffset + WAS_USED_OFFSET, true);
     }
 
     int readInt(int blockOffset) {

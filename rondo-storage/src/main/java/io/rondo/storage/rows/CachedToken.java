@@ -199,16 +199,6 @@ final class CachedToken {
         return false;
     }
 
-    /** Moves the block to the new end of the ring if it is old. The view must be loaded again before its next use. */
-    void postponeEviction() {
-        if (arena.isBlockOld()) {
-            clearNewBlock();
-            copyItems(0, itemCount);
-            removeBlock();
-            storeNewBlock();
-        }
-    }
-
     /**
      * Records that {@code rows}, in ascending order, are all the rows from {@code start} to the higher {@code end}. If
      * the block would be too large, it keeps only this interval, or nothing. The view must be loaded again before its
@@ -335,12 +325,5 @@ final class CachedToken {
         arena.writeBytes(DIRECTORY_OFFSET, newSlots.array(), 0, slotsLength);
         arena.writeBytes(DIRECTORY_OFFSET + slotsLength, newKeys.array(), 0, newKeys.writerIndex());
         arena.writeBytes(DIRECTORY_OFFSET + newDirectoryLength, newValues.array(), 0, newValues.writerIndex());
-    }
-
-    private void removeBlock() {
-        if (hasBlock) {
-            arena.removeBlock();
-            hasBlock = false;
-        }
     }
 }

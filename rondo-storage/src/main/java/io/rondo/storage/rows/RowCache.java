@@ -51,7 +51,7 @@ final class RowCache implements AutoCloseable {
             return null;
         }
         Page page = PageBuilder.createKeyPage(span, hasItem && cached.hasRow(item) ? cached.getValue(item) : null);
-        cached.postponeEviction();
+        arena.markUsed();
         return page;
     }
 
@@ -71,7 +71,7 @@ final class RowCache implements AutoCloseable {
         byte[] boundary =
                 span.isReversed() ? readBackward(span.start(), end, page) : readForward(span.start(), end, page);
         if (boundary == null) {
-            cached.postponeEviction();
+            arena.markUsed();
         }
         return boundary;
     }

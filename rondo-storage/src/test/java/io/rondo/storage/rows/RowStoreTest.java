@@ -222,6 +222,19 @@ class RowStoreTest {
     }
 
     @Test
+    void tokensInUseCanFillMostOfTheCache() {
+        IntStream.range(0, 500).forEach(token -> insertRows(token, 20));
+        fixture.flushWrites();
+
+        for (int offlineToken = 40; offlineToken < 500; offlineToken++) {
+            IntStream.range(0, 40).forEach(token -> fixture.readPage(createTokenSpan(token, 20)));
+            fixture.readPage(createTokenSpan(offlineToken, 20));
+        }
+
+        assertThat(getFileReadCount()).isBetween(500L, 510L);
+    }
+
+    @Test
     void cacheShrinksByTheMemoryOfIndexesAndFilters() throws IOException {
         IntStream.range(0, 30).forEach(token -> insertRows(token, 20));
         IntStream.range(0, 80_000).forEach(rowIndex -> write(new Write.Put(createKey(100, rowIndex), new byte[1])));
