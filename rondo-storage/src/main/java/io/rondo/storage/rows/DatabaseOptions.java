@@ -138,7 +138,8 @@ final class DatabaseOptions implements AutoCloseable {
                 .setMaxBytesForLevelBase(BASE_LEVEL_FLUSHES * flushBytes)
                 .setMaxBytesForLevelMultiplier(LEVEL_SIZE_RATIO)
                 .setUseDirectIoForFlushAndCompaction(Boolean.getBoolean("dio"))
-                .setTargetFileSizeBase(Math.clamp(flushBytes / 2, 8L << 20, 128L << 20))
+                // Small files at the top, where each copied range costs the rewrite of one.
+.setTargetFileSizeBase(Math.clamp(flushBytes / 8, 4L << 20, 16L << 20)).setTargetFileSizeMultiplier(2)
                 .setRateLimiter(pacer.getRateLimiter())
                 .setWritableFileMaxBufferSize(CompactionPacer.SLICE_BYTES)
                 .setBytesPerSync(BYTES_PER_SYNC)
