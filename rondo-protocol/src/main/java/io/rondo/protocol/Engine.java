@@ -42,6 +42,7 @@ import io.rondo.protocol.message.CatchUpRefusal;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.Eviction;
 import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.message.ForwardedRead;
@@ -376,6 +377,7 @@ public final class Engine implements Database {
     public void prefetch(Message message) {
         switch (message) {
             case Probe probe -> prefetcher.addToken(probe.firstToken(), false);
+            case DelegatedRead read -> prefetch(read.probe());
             case PreAccept preAccept -> prefetcher.addToken(preAccept.tokens()[0], false);
             case ApplyDelta delta -> prefetcher.addToken(delta.tokens()[0], true);
             case Apply apply -> prefetcher.addToken(apply.part().token(), true);
@@ -524,6 +526,7 @@ public final class Engine implements Database {
             case Message.Reply reply -> dispatchReply(sender, reply);
             case Probe probe -> reader.onProbe(sender, probe);
             case Message.ForTransaction forTransaction -> dispatchToTransaction(sender, forTransaction);
+            case DelegatedRead delegated -> reader.onDelegatedRead(sender, delegated);
             case ForwardedRead forwarded -> reader.onForwardedRead(sender, forwarded);
             case Fetch fetch -> onFetch(sender, fetch);
             case Ping ping -> {

@@ -89,12 +89,18 @@ final class Execution {
             if (rowSource.startPrefetch(id, tokens[index], program.getSpans(index), tokens.length)) {
                 hasPrefetch = true;
             } else if (rowSource.findReadableRange(tokens[index]) != null) {
-                rowSource.readEarly(
-                        id,
-                        tokens[index],
-                        program.getSpans(index),
-                        tokens.length,
-                        rows -> offerRows(rows, Program.ALL_COMMANDS, false));
+                readerNodeIds[index] = executor.state.shouldDelegateRead(tokens[index])
+                        ? executor.roundTrips.findHomePeer(shards[index], tokens[index])
+                        : 0;
+                // If the home's rows have not arrived by the commit, they are read here after all.
+                if (readerNodeIds[index] == 0) {
+                    rowSource.readEarly(
+                            id,
+                            tokens[index],
+                            program.getSpans(index),
+                            tokens.length,
+                            rows -> offerRows(rows, Program.ALL_COMMANDS, false));
+                }
             } else {
                 int nodeId = selectReader(tokens[index], shards[index], 0);
                 readerNodeIds[index] = nodeId;

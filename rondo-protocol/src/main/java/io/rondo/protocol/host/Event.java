@@ -63,6 +63,8 @@ public enum Event {
     FETCH_SENT,
     READ_LOCAL,
     READ_FORWARDED,
+    /** The token's home replica has answered a read in place of this one. */
+    READ_DELEGATED,
     /** A read shared the probe of another, and is not counted as local or forwarded. */
     READ_MERGED,
     READ_HEDGED,

@@ -45,6 +45,14 @@ public interface RowStore {
      */
     void flush(long writePosition, long journalPosition, Runnable onFlushed);
 
+    /**
+     * Whether another replica should supply the rows of {@code token}, because caching them here would evict others. It is a
+     * hint, and changes no result. Each call counts as a use of the token.
+     */
+    default boolean shouldDelegateRead(long token) {
+        return false;
+    }
+
     RowFile createFile();
 
     /** During a replay, marks all keys as damaged if the store has lost the file whose ingestion gave {@code version}. */

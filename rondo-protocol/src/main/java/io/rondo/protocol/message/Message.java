@@ -13,7 +13,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
     }
 
     /** Goes to each event loop that owns one of the tokens. */
-    sealed interface ForTokens extends Message permits ForTransaction, Fetch, ForwardedRead, Probe {
+    sealed interface ForTokens extends Message permits ForTransaction, DelegatedRead, Fetch, ForwardedRead, Probe {
         long[] tokens();
     }
 

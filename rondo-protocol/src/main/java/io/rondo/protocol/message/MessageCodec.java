@@ -60,7 +60,8 @@ public final class MessageCodec {
             new Type(ScrubReply.class, ScrubReply::readFrom),
             new Type(ApplyDelta.class, ApplyDelta::readFrom),
             new Type(HealthReport.class, HealthReport::readFrom),
-            new Type(Eviction.class, Eviction::readFrom));
+            new Type(Eviction.class, Eviction::readFrom),
+            new Type(DelegatedRead.class, DelegatedRead::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

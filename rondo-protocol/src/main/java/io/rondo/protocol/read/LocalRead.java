@@ -3,6 +3,7 @@ package io.rondo.protocol.read;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.ProbeReply;
 import io.rondo.protocol.row.Span;
@@ -12,7 +13,10 @@ import io.rondo.protocol.txn.TokenDependencies;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Probes a majority, waits for the dependencies, and reads this replica's rows. */
+/**
+ * Probes a majority, waits for the dependencies, and reads this replica's rows. If its first probe is a {@link DelegatedRead}, the
+ * token's home replica normally answers with the result instead.
+ */
 final class LocalRead extends Read {
     private final RangeState replica;
     private final List<TokenDependencies> dependencies = new ArrayList<>(0);
@@ -32,10 +36,33 @@ final class LocalRead extends Read {
 
     @Override
     void startAttempt() {
-        while (!shards.hasMajority(askedMask)) {
+        ProbeReply ownReply = reader.createProbeReply(replica, probe);
+        int homeNodeId = findHomePeer();
+        if (homeNodeId != 0) {
+            askReplica(homeNodeId, new DelegatedRead(probe, ownReply, spans.getFirst()));
+        }
+        while (!shards.hasMajority(askedMask) && homeNodeId == 0) {
             askNearestReplica();
         }
-        countReply(reader.self.getNodeId(), reader.createProbeReply(replica, probe));
+        countReply(reader.self.getNodeId(), ownReply);
+    }
+
+    /** Returns 0 unless the read is to be delegated. */
+    private int findHomePeer() {
+        Span span = spans.getFirst();
+        if (!mayForward
+                || spans.size() > 1
+                || probe.firstToken() != probe.lastToken()
+                || (span.end() != null && span.byteLimit() > DelegatedRead.MAX_RESULT_BYTES)
+                || !reader.state.shouldDelegateRead(probe.firstToken())) {
+            return 0;
+        }
+        int nodeId = reader.roundTrips.findHomePeer(shards, probe.firstToken());
+        return nodeId != 0
+                        && reader.outbox.getMessageVersion(nodeId) >= DelegatedRead.VERSION
+                        && reader.canAnswerProbe(replica, probe)
+                ? nodeId
+                : 0;
     }
 
     @Override
@@ -54,9 +81,17 @@ final class LocalRead extends Read {
     }
 
     void countReply(int nodeId, ProbeReply reply) {
-        if (hasQuorum) {
-            return;
+        if (!hasQuorum) {
+            addReply(nodeId, reply);
+            hasQuorum = shards.hasMajority(repliedMask);
+            if (hasQuorum) {
+                awaitDependencies();
+            }
         }
+    }
+
+    /** May precede the start of the attempt. */
+    void addReply(int nodeId, ProbeReply reply) {
         if (!replica.getComplete().covers(reply.watermark())) {
             reader.watermarks.adopt(replica, reply.watermark());
         }
@@ -67,11 +102,8 @@ final class LocalRead extends Read {
                 dependencies.add(element);
             }
         }
+        askedMask |= shards.getBit(nodeId);
         repliedMask |= shards.getBit(nodeId);
-        hasQuorum = shards.hasMajority(repliedMask);
-        if (hasQuorum) {
-            awaitDependencies();
-        }
     }
 
     private void awaitDependencies() {

@@ -26,7 +26,7 @@ abstract sealed class Read implements Cancellation, Waiter permits LocalRead, Re
     int askedMask;
     int repliedMask;
     boolean isFinished;
-    private final boolean mayForward;
+    final boolean mayForward;
     private final Callback<ReadResult> callback;
     private final long arrivalMicros;
     private final Retransmitter.Retry retry;
@@ -131,10 +131,13 @@ abstract sealed class Read implements Cancellation, Waiter permits LocalRead, Re
     }
 
     void askNearestReplica() {
-        int nodeId = reader.roundTrips.selectNearest(shards, shards.getFullMask() & ~askedMask);
+        askReplica(reader.roundTrips.selectNearest(shards, shards.getFullMask() & ~askedMask), createRequest());
+    }
+
+    void askReplica(int nodeId, Message request) {
         askedMask |= shards.getBit(nodeId);
         retry.markSent();
-        reader.outbox.send(nodeId, createRequest());
+        reader.outbox.send(nodeId, request);
     }
 
     private void onTimeout() {

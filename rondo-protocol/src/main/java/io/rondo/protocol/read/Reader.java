@@ -10,6 +10,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.ForwardedRead;
 import io.rondo.protocol.message.ForwardedResult;
 import io.rondo.protocol.message.Probe;
@@ -19,8 +20,8 @@ import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Ring;
-import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.KeyIntervals;
+import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.FailureDetector;
@@ -106,16 +107,7 @@ public final class Reader {
                 new Callback<>() {
                     @Override
                     public void onSuccess(ReadResult result) {
-                        outbox.send(
-                                sender,
-                                new ForwardedResult(
-                                        request.readId(),
-                                        result.pages(),
-                                        result.committedMicros(),
-                                        result.observedMicros(),
-                                        outbox.getMessageVersion(sender.nodeId()) >= ForwardedResult.FRONTIER_VERSION
-                                                ? result.frontier()
-                                                : null));
+                        sendResult(sender, request.readId(), result);
                     }
 
                     @Override
@@ -126,10 +118,56 @@ public final class Reader {
                 scheduler.getNowMicros());
     }
 
+    /** The sender made its reply after the client's request had arrived, so that counts like the answer to a probe from here. */
+    public void onDelegatedRead(Address sender, DelegatedRead request) {
+        Probe probe = request.probe();
+        List<Span> spans = List.of(request.span());
+        Callback<ReadResult> callback = new Callback<>() {
+            @Override
+            public void onSuccess(ReadResult result) {
+                if (Row.countBytes(result.pages().getFirst().rows()) <= DelegatedRead.MAX_RESULT_BYTES) {
+                    sendResult(sender, probe.readId(), result);
+                } else {
+                    onProbe(sender, probe);
+                }
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                onProbe(sender, probe);
+            }
+        };
+        RangeState replica = findServingReplica(spans);
+        if (replica == null || probe.epoch() != ring.getPlacementEpoch(replica.getIndex())) {
+            onProbe(sender, probe);
+        } else if (admission.tryAccept(reads.size(), callback)) {
+            LocalRead read = new LocalRead(this, replica, spans, false, callback, scheduler.getNowMicros());
+            read.addReply(sender.nodeId(), request.senderReply());
+            reads.put(read.id, read);
+            read.resume();
+        }
+    }
+
+    private void sendResult(Address receiver, long readId, ReadResult result) {
+        boolean knowsFrontier = outbox.getMessageVersion(receiver.nodeId()) >= ForwardedResult.FRONTIER_VERSION;
+        outbox.send(
+                receiver,
+                new ForwardedResult(
+                        readId,
+                        result.pages(),
+                        result.committedMicros(),
+                        result.observedMicros(),
+                        knowsFrontier ? result.frontier() : null));
+    }
+
+    boolean canAnswerProbe(RangeState range, Probe probe) {
+        return probe.epoch() >= range.getFenceEpoch()
+                && handshake.isReady(range, ring.getShards(range.getIndex(), probe.epoch()));
+    }
+
     public void onProbe(Address sender, Probe probe) {
         RangeState range = state.findRangeOfToken(probe.firstToken());
-        Shards shards = ring.getShards(ring.getRange(probe.firstToken()), probe.epoch());
-        if (range == null || probe.epoch() < range.getFenceEpoch() || !handshake.isReady(range, shards)) {
+        if (range == null || !canAnswerProbe(range, probe)) {
             sendRefusal(sender, probe.readId());
         } else {
             outbox.send(sender, createProbeReply(range, probe));
@@ -148,7 +186,7 @@ public final class Reader {
             read.succeed(
                     new ReadResult(
                             result.pages(), result.committedMicros(), result.observedMicros(), result.frontier()),
-                    Event.READ_FORWARDED);
+                    read instanceof LocalRead ? Event.READ_DELEGATED : Event.READ_FORWARDED);
         }
     }
 

@@ -98,6 +98,15 @@ public final class RoundTrips {
         return minTimeoutMicros / 5;
     }
 
+    /**
+     * The voter that caches {@code token} when the replicas' row caches are full, or 0 if that is this node or is not prompt. See
+     * journal/home-replicas.md.
+     */
+    public int findHomePeer(Shards shards, long token) {
+        int nodeId = shards.voters().get(Math.floorMod(token, shards.voters().size()));
+        return nodeId != self.getNodeId() && (getPromptMask(shards, 0) & shards.getBit(nodeId)) != 0 ? nodeId : 0;
+    }
+
     /** The nearest of the voters in the non-empty {@code mask}, unsuspected and with room if possible. */
     public int selectNearest(Shards shards, int mask) {
         int nearestNodeId = 0;

@@ -241,6 +241,11 @@ public final class ReplicaState {
         return rowStore.getDamage();
     }
 
+    /** See {@link RowStore#shouldDelegateRead}. */
+    public boolean shouldDelegateRead(long token) {
+        return rowStore.shouldDelegateRead(token);
+    }
+
     /** Reads rows of {@code range}. The result is null unless they are undamaged and the replica was current throughout. */
     public void readRows(RangeState range, List<Span> spans, Consumer<@Nullable List<Page>> callback) {
         readRows(range, spans, Long.MAX_VALUE, callback);

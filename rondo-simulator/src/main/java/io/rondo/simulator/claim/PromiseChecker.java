@@ -2,6 +2,7 @@ package io.rondo.simulator.claim;
 
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.BarrierReply;
+import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.Probe;
@@ -69,6 +70,9 @@ final class PromiseChecker implements ClaimChecker {
             case ProbeReply _
             when requests.findCurrentRequest() instanceof Probe probe ->
                 probe.epoch() >= getPromises(nodeId, ranges.getRange(probe.firstToken())).fenceEpoch;
+            case DelegatedRead read ->
+                read.probe().epoch()
+                        >= getPromises(nodeId, ranges.getRange(read.probe().firstToken())).fenceEpoch;
             case BarrierReply reply -> recordFence(getPromises(nodeId, reply.range()), reply);
             case NoticeStored reply -> {
                 getPromises(nodeId, reply.range())

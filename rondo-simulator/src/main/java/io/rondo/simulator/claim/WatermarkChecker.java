@@ -4,6 +4,7 @@ import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.BarrierReply;
 import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.CommandRows;
+import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.ProbeReply;
@@ -63,6 +64,7 @@ final class WatermarkChecker implements ClaimChecker {
                                 part.token(), part.dependencies().frontier()));
             case Accepted reply -> hasValidFrontiers(reply.dependencies());
             case ProbeReply reply -> hasValidFrontiers(reply.dependencies());
+            case DelegatedRead read -> hasValidFrontiers(read.senderReply().dependencies());
             case Rows rows -> isValidFrontier(rows.token(), rows.label());
             case CommandRows reply ->
                 isValidFrontier(reply.rows().token(), reply.rows().label());

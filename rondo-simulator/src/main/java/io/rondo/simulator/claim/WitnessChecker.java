@@ -3,6 +3,7 @@ package io.rondo.simulator.claim;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
 import io.rondo.protocol.message.BarrierReply;
+import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.NoticeStored;
 import io.rondo.protocol.message.Probe;
@@ -63,6 +64,7 @@ final class WitnessChecker implements ClaimChecker {
             case Accepted reply -> checkAcceptance(sender, reply);
             case ProbeReply reply
             when requests.findCurrentRequest() instanceof Probe probe -> checkProbeReply(sender, probe, reply);
+            case DelegatedRead read -> checkProbeReply(sender, read.probe(), read.senderReply());
             case BarrierReply reply ->
                 checkList(
                         sender,

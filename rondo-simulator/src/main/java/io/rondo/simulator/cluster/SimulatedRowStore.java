@@ -47,6 +47,12 @@ final class SimulatedRowStore implements RowStore {
     }
 
     @Override
+    public boolean shouldDelegateRead(long token) {
+        double missShare = environment.parameters().delayedReadShare();
+        return table.isCacheFull() || (missShare > 0 && environment.random().nextChance(missShare / 2));
+    }
+
+    @Override
     public KeyIntervals getDamage() {
         return table.getDamage();
     }

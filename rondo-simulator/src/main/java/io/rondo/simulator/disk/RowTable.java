@@ -39,6 +39,7 @@ public final class RowTable {
     private final Deque<Batch> unflushedBatches = new ArrayDeque<>();
     private long flushedPosition;
     private long writtenPosition;
+    private boolean isCacheFull;
 
     public NavigableMap<byte[], byte[]> getRows() {
         return current.rows;
@@ -114,5 +115,13 @@ public final class RowTable {
         copy.flushedPosition = flushedPosition;
         copy.discardUnflushed();
         return copy;
+    }
+
+    public boolean isCacheFull() {
+        return isCacheFull;
+    }
+
+    public void setCacheFull(boolean isFull) {
+        isCacheFull = isFull;
     }
 }

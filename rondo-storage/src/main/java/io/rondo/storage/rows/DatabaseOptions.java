@@ -139,7 +139,8 @@ final class DatabaseOptions implements AutoCloseable {
                 .setMaxBytesForLevelMultiplier(LEVEL_SIZE_RATIO)
                 .setUseDirectIoForFlushAndCompaction(Boolean.getBoolean("dio"))
                 // Small files at the top, where each copied range costs the rewrite of one.
-.setTargetFileSizeBase(Math.clamp(flushBytes / 8, 4L << 20, 16L << 20)).setTargetFileSizeMultiplier(2)
+                .setTargetFileSizeBase(Math.clamp(flushBytes / 8, 4L << 20, 16L << 20))
+                .setTargetFileSizeMultiplier(2)
                 .setRateLimiter(pacer.getRateLimiter())
                 .setWritableFileMaxBufferSize(CompactionPacer.SLICE_BYTES)
                 .setBytesPerSync(BYTES_PER_SYNC)

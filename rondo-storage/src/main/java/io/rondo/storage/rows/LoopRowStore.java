@@ -180,6 +180,11 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
+    public boolean shouldDelegateRead(long token) {
+        return cache.shouldDelegateRead(token);
+    }
+
+    @Override
     public KeyIntervals getDamage() {
         return database.getDamage();
     }

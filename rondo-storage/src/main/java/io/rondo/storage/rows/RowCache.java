@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Of a token's {@linkplain Keys#WRITE_ONCE_KIND write-once} rows it keeps only the highest key, to know that later ones are absent.
  */
 final class RowCache implements AutoCloseable {
+    private static final int RECENT_TOKEN_COUNT = 1024;
+    private static final int BUSY_USE_COUNT = 8;
+
+    private final TokenCounts uncachedUses = new TokenCounts(RECENT_TOKEN_COUNT, BUSY_USE_COUNT);
     private final CacheArena arena;
     private final CachedToken cached;
 
@@ -156,6 +160,15 @@ final class RowCache implements AutoCloseable {
      */
     boolean shouldLoadWhole(long token) {
         return !arena.isFull() && !(cached.load(token) && cached.wasLoadedWhole());
+    }
+
+    /** Whether {@code token} is not cached, would evict another, and is not so busy that one replica should not serve it alone. */
+    boolean shouldDelegateRead(long token) {
+        if (!arena.isFull() || arena.selectBlock(token)) {
+            return false;
+        }
+        uncachedUses.increment(token);
+        return !uncachedUses.isSaturated(token);
     }
 
     void markLoadedWhole(long token) {
