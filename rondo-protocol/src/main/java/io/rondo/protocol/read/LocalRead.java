@@ -53,7 +53,7 @@ final class LocalRead extends Read {
         if (!mayForward
                 || spans.size() > 1
                 || probe.firstToken() != probe.lastToken()
-                || (span.end() != null && span.byteLimit() > DelegatedRead.MAX_RESULT_BYTES)
+                || (span.byteLimit() > DelegatedRead.MAX_RESULT_BYTES && span.byteLimit() != Span.UNLIMITED)
                 || !reader.state.shouldDelegateRead(probe.firstToken())) {
             return 0;
         }

@@ -137,7 +137,6 @@ final class DatabaseOptions implements AutoCloseable {
                 .setLevel0FileNumCompactionTrigger(LEVEL0_FILES)
                 .setMaxBytesForLevelBase(BASE_LEVEL_FLUSHES * flushBytes)
                 .setMaxBytesForLevelMultiplier(LEVEL_SIZE_RATIO)
-                .setUseDirectIoForFlushAndCompaction(Boolean.getBoolean("dio"))
                 // Small files at the top, where each copied range costs the rewrite of one.
                 .setTargetFileSizeBase(Math.clamp(flushBytes / 8, 4L << 20, 16L << 20))
                 .setTargetFileSizeMultiplier(2)
