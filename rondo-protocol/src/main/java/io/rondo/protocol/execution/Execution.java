@@ -89,7 +89,7 @@ final class Execution {
             if (rowSource.startPrefetch(id, tokens[index], program.getSpans(index), tokens.length)) {
                 hasPrefetch = true;
             } else if (rowSource.findReadableRange(tokens[index]) != null) {
-                readerNodeIds[index] = executor.state.shouldDelegateRead(tokens[index])
+                readerNodeIds[index] = executor.state.shouldDelegateRead(program.getSpans(index))
                         ? executor.roundTrips.findHomePeer(shards[index], tokens[index])
                         : 0;
                 // If the home's rows have not arrived by the commit, they are read here after all.

@@ -46,10 +46,10 @@ public interface RowStore {
     void flush(long writePosition, long journalPosition, Runnable onFlushed);
 
     /**
-     * Whether another replica should supply the rows of {@code token}, because caching them here would evict others. It is a
-     * hint, and changes no result. Each call counts as a use of the token.
+     * Whether another replica should supply the rows of {@code spans}, which have one token, because caching them here would evict
+     * others. It is a hint, and changes no result. Each call counts as a use of the token.
      */
-    default boolean shouldDelegateRead(long token) {
+    default boolean shouldDelegateRead(List<Span> spans) {
         return false;
     }
 

@@ -54,7 +54,7 @@ final class LocalRead extends Read {
                 || spans.size() > 1
                 || probe.firstToken() != probe.lastToken()
                 || (span.byteLimit() > DelegatedRead.MAX_RESULT_BYTES && span.byteLimit() != Span.UNLIMITED)
-                || !reader.state.shouldDelegateRead(probe.firstToken())) {
+                || !reader.state.shouldDelegateRead(spans)) {
             return 0;
         }
         int nodeId = reader.roundTrips.findHomePeer(shards, probe.firstToken());

@@ -242,8 +242,8 @@ public final class ReplicaState {
     }
 
     /** See {@link RowStore#shouldDelegateRead}. */
-    public boolean shouldDelegateRead(long token) {
-        return rowStore.shouldDelegateRead(token);
+    public boolean shouldDelegateRead(List<Span> spans) {
+        return rowStore.shouldDelegateRead(spans);
     }
 
     /** Reads rows of {@code range}. The result is null unless they are undamaged and the replica was current throughout. */

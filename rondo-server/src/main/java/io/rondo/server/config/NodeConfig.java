@@ -66,7 +66,9 @@ public record NodeConfig(
                 .orElse(MembershipConfig.DEFAULT_MAX_LEARNERS_PER_NODE);
         Optional<Integer> loopCount = values.findInteger("loop_count", 1, MAX_LOOP_COUNT);
         long storageMemoryBytes = values.findBytes("storage_memory_bytes", StorageOptions.MIN_MEMORY_BYTES)
-                .orElseGet(() -> Math.max(StorageOptions.MIN_MEMORY_BYTES, (getMachineMemoryBytes() - Runtime.getRuntime().maxMemory()) / 2));
+                .orElseGet(() -> Math.max(
+                        StorageOptions.MIN_MEMORY_BYTES,
+                        (getMachineMemoryBytes() - Runtime.getRuntime().maxMemory()) / 2));
         IntFunction<Settings> engineSettings = parseEngineSettings(values);
         long scrubIntervalMicros = values.findMicros("scrub_interval_ms").orElse(DEFAULT_SCRUB_INTERVAL_MICROS);
         long sweepIntervalMicros = values.findMicros("sweep_interval_ms").orElse(Sweeper.STEP_INTERVAL_MILLIS * 1000);

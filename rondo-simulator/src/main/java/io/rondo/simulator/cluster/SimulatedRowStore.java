@@ -47,7 +47,7 @@ final class SimulatedRowStore implements RowStore {
     }
 
     @Override
-    public boolean shouldDelegateRead(long token) {
+    public boolean shouldDelegateRead(List<Span> spans) {
         double missShare = environment.parameters().delayedReadShare();
         return table.isCacheFull() || (missShare > 0 && environment.random().nextChance(missShare / 2));
     }

@@ -180,8 +180,8 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
-    public boolean shouldDelegateRead(long token) {
-        return cache.shouldDelegateRead(token);
+    public boolean shouldDelegateRead(List<Span> spans) {
+        return cache.shouldDelegateRead(spans);
     }
 
     @Override

@@ -162,13 +162,28 @@ final class RowCache implements AutoCloseable {
         return !arena.isFull() && !(cached.load(token) && cached.wasLoadedWhole());
     }
 
-    /** Whether {@code token} is not cached, would evict another, and is not so busy that one replica should not serve it alone. */
-    boolean shouldDelegateRead(long token) {
-        if (!arena.isFull() || arena.selectBlock(token)) {
+    /** Whether {@code spans} would evict other rows, and their token is not so busy that every replica should serve it. */
+    boolean shouldDelegateRead(List<Span> spans) {
+        for (int index = 0; arena.isFull() && index < spans.size(); index++) {
+            Span span = spans.get(index);
+            if (!Keys.isWriteOnce(span.start()) && !knowsBeginning(span)) {
+                uncachedUses.increment(span.getFirstToken());
+                return !uncachedUses.isSaturated(span.getFirstToken());
+            }
+        }
+        return false;
+    }
+
+    private boolean knowsBeginning(Span span) {
+        if (!cached.load(span.getFirstToken())) {
             return false;
         }
-        uncachedUses.increment(token);
-        return !uncachedUses.isSaturated(token);
+        byte[] boundary = span.end() == null ? span.start() : SpanRead.getFirstBoundary(span);
+        int item = cached.findItem(boundary);
+        boolean hasItem = cached.isItemAt(item, boundary);
+        return span.end() == null
+                ? isKeyKnown(item, hasItem)
+                : cached.isGapKnown(hasItem && !span.isReversed() ? item : item - 1);
     }
 
     void markLoadedWhole(long token) {

@@ -73,15 +73,32 @@ abstract sealed class BlockCursor extends ByteCursor permits DataCursor, IndexCu
 
     /** Moves to the first entry at or above {@code target}. Returns false and moves to the last one if there is none. */
     final boolean seek(byte[] target) {
-        if (isEmpty()) {
-            return false;
-        }
-        int low = 0;
+        return !isEmpty() && seekBetween(target, 0, restartCount - 1);
+    }
+
+    /** Like {@link #seek} in a block with entries, but searches outward from {@code fraction} of them, which touches less memory. */
+    final boolean seekNear(byte[] target, double fraction) {
+        int low = Math.clamp((long) (fraction * restartCount), 0, restartCount - 1);
         int high = restartCount - 1;
+        for (int step = 2; low > 0 && !isRestartBelow(low, target); step *= 2) {
+            high = low - 1;
+            low = Math.max(0, low - step);
+        }
+        for (int step = 2; low + step <= high; step *= 2) {
+            if (isRestartBelow(low + step, target)) {
+                low += step;
+            } else {
+                high = low + step - 1;
+            }
+        }
+        return seekBetween(target, low, high);
+    }
+
+    /** The last restart point below {@code target}, if there is one, has an index from {@code low} to {@code high}. */
+    private boolean seekBetween(byte[] target, int low, int high) {
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
-            moveToRestart(middle);
-            if (compareKey(target) < 0) {
+            if (isRestartBelow(middle, target)) {
                 low = middle;
             } else {
                 high = middle - 1;
@@ -94,6 +111,11 @@ abstract sealed class BlockCursor extends ByteCursor permits DataCursor, IndexCu
             }
         }
         return true;
+    }
+
+    private boolean isRestartBelow(int index, byte[] target) {
+        moveToRestart(index);
+        return compareKey(target) < 0;
     }
 
     private void moveToRestart(int index) {

@@ -34,16 +34,24 @@ final class KeyFilter {
         probeCount = metadata[2];
     }
 
+    /** 0 if {@code hash} is certainly absent. It takes no branch, so the cache misses of consecutive calls overlap. */
+    int getFirstBit(long hash) {
+        return getBit(hash, (int) (hash >>> Integer.SIZE));
+    }
+
     boolean mayContain(long hash) {
-        long lineOffset = ((Integer.toUnsignedLong((int) hash) * lineCount) >>> Integer.SIZE) * LINE_BYTES;
+        int bits = 1;
         int probeHash = (int) (hash >>> Integer.SIZE);
-        for (int probe = 0; probe < probeCount; probe++, probeHash *= PROBE_MULTIPLIER) {
-            int bitIndex = probeHash >>> (Integer.SIZE - BIT_INDEX_BITS);
-            if ((bytes.get(JAVA_BYTE, lineOffset + bitIndex / Byte.SIZE) & (1 << (bitIndex % Byte.SIZE))) == 0) {
-                return false;
-            }
+        for (int probe = 0; probe < probeCount && bits != 0; probe++, probeHash *= PROBE_MULTIPLIER) {
+            bits &= getBit(hash, probeHash);
         }
-        return true;
+        return bits != 0;
+    }
+
+    private int getBit(long hash, int probeHash) {
+        long lineOffset = ((Integer.toUnsignedLong((int) hash) * lineCount) >>> Integer.SIZE) * LINE_BYTES;
+        int bitIndex = probeHash >>> (Integer.SIZE - BIT_INDEX_BITS);
+        return (bytes.get(JAVA_BYTE, lineOffset + bitIndex / Byte.SIZE) >> (bitIndex % Byte.SIZE)) & 1;
     }
 
     long getSizeBytes() {

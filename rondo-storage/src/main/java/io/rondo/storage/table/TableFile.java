@@ -39,6 +39,8 @@ final class TableFile implements AutoCloseable {
     private final Footer footer;
     private final MemorySegment index;
     private final @Nullable KeyFilter filter;
+    private final double firstIndexToken;
+    private final double lastIndexToken;
 
     /** For the start of each range tombstone, the highest end of those that start there or earlier. */
     private final NavigableMap<byte[], byte[]> tombstoneEnds = new TreeMap<>(Keys.ORDER);
@@ -60,6 +62,8 @@ final class TableFile implements AutoCloseable {
             filter = createIndexCursor().isEmpty()
                     ? null
                     : new KeyFilter(readBlock(findBlock(directory, FILTER_BLOCK), arena));
+            firstIndexToken = findIndexToken(Long.MIN_VALUE);
+            lastIndexToken = findIndexToken(Long.MAX_VALUE);
             if (directory.containsKey(TOMBSTONE_BLOCK)) {
                 loadTombstones(readBlock(findBlock(directory, TOMBSTONE_BLOCK), temporaryArena));
             }
@@ -92,6 +96,13 @@ final class TableFile implements AutoCloseable {
                 throw new UnreadableTableException("unsupported value of the property " + required.getKey());
             }
         }
+    }
+
+    /** A key of the index can be shorter than a token. */
+    private double findIndexToken(long nearToken) throws IOException {
+        IndexCursor cursor = createIndexCursor();
+        cursor.seek(Keys.getTokenStart(nearToken));
+        return (double) Keys.getToken(Arrays.copyOf(cursor.getKey(), Keys.TOKEN_LENGTH));
     }
 
     private void loadTombstones(MemorySegment block) throws IOException {
@@ -167,6 +178,16 @@ final class TableFile implements AutoCloseable {
 
     IndexCursor createIndexCursor() throws IOException {
         return new IndexCursor(index);
+    }
+
+    /** The fraction of the index that precedes {@code token} if the file's tokens are evenly spread. */
+    double estimateIndexFraction(long token) {
+        return ((double) token - firstIndexToken) / (lastIndexToken - firstIndexToken);
+    }
+
+    /** See {@link KeyFilter#getFirstBit}. */
+    int getFirstFilterBit(long hash) {
+        return filter == null ? 0 : filter.getFirstBit(hash);
     }
 
     /** Whether the file may have an entry for the key or the token with this {@linkplain RocksDbFunctions#hashKey hash}. */

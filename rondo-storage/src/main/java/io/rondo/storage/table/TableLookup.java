@@ -42,8 +42,8 @@ public final class TableLookup implements AutoCloseable {
         byte[] spanEnd = span.end();
         start = span.start();
         end = spanEnd == null ? Keys.getSuccessor(start) : spanEnd;
-        files = set.findFiles(start, end);
         filterHash = RocksDbFunctions.hashKey(start, spanEnd == null ? start.length : Keys.TOKEN_LENGTH);
+        files = set.findFiles(start, end, filterHash);
         planReads();
     }
 
@@ -63,7 +63,9 @@ public final class TableLookup implements AutoCloseable {
             TableFile file = files.get(nextFileIndex);
             if (file.mayContain(filterHash)) {
                 IndexCursor index = file.createIndexCursor();
-                List<BlockHandle> blocks = span.isReversed() ? findBlocksBackward(index) : findBlocksForward(index);
+                double fraction = file.estimateIndexFraction(span.getFirstToken());
+                List<BlockHandle> blocks =
+                        span.isReversed() ? findBlocksBackward(index, fraction) : findBlocksForward(index, fraction);
                 if (!blocks.isEmpty()) {
                     plannedReads.add(new BlockRead(file, nextFileIndex, blocks));
                 }
@@ -75,10 +77,10 @@ public final class TableLookup implements AutoCloseable {
         return span.end() != null || (versions.isEmpty() && plannedReads.isEmpty());
     }
 
-    private List<BlockHandle> findBlocksForward(IndexCursor index) {
+    private List<BlockHandle> findBlocksForward(IndexCursor index, double fraction) {
         List<BlockHandle> blocks = new ArrayList<>(2);
         byte[] lastKey = getLastKey();
-        for (boolean hasBlock = index.seek(start); hasBlock; hasBlock = index.advance()) {
+        for (boolean hasBlock = index.seekNear(start, fraction); hasBlock; hasBlock = index.advance()) {
             blocks.add(index.getBlock());
             if (index.compareKey(lastKey) >= 0) {
                 break;
@@ -92,9 +94,9 @@ public final class TableLookup implements AutoCloseable {
         return blocks;
     }
 
-    private List<BlockHandle> findBlocksBackward(IndexCursor index) {
+    private List<BlockHandle> findBlocksBackward(IndexCursor index, double fraction) {
         List<BlockHandle> blocks = new ArrayList<>(2);
-        index.seek(getLastKey());
+        index.seekNear(getLastKey(), fraction);
         blocks.add(index.getBlock());
         while (index.retreat() && index.compareKey(start) >= 0) {
             if (isReadFull(blocks.getLast(), blocks.getFirst(), blocks.size())) {

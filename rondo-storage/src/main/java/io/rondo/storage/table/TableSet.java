@@ -29,8 +29,26 @@ final class TableSet {
         this.onUnused = onUnused;
     }
 
-    /** The files whose bounds intersect the keys from {@code start} to the exclusive {@code end}, from the newest. */
-    List<TableFile> findFiles(byte[] start, byte[] end) throws UnreadableTableException {
+    /**
+     * The files, from the newest, that may have entries or range tombstones from {@code start} to the exclusive {@code end}. Their
+     * filters have had only the first probe for {@code hash}.
+     */
+    List<TableFile> findFiles(byte[] start, byte[] end, long hash) throws UnreadableTableException {
+        List<TableFile> files = findOverlappingFiles(start, end);
+        int[] bits = new int[files.size()];
+        for (int index = 0; index < bits.length; index++) {
+            bits[index] = files.get(index).getFirstFilterBit(hash);
+        }
+        List<TableFile> candidates = new ArrayList<>(bits.length);
+        for (int index = 0; index < bits.length; index++) {
+            if (bits[index] != 0 || files.get(index).hasRangeTombstones()) {
+                candidates.add(files.get(index));
+            }
+        }
+        return candidates;
+    }
+
+    private List<TableFile> findOverlappingFiles(byte[] start, byte[] end) throws UnreadableTableException {
         List<TableFile> files = new ArrayList<>(sortedRuns.size());
         for (List<Member> run : sortedRuns) {
             for (int index = findFirstMember(run, start);
@@ -48,7 +66,7 @@ final class TableSet {
 
     boolean mayContain(byte[] key) throws UnreadableTableException {
         long hash = RocksDbFunctions.hashKey(key, key.length);
-        for (TableFile file : findFiles(key, Keys.getSuccessor(key))) {
+        for (TableFile file : findFiles(key, Keys.getSuccessor(key), hash)) {
             if (file.mayContain(hash)) {
                 return true;
             }
