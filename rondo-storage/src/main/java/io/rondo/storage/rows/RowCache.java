@@ -27,6 +27,8 @@ final class RowCache implements AutoCloseable {
     /** The writes of the current {@link #apply} that replace a cached row, or are write-once. */
     private int replacedCount;
 
+    private boolean isDataLarge;
+
     RowCache(long maxBytes, Executor backgroundExecutor) {
         arena = new CacheArena(maxBytes, backgroundExecutor);
         cached = new CachedToken(arena);
@@ -155,16 +157,25 @@ final class RowCache implements AutoCloseable {
     }
 
     /**
-     * Whether a miss should load all rows of {@code token}. That warms the cache with fewer reads, but once the cache
-     * is full, it displaces rows that are more likely to be read.
+     * Whether a miss should load all rows of {@code token}, which takes fewer reads than loading them one by one. If memory is
+     * scarce, only its second miss does, so that a single use displaces little.
      */
     boolean shouldLoadWhole(long token) {
-        return !arena.isFull() && !(cached.load(token) && cached.wasLoadedWhole());
+        return cached.load(token) ? !cached.wasLoadedWhole() : !isMemoryScarce();
+    }
+
+    private boolean isMemoryScarce() {
+        return isDataLarge || arena.isFull();
+    }
+
+    /** Says that the rows are certain not to fit, so that the cache is selective before it is full. */
+    void setDataLarge(boolean isLarge) {
+        isDataLarge = isLarge;
     }
 
     /** Whether {@code spans} would evict other rows, and their token is not so busy that every replica should serve it. */
     boolean shouldDelegateRead(List<Span> spans) {
-        for (int index = 0; arena.isFull() && index < spans.size(); index++) {
+        for (int index = 0; isMemoryScarce() && index < spans.size(); index++) {
             Span span = spans.get(index);
             if (!Keys.isWriteOnce(span.start()) && !knowsBeginning(span)) {
                 uncachedUses.increment(span.getFirstToken());

@@ -7,6 +7,9 @@ import java.util.List;
 
 /** The rows of a node. It has no threads of its own. */
 public final class SharedRowStore implements FlushTracker, AutoCloseable {
+    /** Smaller files, relative to the row caches, may consist mostly of overwritten rows. */
+    private static final int LARGE_DATA_RATIO = 4;
+
     private final RowDatabase database;
     private final List<LoopRowStore> loops = new ArrayList<>();
     private final RowWriter writer;
@@ -15,10 +18,13 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
     /** The caches change in steps of this size, so that their ends are not cut off again and again. */
     private final long cacheStepBytes;
 
+    private final long largeDataBytes;
+
     /** Opens the store. Unless {@code isNew} is set, a missing database means that all rows are lost. */
     public SharedRowStore(RowStoreOptions options, RowStoreHost host, boolean isNew) throws IOException {
         this.host = host;
         cacheStepBytes = options.rowCacheBytes() / 64 + 1;
+        largeDataBytes = LARGE_DATA_RATIO * options.rowCacheBytes() * options.loopCount();
         database = new RowDatabase(options, host, isNew);
         writer = new RowWriter(database, host, loops);
         for (int loopIndex = 0; loopIndex < options.loopCount(); loopIndex++) {
@@ -56,8 +62,12 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
     public void balanceMemory() {
         try {
             long unusedBytes = Math.ceilDiv(getIndexBytes() / loops.size(), cacheStepBytes) * cacheStepBytes;
+            boolean isDataLarge = getDiskBytes() > largeDataBytes;
             for (LoopRowStore loop : loops) {
-                host.executeOnLoop(loop.getLoopIndex(), () -> loop.getCache().setUnusedBytes(unusedBytes));
+                host.executeOnLoop(loop.getLoopIndex(), () -> {
+                    loop.getCache().setUnusedBytes(unusedBytes);
+                    loop.getCache().setDataLarge(isDataLarge);
+                });
             }
         } catch (IOException e) {
             host.onFailure(e);
