@@ -26,13 +26,13 @@ import org.rocksdb.WriteOptions;
 /** The configuration of RocksDB. journal/compaction.md has the measurements behind it. */
 final class DatabaseOptions implements AutoCloseable {
     /** The number of flushes that one compaction merges into the next level. */
-    static final int LEVEL0_FILES = 16;
+    static final int LEVEL0_FILES = 12;
 
     /** The size of that level in full write buffers, which is about that of those flushes' files. */
-    static final int BASE_LEVEL_FLUSHES = 12;
+    static final int BASE_LEVEL_FLUSHES = 9;
 
     /** A lower ratio writes less, and keeps more overwritten rows. */
-    static final int LEVEL_SIZE_RATIO = 5;
+    static final int LEVEL_SIZE_RATIO = 7;
 
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int INDEX_RESTART_INTERVAL = 8;

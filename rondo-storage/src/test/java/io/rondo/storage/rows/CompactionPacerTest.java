@@ -27,17 +27,17 @@ class CompactionPacerTest {
 
     @Test
     void levelsWithinTheirTargetsAddNoBacklog() {
-        assertThat(computeBacklog(5, 3, 0, 0, 0, 12, 30, 150)).isEqualTo(5);
+        assertThat(computeBacklog(5, 3, 0, 0, 0, 9, 20, 140)).isEqualTo(5);
     }
 
     @Test
     void fewLargeFilesInLevel0AreABacklog() {
-        assertThat(computeBacklog(10, 46, 0, 0, 0, 0, 12, 60)).isEqualTo(46);
+        assertThat(computeBacklog(10, 46, 0, 0, 0, 0, 9, 60)).isEqualTo(46);
     }
 
     @Test
     void oversizedLevelIsABacklog() {
-        assertThat(computeBacklog(0, 0, 0, 0, 0, 0, 60, 30)).isEqualTo(48);
+        assertThat(computeBacklog(0, 0, 0, 0, 0, 0, 60, 30)).isEqualTo(51);
     }
 
     @Test
