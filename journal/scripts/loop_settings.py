@@ -14,7 +14,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
-TUNING = {"pace": 300, "busy": 40, "late": 0, "early": 0, "grid": 0, "defer": 0, "gap": 0, "trace": 0, "a": 0, "b": 0, "c": 0}
+TUNING = {"pace": 300, "busy": 40, "late": 2, "early": 1, "grid": 0, "defer": 0, "gap": 0, "trace": 0, "a": 0, "b": 0, "c": 0}
 SCHEDULING = {"slice": 0, "background_slice": 0, "nice": 0, "policy": 0, "pin": 0}
 BACKGROUND_THREAD = re.compile(r"row-|rocksdb|C[12] Compiler|journal-segm|G1 Conc|G1 Refine|storage-scan")
 SCHED_SETATTR = 314  # x86-64

@@ -2,7 +2,8 @@
 """Starts three pinned nodes, runs the main job once for each STEP, and prints throughput, latency and the threads' scheduling.
 
 A STEP is a string of options of `rondo bench`. These words in it are handled here: `cpu`, `alloc` and `jfr` write a profile of node 2 to
-DIRECTORY/STEP_INDEX.KIND, `ranks` prints latencies by the token's popularity, and pool=N sets the connections of a session.
+DIRECTORY/STEP_INDEX.KIND, `ranks` prints latencies by the token's popularity, `stalls` prints the
+threads and traces of the slowest seconds, and pool=N sets the connections of a session.
 Words of the form @KEY=NUMBER,... are settings that alternate within the step; see loop_settings.py.
 """
 import argparse
@@ -15,6 +16,7 @@ import subprocess
 import time
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 import loop_settings
 
@@ -56,10 +58,33 @@ def read_thread_counters(pids: list[str]) -> Counter[tuple[str, str]]:
     return counters
 
 
+def sample_seconds(pids: list[str], seconds: int) -> dict[int, Counter[tuple[str, str]]]:
+    """Returns the threads' counters by the index of the generator's second. Call at the start of second 1."""
+    start = time.monotonic()
+    loop_settings.apply_setting("trace=3000", [])
+    totals = [read_thread_counters(pids)]
+    for index in range(1, seconds + 1):
+        time.sleep(max(0.0, start + index - time.monotonic()))
+        totals.append(read_thread_counters(pids))
+    return {index: totals[index] - totals[index - 1] for index in range(1, seconds + 1)}
+
+
+def print_slowest_seconds(report: dict[str, Any], samples: dict[int, Counter[tuple[str, str]]]) -> None:
+    events = [(path.parent.name, *line.split()) for path in cluster_directory.glob("node*/trace.log") for line in path.open()]
+    p99s = {index: report["timeline"][index]["conditionalLatency"]["p99Millis"] for index in samples}
+    for index in sorted(sorted(samples, key=p99s.__getitem__)[-25:]):
+        start_micros = 1000 * (report["startEpochMillis"] + 1000 * index)
+        overlapping = [event for event in events if -1e5 < int(event[2]) + int(event[3]) - start_micros < 1e6]
+        print(f"   {index}: p99={p99s[index]:.0f} steal={samples[index]['host', 'steal']}",
+              *(f"{group}={nanos / 1e7:.0f}" for (group, key), nanos in samples[index].items() if key == "run" and nanos > 5e7 and "loop" not in group),
+              *(f"| {event[0]} {event[1]} " + "/".join(str(int(micros) // 1000) for micros in event[3:6])
+                for event in sorted(overlapping, key=lambda event: -int(event[3]))[:3]))
+
+
 def run_step(index: int, step: str, pids: list[str], login_options: list[str]) -> None:
     words = step.split()
     prefix = arguments.directory / str(index)
-    options = [word for word in words if word not in (*PROFILES, "ranks") and not word.startswith(("pool=", "@"))]
+    options = [word for word in words if word not in (*PROFILES, "ranks", "stalls") and not word.startswith(("pool=", "@"))]
     settings = [word[1:] for word in words if word.startswith("@")]
     request_log = Path("/dev/shm/rondo-requests.csv")
     for option, default in (("--warm-up", "6"), ("--duration", "15"), ("--sessions", "2")):
@@ -80,7 +105,8 @@ def run_step(index: int, step: str, pids: list[str], login_options: list[str]) -
                 jcmd = ["taskset", "-c", arguments.generator_cpus, os.environ["JAVA_HOME"] + "/bin/jcmd"]
                 subprocess.run([*jcmd, pids[1], "JVMTI.agent_load", arguments.profiler, request], check=True, capture_output=True)
             before = read_thread_counters(pids)
-            turns = loop_settings.alternate_settings(settings or [""], pids, seconds)
+            samples = sample_seconds(pids, seconds) if "stalls" in words else {}
+            turns = [] if samples else loop_settings.alternate_settings(settings or [""], pids, seconds)
             counters = read_thread_counters(pids) - before
     report = json.loads(Path(f"{prefix}.json").read_text())
     latencies = " ".join(
@@ -96,6 +122,8 @@ def run_step(index: int, step: str, pids: list[str], login_options: list[str]) -
     print("   run%/wait%/switches:", *(
         f"{group}={counters[group, 'run'] / 3e7 / seconds:.0f}/{counters[group, 'wait'] / 3e7 / seconds:.0f}/{counters[group, 'slices'] / 3 / seconds:.0f}"
         for group in groups), flush=True)
+    if samples:
+        print_slowest_seconds(report, samples)
     if settings:
         loop_settings.print_results(turns, request_log)
     if "ranks" in words:
