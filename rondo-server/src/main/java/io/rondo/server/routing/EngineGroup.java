@@ -2,7 +2,6 @@ package io.rondo.server.routing;
 
 import io.rondo.membership.Membership;
 import io.rondo.membership.rollback.Observations;
-import io.rondo.membership.rollback.ObservingJournal;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.protocol.Engine;
@@ -58,6 +57,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
     private final MessageRouter router;
     private final List<EngineTransport> transports = new ArrayList<>();
     private final List<Engine> engines = new ArrayList<>();
+    private final List<Inbox> inboxes = new ArrayList<>();
 
     public EngineGroup(Environment environment, LocalMember member, ClusterState state) {
         loops = environment.loops();
@@ -87,6 +87,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
                     environment.observers().get(index));
             transports.add(transport);
             engines.add(new Engine(host, environment.settings(), state.topology()));
+            inboxes.add(new Inbox(loops.get(index), engines.get(index), observations.getJournal(index)));
         }
     }
 
@@ -158,18 +159,8 @@ public final class EngineGroup implements EngineTransport.Receiver {
             int senderNodeId, int senderLoopIndex, Progress senderProgress, int loopIndex, Message message) {
         long selectedLoops = loopIndex == Network.ROUTED ? router.selectLoops(message) : 1L << loopIndex;
         for (; selectedLoops != 0; selectedLoops &= selectedLoops - 1) {
-            int index = Long.numberOfTrailingZeros(selectedLoops);
-            Engine engine = engines.get(index);
-            ObservingJournal journal = observations.getJournal(index);
-            if (EventLoop.findCurrent() == loops.get(index)) {
-                engine.prefetch(message);
-            }
-            // A full queue loses the message, like a full socket.
-            var _ = loops.get(index).offer(() -> {
-                if (journal.admitMessage(senderNodeId, senderProgress)) {
-                    engine.receive(senderNodeId, senderLoopIndex, message);
-                }
-            });
+            inboxes.get(Long.numberOfTrailingZeros(selectedLoops))
+                    .add(senderNodeId, senderLoopIndex, senderProgress, message);
         }
     }
 

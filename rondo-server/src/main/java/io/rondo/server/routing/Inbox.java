@@ -1,0 +1,58 @@
+package io.rondo.server.routing;
+
+import io.rondo.membership.rollback.ObservingJournal;
+import io.rondo.membership.rollback.Progress;
+import io.rondo.protocol.Engine;
+import io.rondo.protocol.message.Message;
+import io.rondo.server.loop.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Queues the messages of one engine as tasks of its loop. Those of a frame that this loop has read share one task. Thread-safe. */
+final class Inbox {
+    private final EventLoop loop;
+    private final Engine engine;
+    private final ObservingJournal journal;
+
+    /** The last batch that the loop has queued for itself, until it runs. */
+    private @Nullable Batch openBatch;
+
+    Inbox(EventLoop loop, Engine engine, ObservingJournal journal) {
+        this.loop = loop;
+        this.engine = engine;
+        this.journal = journal;
+    }
+
+    void add(int senderNodeId, int senderLoopIndex, Progress senderProgress, Message message) {
+        if (EventLoop.findCurrent() != loop) {
+            // A full queue loses the message, like a full socket.
+            var _ = loop.offer(
+                    () -> receive(new Batch(senderNodeId, senderLoopIndex, senderProgress, List.of(message))));
+            return;
+        }
+        engine.prefetch(message);
+        if (openBatch == null || !openBatch.isFrom(senderNodeId, senderLoopIndex, senderProgress)) {
+            Batch batch = new Batch(senderNodeId, senderLoopIndex, senderProgress, new ArrayList<>());
+            openBatch = batch;
+            loop.execute(() -> receive(batch));
+        }
+        openBatch.messages().add(message);
+    }
+
+    private void receive(Batch batch) {
+        openBatch = null;
+        if (journal.admitMessage(batch.nodeId(), batch.progress())) {
+            for (int index = 0; index < batch.messages().size(); index++) {
+                engine.receive(
+                        batch.nodeId(), batch.loopIndex(), batch.messages().get(index));
+            }
+        }
+    }
+
+    private record Batch(int nodeId, int loopIndex, Progress progress, List<Message> messages) {
+        boolean isFrom(int senderNodeId, int senderLoopIndex, Progress senderProgress) {
+            return nodeId == senderNodeId && loopIndex == senderLoopIndex && progress.equals(senderProgress);
+        }
+    }
+}
