@@ -24,8 +24,10 @@ public final class Campaign {
     private static final Set<Enum<?>> MOVE_EVENTS =
             Set.of(Event.EPOCH_DRAINED, Event.RANGE_DROPPED, Failure.CLOCK_UNCONFIRMED);
 
-    private static final Failure[] ADMISSION_LIMITS =
-            EnumSet.range(Failure.UNAVAILABLE, Failure.PAUSED).toArray(Failure[]::new);
+    /** The limits that commands without a TTL can reach. */
+    private static final Failure[] ADMISSION_LIMITS = EnumSet.range(Failure.UNAVAILABLE, Failure.PAUSED).stream()
+            .filter(limit -> limit != Failure.CLOCK_UNSETTLED)
+            .toArray(Failure[]::new);
 
     private final Map<String, Long> eventCounts = new TreeMap<>();
     private final NavigableMap<Long, Violation> violationsBySeed = new TreeMap<>();
