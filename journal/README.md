@@ -59,3 +59,5 @@ versions are measured against it.
 - [One barrier for many ranges](barrier-groups.md)
 - [Proof of replication](outcome-replication.md)
 - [Sick nodes and greedy clients](sick-nodes.md)
+- [Open proposals](open-proposals.md)
+- [Outcomes as deltas](outcome-deltas.md)

@@ -58,8 +58,14 @@ old eviction in 5 of 376 seeds. A copied outcome below the watermark had also le
   and messages stay immutable records instead of views of the frame.
 - [One barrier for the ranges of a replica set](barrier-groups.md) was built and not kept. It saved 15% of the messages at a low rate, 1% at peak, and no measurable CPU time on a node. A quiet range instead has a barrier every three seconds.
 
-## Not built
+## Later steps
 
-- **Outcomes that refer to the command's bytes.** With values cut to 8 bytes, which is the upper bound of the gain, CPU time fell by 2% and 1%, and the journal from 709 to 472 bytes. A replay
-  would need the vote record of each applied record, so the journal could no longer start at any record.
-- **One slot for a token's protocol state and its rows.** The row cache is in another module, and the simulator replaces it. The prefetch overlaps the two misses instead.
+CPU time relative to the same build without the step, in four runs on two machines. [Outcomes as deltas](outcome-deltas.md) and [one barrier for many ranges](barrier-groups.md) have their own entries.
+
+| Step | Runs | Verdict |
+|---|---|---|
+| The token's frontier is checked before the index of `AppliedLog` | 1.01; 0.95; 1.01; 0.98 | Kept: 60 bytes less allocation. |
+| One slot holds a token's frontier and its pending transactions (`TokenTable`) | 1.01; 0.91; 0.97; 0.98 | Kept. The measured version had slots of 64 bytes, and the kept one has 40. |
+| Probes are read in place, and replies are written straight to the output ([patch](patches/probes-in-place.patch)) | 0.97; 0.93; 0.92; 0.99 | Not kept. That is a third of all messages, and about 1.5% of a node's time, for a second copy of each rule and layout. |
+
+The slot does not hold the location of the token's cached rows. The row cache outlives the slot by hours, and [prefetching its index](patches/row-prefetch.patch), which removes the same cache miss, gained nothing.
