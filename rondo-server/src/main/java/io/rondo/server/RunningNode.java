@@ -59,6 +59,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -344,12 +345,20 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     }
 
     private void startClients() throws IOException {
+        int loopCount = loops.getEngineLoops().size();
         ClientService service = new ClientService(
                 loops,
                 database,
                 membership,
                 requireNonNull(driverView),
-                ClientLimits.createDefault(config.announcementWindow()),
+                ClientLimits.createDefault(
+                        loopCount,
+                        Duration.ofNanos(1000
+                                * config.engineSettings()
+                                        .apply(loopCount)
+                                        .limits()
+                                        .maxWaitMicros()),
+                        config.announcementWindow()),
                 tls == null ? null : tls.cqlServer());
         clients = service;
         InetSocketAddress address =

@@ -6,6 +6,7 @@ import com.datastax.oss.protocol.internal.response.AuthSuccess;
 import com.datastax.oss.protocol.internal.response.Event;
 import com.datastax.oss.protocol.internal.response.event.TopologyChangeEvent;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -17,6 +18,7 @@ import io.rondo.cql.request.RequestFrame;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.request.RowsMessage;
 import io.rondo.cql.request.Session;
+import io.rondo.protocol.api.Failure;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.loop.Sockets;
 import io.rondo.server.security.UnauthenticatedConnections;
@@ -49,11 +51,45 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     /** Bounds the unread responses of a client without credentials. */
     private static final int MAX_LOGIN_RESPONSE_COUNT = 32;
 
+    /** So many unanswered requests of a connection never wait in the {@link RequestIntake}, which protects light clients. */
+    private static final int MAX_EXEMPT_REQUEST_COUNT = 8;
+
+    private static final CqlException BACKLOG_ERROR = CqlException.ofWriteFailure(Failure.EVENT_LOOP_BACKLOG);
+
+    private final class WaitingFrame implements RequestIntake.Waiter {
+        private final int streamId;
+        private final byte[] bytes;
+
+        WaitingFrame(int streamId, byte[] bytes) {
+            this.streamId = streamId;
+            this.bytes = bytes;
+        }
+
+        @Override
+        public void start() {
+            pendingRequests.remove(streamId);
+            try {
+                if (channel.isActive()) {
+                    processFrame(streamId, Unpooled.wrappedBuffer(bytes));
+                }
+            } catch (RuntimeException e) {
+                // This closes the connection. In a task of the loop, the exception would stop the node.
+                channel.pipeline().fireExceptionCaught(e);
+            }
+        }
+
+        @Override
+        public void refuse() {
+            respond(streamId, processor.toError(BACKLOG_ERROR), List.of());
+        }
+    }
+
     private final Channel channel;
     private final EventLoop loop = EventLoop.getCurrent();
     private final RequestProcessor processor;
     private final ClientLimits limits;
     private final ClientAdmission admission;
+    private final RequestIntake intake;
     private final Session session = new Session(this);
     private final Handshake handshake;
     private final JavaDriverEventFilter javaDriverEventFilter = new JavaDriverEventFilter();
@@ -75,6 +111,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             RequestProcessor processor,
             ClientLimits limits,
             ClientAdmission admission,
+            RequestIntake intake,
             Semaphore largeFrameBytes,
             Semaphore pendingRequestBytes,
             ResponseBacklog responseBacklog,
@@ -83,6 +120,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.processor = processor;
         this.limits = limits;
         this.admission = admission;
+        this.intake = intake;
         this.announcementDelay = announcementDelay;
         handshake = new Handshake(processor.requiresLogin(), session);
         reader = new FrameReader(this, largeFrameBytes, channel.eventLoop(), limits.frameTimeout());
@@ -122,6 +160,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
     @Override
     public void onFrame(int streamId, ByteBuf bytes) {
+        if (intake.tryStart()
+                || pendingRequests.getCount() < MAX_EXEMPT_REQUEST_COUNT
+                || bytes.readableBytes() > PendingRequests.MAX_UNCOUNTED_FRAME_BYTES) {
+            processFrame(streamId, bytes);
+        } else {
+            pendingRequests.add(streamId, bytes.readableBytes());
+            intake.addRequest(new WaitingFrame(streamId, ByteBufUtil.getBytes(bytes)), bytes.readableBytes());
+        }
+    }
+
+    private void processFrame(int streamId, ByteBuf bytes) {
         try {
             RequestFrame frame = Frames.decode(bytes, handshake.usesCompression(), getMaxBodyLength());
             Message response = handshake.answer(frame.message());

@@ -4,6 +4,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.WriteBufferWaterMark;
 import io.rondo.cql.request.RequestProcessor;
+import io.rondo.server.loop.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +26,7 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
     private final ResponseBacklog responseBacklog;
     private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    private final Map<EventLoop, RequestIntake> intakes = new HashMap<>();
     private boolean isDraining;
     private boolean allowsConnections = true;
 
@@ -48,6 +52,7 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
                 processor,
                 limits,
                 admission,
+                intakes.computeIfAbsent(EventLoop.getCurrent(), this::createIntake),
                 largeFrameBytes,
                 pendingRequestBytes,
                 responseBacklog,
@@ -60,6 +65,11 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
 
     public ClientAdmission getAdmission() {
         return admission;
+    }
+
+    private RequestIntake createIntake(EventLoop loop) {
+        return new RequestIntake(
+                loop, EventLoop::getMonotonicMicros, limits.maxWait().toNanos() / 1000, limits.maxWaitingBytes());
     }
 
     public int getConnectionCount() {

@@ -11,6 +11,8 @@ import java.time.Duration;
  *     4 KiB, of which a connection of the Java driver may have half
  * @param maxUnsentResponseBytes for the responses that clients have not read
  * @param maxRequestsPerConnection a connection with this many unanswered requests is not read
+ * @param maxWaitingBytes for the requests that wait for one event loop; see {@link RequestIntake}
+ * @param maxWait such a request is refused after this time
  * @param frameTimeout a body above 64 KiB that takes longer to arrive is refused, which returns its memory
  * @param handshakeTimeout a connection that has not logged in by then is closed
  * @param announcementWindow the shortest time over which connections hear of a join; see {@link AnnouncementDelay}
@@ -21,17 +23,21 @@ public record ClientLimits(
         int maxLargeRequestBytes,
         long maxUnsentResponseBytes,
         int maxRequestsPerConnection,
+        long maxWaitingBytes,
+        Duration maxWait,
         Duration frameTimeout,
         Duration handshakeTimeout,
         Duration announcementWindow) {
     /** Responses wait in direct memory, of which the JVM allows as much as of heap. */
-    public static ClientLimits createDefault(Duration announcementWindow) {
+    public static ClientLimits createDefault(int loopCount, Duration maxWait, Duration announcementWindow) {
         return new ClientLimits(
                 16_384,
                 16 << 20,
                 Math.clamp(Runtime.getRuntime().maxMemory() / 4, 32 << 20, 128 << 20),
                 Runtime.getRuntime().maxMemory() / 4,
                 4096,
+                Runtime.getRuntime().maxMemory() / 8 / loopCount,
+                maxWait,
                 Duration.ofSeconds(10),
                 Duration.ofSeconds(30),
                 announcementWindow);

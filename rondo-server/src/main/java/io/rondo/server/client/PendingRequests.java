@@ -8,7 +8,7 @@ import java.util.concurrent.Semaphore;
 /** The number and size of one connection's unanswered requests. Confined to the connection's loop. */
 final class PendingRequests {
     /** The limits on the number of requests bound the memory of shorter ones. */
-    private static final int MAX_UNCOUNTED_FRAME_BYTES = 4 << 10;
+    static final int MAX_UNCOUNTED_FRAME_BYTES = 4 << 10;
 
     private final Semaphore nodeBytes;
     private final Int2IntOpenHashMap bytesByStreamId = new Int2IntOpenHashMap(0);

@@ -54,6 +54,8 @@ class ClientMemoryTest {
                         maxLargeRequestBytes,
                         MAX_UNSENT_BYTES,
                         4096,
+                        Long.MAX_VALUE,
+                        TestCluster.MAX_WAIT,
                         FRAME_TIMEOUT,
                         Duration.ofMinutes(1),
                         Duration.ZERO));

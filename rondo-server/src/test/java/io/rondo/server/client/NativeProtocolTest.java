@@ -43,7 +43,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class NativeProtocolTest {
     private static final ClientLimits LIMITS = new ClientLimits(
-            8, 1 << 20, 1 << 20, 1 << 30, 16, Duration.ofMinutes(1), Duration.ofMinutes(1), Duration.ZERO);
+            8,
+            1 << 20,
+            1 << 20,
+            1 << 30,
+            16,
+            Long.MAX_VALUE,
+            TestCluster.MAX_WAIT,
+            Duration.ofMinutes(1),
+            Duration.ofMinutes(1),
+            Duration.ZERO);
     private static final String SELECT = "SELECT * FROM ks.t WHERE k = 1";
 
     private TestCluster cluster;
@@ -118,7 +127,8 @@ class NativeProtocolTest {
     @ParameterizedTest
     @CsvSource({"0, NEW_NODE", "100000, REMOVED_NODE"})
     void delaysAJoinButNotARemoval(int windowDays, String firstEvent) throws Exception {
-        try (TestCluster delaying = new TestCluster(2, ClientLimits.createDefault(Duration.ofDays(windowDays)));
+        try (TestCluster delaying = new TestCluster(
+                        2, ClientLimits.createDefault(1, TestCluster.MAX_WAIT, Duration.ofDays(windowDays)));
                 RawClient listener = new RawClient(delaying.nodes.getFirst().address)) {
             listener.call(new Startup());
             listener.call(new Register(List.of("TOPOLOGY_CHANGE")));
@@ -194,6 +204,8 @@ class NativeProtocolTest {
                                 1 << 20,
                                 1 << 30,
                                 16,
+                                Long.MAX_VALUE,
+                                TestCluster.MAX_WAIT,
                                 Duration.ofMinutes(1),
                                 Duration.ofMillis(50),
                                 Duration.ZERO));

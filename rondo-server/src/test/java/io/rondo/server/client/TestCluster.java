@@ -44,7 +44,8 @@ import java.util.function.BooleanSupplier;
 
 /** Nodes in this process that serve real sockets and share one {@link MemoryDatabase}. */
 final class TestCluster implements AutoCloseable {
-    static final ClientLimits DEFAULT_LIMITS = ClientLimits.createDefault(Duration.ZERO);
+    static final Duration MAX_WAIT = Duration.ofMinutes(1);
+    static final ClientLimits DEFAULT_LIMITS = ClientLimits.createDefault(1, MAX_WAIT, Duration.ZERO);
 
     final AtomicLong monotonicOffsetMicros = new AtomicLong();
     final AtomicLong schedulerNanos = new AtomicLong();
