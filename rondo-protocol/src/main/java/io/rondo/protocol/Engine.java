@@ -80,7 +80,9 @@ import io.rondo.protocol.read.ReadBatcher;
 import io.rondo.protocol.read.Reader;
 import io.rondo.protocol.recovery.FrontierFetcher;
 import io.rondo.protocol.recovery.OutcomeSearch;
+import io.rondo.protocol.recovery.Recoverer;
 import io.rondo.protocol.recovery.Resolver;
+import io.rondo.protocol.recovery.TakeoverPolicy;
 import io.rondo.protocol.replica.Acceptor;
 import io.rondo.protocol.replica.DecisionRelay;
 import io.rondo.protocol.replica.DecisionSource;
@@ -89,6 +91,7 @@ import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.MemoryGuard;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.StallDetector;
+import io.rondo.protocol.replica.VoteDeferral;
 import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
@@ -148,6 +151,7 @@ public final class Engine implements Database {
     private final Watermarks watermarks;
     private final DecisionSource decisions;
     private final Acceptor acceptor;
+    private final VoteDeferral voteDeferral;
     private final Learner learner;
     private final RowSource rowSource;
     private final OutcomeReplicator replicator;
@@ -203,6 +207,9 @@ public final class Engine implements Database {
                 self, ring, scheduler, failureDetector, roundTrips, retransmitter, outbox, observer, state, watermarks);
         decisions = new DecisionSource(ring, outbox, state);
         replicator = new OutcomeReplicator(ring, scheduler, roundTrips, retransmitter, outbox, observer);
+        TakeoverPolicy takeover = new TakeoverPolicy(self, settings, ring, scheduler, failureDetector, roundTrips);
+        Recoverer recoverer = new Recoverer(
+                self, settings, ring, scheduler, roundTrips, retransmitter, flowControl, outbox, observer, random);
         resolver = new Resolver(
                 self,
                 settings,
@@ -211,10 +218,10 @@ public final class Engine implements Database {
                 failureDetector,
                 roundTrips,
                 retransmitter,
-                flowControl,
+                takeover,
                 outbox,
                 observer,
-                random,
+                recoverer,
                 state,
                 replicator,
                 this::executeForCoordinator);
@@ -222,6 +229,7 @@ public final class Engine implements Database {
         DependencyWaits waits =
                 new DependencyWaits(settings, ring, scheduler, roundTrips, retransmitter, state, frontierFetcher);
         StallDetector stalls = new StallDetector(settings, ring, scheduler, roundTrips, state, waits);
+        voteDeferral = new VoteDeferral(settings.limits(), ring, scheduler, observer, state, waits, stalls);
         memoryGuard = new MemoryGuard(self, settings, ring, scheduler, journal, rowStore, state);
         capacity = new Capacity(
                 settings.limits(), ring, scheduler, failureDetector, flowControl, memoryGuard, stalls, voteHold);
@@ -539,10 +547,7 @@ public final class Engine implements Database {
 
     private void dispatchToTransaction(Address sender, Message.ForTransaction message) {
         switch (message) {
-            case PreAccept preAccept -> {
-                acceptor.onPreAccept(sender, preAccept);
-                rowSource.onPreAccept(sender, preAccept);
-            }
+            case PreAccept preAccept -> onPreAccept(sender, preAccept);
             case ApplyDelta delta -> onApplyDelta(sender, delta);
             case Outcome outcome -> onOutcome(sender, outcome);
             case Commit commit -> {
@@ -559,6 +564,14 @@ public final class Engine implements Database {
             case ReadRows readRows -> rowSource.onReadRows(sender, readRows, Program.ALL_COMMANDS);
             case ReadCommandRows read -> rowSource.onReadRows(sender, read.request(), read.commandIndex());
             case OutcomeQuery query -> outcomeSearch.onQuery(sender, query);
+        }
+    }
+
+    private void onPreAccept(Address sender, PreAccept request) {
+        if (request.tokens().length == 1
+                || !voteDeferral.tryDefer(request.definition(), () -> dispatch(sender, request))) {
+            acceptor.onPreAccept(sender, request);
+            rowSource.onPreAccept(sender, request);
         }
     }
 

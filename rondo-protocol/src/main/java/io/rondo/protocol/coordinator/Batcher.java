@@ -77,6 +77,12 @@ public final class Batcher {
         queue.addRequest(request);
     }
 
+    /** On a busy cluster, every wait takes one of its long round trips, and that shows no contention. */
+    long getLongWaitMicros(long token) {
+        return Math.max(
+                settings.limits().longWaitMicros(), roundTrips.getTimeoutMicros(ring.getShards(ring.getRange(token))));
+    }
+
     void onAnswered() {
         unansweredCount--;
     }

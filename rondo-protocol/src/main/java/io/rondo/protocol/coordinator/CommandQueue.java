@@ -27,6 +27,9 @@ final class CommandQueue implements Proposal.Listener {
     /** A batch may also take the last transaction's wait for its dependencies, divided by this. */
     private static final int WAIT_PER_BATCH_TIME = 25;
 
+    /** Fewer multi-token commands than this gain more from one large batch than from two that overlap. */
+    private static final int MIN_PIPELINED_COMMANDS = 128;
+
     private record Proposed(List<Request> batch, long startMicros) {}
 
     private final Batcher batcher;
@@ -71,7 +74,7 @@ final class CommandQueue implements Proposal.Listener {
         List<byte[]> results = outcome.results();
         batcher.capacity.recordGrowth(getMeanGrowthBytes(batch, outcome));
         lastWaitMicros = waitMicros;
-        if (isMultiToken && isWaitLong()) {
+        if (isMultiToken && isWaitLong() && waitMicros >= batcher.getLongWaitMicros(outcome.tokens()[0])) {
             batcher.conflicts.extendClaims(outcome.tokens());
         }
         finishTransaction(batch, true);
@@ -175,7 +178,7 @@ final class CommandQueue implements Proposal.Listener {
 
     /** A second transaction overlaps its commit with the first. Behind a chain that takes longer, it would only extend that. */
     private boolean hasCapacity() {
-        return inFlight.size() < (isMultiToken || isWaitLong() ? 1 : 2);
+        return inFlight.size() < (isWaitLong() || (isMultiToken && waiting.size() < MIN_PIPELINED_COMMANDS) ? 1 : 2);
     }
 
     private boolean isWaitLong() {

@@ -20,10 +20,13 @@ import java.util.Map;
  */
 final class ConflictScheduler {
     /** A command is batched if this many others precede it on one token. */
-    private static final int BATCHED_CHAIN_LENGTH = 3;
+    private static final int BATCHED_CHAIN_LENGTH = 4;
 
     /** The commands in one sample of {@link #meanRepeatCount}, which is about one batch. */
     private static final int SAMPLE_COMMAND_COUNT = 64;
+
+    /** The repetitions in a sample of pairs among 170 tokens. With more tokens, single commands are faster. */
+    private static final int DENSE_REPEAT_COUNT = 40;
 
     private static final int SMOOTHED_SAMPLE_COUNT = 8;
 
@@ -99,14 +102,14 @@ final class ConflictScheduler {
         while (!backlog.isEmpty()) {
             Request request = backlog.element();
             long[] tokens = request.command.getTokens();
-            if (scheduler.getNowMicros() - request.arrivalMicros >= limits.standingQueueMicros()
-                    || shouldBatch(tokens)) {
+            // The queue refuses a request whose deadline has passed.
+            if (scheduler.getNowMicros() >= batcher.admission.getDeadlineMicros(request) || shouldBatch(tokens)) {
                 batchRequest(request);
             } else if (blocked.size() >= limits.maxBlockedCommands()) {
                 return;
             } else if (isClaimed(tokens)) {
                 batcher.observer.countEvent(Event.COMMAND_BLOCKED);
-                blocked.put(request, scheduler.schedule(limits.longWaitMicros(), () -> {
+                blocked.put(request, scheduler.schedule(batcher.getLongWaitMicros(tokens[0]), () -> {
                     blocked.remove(request);
                     batchRequest(request);
                     examineBacklog();
@@ -150,9 +153,9 @@ final class ConflictScheduler {
         return false;
     }
 
-    /** Whether recent commands have so few tokens that every second one of a batch would repeat a token. */
+    /** Whether recent commands have so few tokens that most of a batch would repeat a token. */
     private boolean isDense() {
-        return meanRepeatCount >= SAMPLE_COMMAND_COUNT / 2;
+        return meanRepeatCount >= DENSE_REPEAT_COUNT;
     }
 
     private void sampleTokens(long[] tokens) {

@@ -37,6 +37,8 @@ public enum Event {
     VOTE_FENCED,
     /** A replica refused to vote on a token that waits for a stuck transaction. */
     VOTE_BLOCKED,
+    /** A replica postponed a vote until a preceding transaction with other replicas is applied. */
+    VOTE_DEFERRED,
     /** A replica refused to vote, because unevicted transactions fill its memory. */
     VOTE_MEMORY_FULL,
     /** A replica let a coordinator invalidate a transaction that was proposed below the watermark. */

@@ -12,7 +12,6 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.OutcomeReplicated;
 import io.rondo.protocol.message.Promise;
-import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.ring.NodeSet;
@@ -20,7 +19,6 @@ import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.FailureDetector;
-import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Retransmitter;
@@ -30,39 +28,33 @@ import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
-import io.rondo.protocol.txn.Ballot;
 import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TxnId;
 import io.rondo.protocol.txn.TxnRef;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Unblocks waiters. It first asks the replicas for a decision, which disturbs nobody. It recovers the transaction once the
- * coordinator is suspected or has had ample time, staggered by rank and with random backoff. It acts only when called, so
+ * Unblocks waiters. It first asks the replicas for a decision, which disturbs nobody. It recovers or executes the transaction
+ * once the {@link TakeoverPolicy} allows. It acts only when called, so
  * a transaction that nobody waits for costs nothing.
  *
  * <p>Its traffic is bounded whatever the backlog: requests pass through an {@link AttemptWindow}, and of the committed
  * transactions on a token only the lowest is executed, whose outcome then starts the next.
  */
 public final class Resolver {
-    private static final int TIMEOUTS_BEFORE_PREEMPTING = 6;
-    private static final int TIMEOUTS_BEFORE_PREEMPTING_LAGGING = 2;
-    private static final int TIMEOUTS_PER_RECOVERY = 3;
     private static final int ATTEMPTS_BEFORE_SUBSTITUTING = 2;
 
     private final class Resolution {
         final TxnId id;
         final long startMicros = scheduler.getNowMicros();
         final AttemptWindow.Task task;
+        final Recoverer.Ballots ballots;
 
         /** The tokens on which the transaction has become the lowest, each of which restarted the backoff once. */
         final LongSet advancedTokens = new LongArraySet(0);
@@ -72,28 +64,18 @@ public final class Resolver {
 
         long lastCallMicros;
         long nextFetchMicros;
-        long nextRecoveryMicros;
-        long highestRound;
         int fetchCount;
-        int recoveryCount;
         int executableCount;
-        boolean hasSeenNoRecord;
         boolean isCoordinatorWaiting;
-        boolean isAbandoned;
         boolean isCommitted;
         boolean hasWholeOutcome;
-
-        @Nullable
-        Definition definition;
-
-        @Nullable
-        Recovery recovery;
 
         Scheduler.Timer expiry = Scheduler.Timer.NONE;
 
         Resolution(TxnId id, long token) {
             this.id = id;
             this.token = token;
+            this.ballots = recoverer.createBallots(id);
             // Each replica starts a backlog with other tokens, or all would compete for the same transactions.
             NodeSet voters = getShards().voters();
             int rank = Math.floorMod(token + voters.indexOf(self.getNodeId()), voters.size());
@@ -113,10 +95,10 @@ public final class Resolver {
     private final FailureDetector failureDetector;
     private final RoundTrips roundTrips;
     private final Retransmitter retransmitter;
-    private final FlowControl flowControl;
+    private final TakeoverPolicy takeover;
     private final Outbox outbox;
     private final Observer observer;
-    private final RandomGenerator random;
+    private final Recoverer recoverer;
     private final ReplicaState state;
 
     private final OutcomeReplicator replicator;
@@ -132,10 +114,10 @@ public final class Resolver {
             FailureDetector failureDetector,
             RoundTrips roundTrips,
             Retransmitter retransmitter,
-            FlowControl flowControl,
+            TakeoverPolicy takeover,
             Outbox outbox,
             Observer observer,
-            RandomGenerator random,
+            Recoverer recoverer,
             ReplicaState state,
             OutcomeReplicator replicator,
             Consumer<Commit> executor) {
@@ -147,10 +129,10 @@ public final class Resolver {
         this.failureDetector = failureDetector;
         this.roundTrips = roundTrips;
         this.retransmitter = retransmitter;
-        this.flowControl = flowControl;
+        this.takeover = takeover;
         this.outbox = outbox;
         this.observer = observer;
-        this.random = random;
+        this.recoverer = recoverer;
         this.state = state;
 
         this.replicator = replicator;
@@ -182,7 +164,7 @@ public final class Resolver {
     /** Helps the coordinator of {@code definition}, whose own ballot can no longer succeed or whose outcome is overdue. */
     public void resolveOwn(Definition definition, boolean isCommitted) {
         Resolution resolution = trackTransaction(definition.id(), definition.tokens()[0]);
-        resolution.definition = definition;
+        resolution.ballots.setDefinition(definition);
         resolution.isCoordinatorWaiting = true;
         resolution.isCommitted |= isCommitted;
         requestIfDue(resolution);
@@ -190,44 +172,28 @@ public final class Resolver {
 
     /** Recovers {@code definition} for its coordinator, which has not committed it and never will. */
     public void resolveAbandoned(Definition definition) {
-        Resolution resolution = trackTransaction(definition.id(), definition.tokens()[0]);
-        if (!resolution.isAbandoned) {
-            resolution.isAbandoned = true;
-            resolution.nextRecoveryMicros = 0;
-            resolution.recovery = null;
-        }
+        trackTransaction(definition.id(), definition.tokens()[0]).ballots.markAbandoned();
         resolveOwn(definition, false);
     }
 
     public void onPromise(Address sender, Promise promise) {
         Resolution resolution = resolutions.get(promise.id());
-        if (resolution == null
-                || resolution.recovery == null
-                || !resolution.recovery.getBallot().equals(promise.ballot())) {
-            return;
-        }
-        if (promise.definition() != null) {
-            // Votes on the other tokens matter, and only replies to a request with the definition may be counted.
-            resolution.definition = promise.definition();
-            startRecovery(promise.id(), promise.definition().tokens(), resolution);
-        } else {
-            announceDecision(resolution, resolution.recovery.countPromise(sender.nodeId(), promise));
+        if (resolution != null) {
+            resolution.ballots.onPromise(sender.nodeId(), promise);
         }
     }
 
     public void onAccepted(Address sender, Accepted accepted) {
         Resolution resolution = resolutions.get(accepted.id());
-        if (resolution != null && resolution.recovery != null) {
-            announceDecision(resolution, resolution.recovery.countAcceptance(sender.nodeId(), accepted));
+        if (resolution != null) {
+            resolution.ballots.onAccepted(sender.nodeId(), accepted);
         }
     }
 
     public void onRefusal(Refusal refusal) {
         Resolution resolution = resolutions.get(refusal.id());
-        if (resolution != null && refusal.reason() instanceof Refusal.Preempted reason) {
-            resolution.highestRound = Math.max(resolution.highestRound, reason.promisedRound());
-        } else if (resolution != null && refusal.reason() instanceof Refusal.NoRecord) {
-            resolution.hasSeenNoRecord = true;
+        if (resolution != null) {
+            resolution.ballots.onRefusal(refusal);
         }
     }
 
@@ -237,7 +203,7 @@ public final class Resolver {
         if (resolution == null) {
             return;
         }
-        resolution.recovery = null;
+        resolution.ballots.onDecision();
         boolean isWholeOutcome = decision instanceof StoreOutcome;
         if (decision instanceof Commit || isWholeOutcome) {
             if (isWholeOutcome ? resolution.hasWholeOutcome : resolution.isCommitted) {
@@ -261,9 +227,9 @@ public final class Resolver {
             TokenEntry lowest = tokenState == null ? null : tokenState.findLowestCommitted();
             if (lowest != null
                     && lowest.getOutcome() == null
-                    && !isCoordinatorExecuting(lowest.getTxn().getId(), token)
+                    && !takeover.isCoordinatorExecuting(lowest.getTxn().getId(), token)
                     && isAwaited(lowest.getTokenState())
-                    && findBlockers(lowest.getTxn().getId()).isEmpty()) {
+                    && Chains.findBlockers(state, lowest.getTxn().getId()).isEmpty()) {
                 Resolution resolution = trackTransaction(lowest.getTxn().getId(), token);
                 resolution.isCommitted = true;
                 if (resolution.advancedTokens.add(token)) {
@@ -274,15 +240,6 @@ public final class Resolver {
                 }
             }
         }
-    }
-
-    /** A substitute for such a coordinator would repeat its messages, and be no faster. */
-    private boolean isCoordinatorExecuting(TxnId id, long token) {
-        Shards shards = ring.getShards(ring.getRange(token));
-        return !failureDetector.isCoordinatorUnreachable(id)
-                && !roundTrips.isLagging(id.getNodeId(), shards)
-                && scheduler.getClusterMicros() - Timestamp.toClusterMicros(id.micros())
-                        < settings.getProposalLifetimeMicros();
     }
 
     private boolean isAwaited(TokenState token) {
@@ -317,36 +274,13 @@ public final class Resolver {
         if (!isDue(resolution)) {
             return;
         }
-        List<TxnRef> blockers = findBlockers(resolution.id);
+        List<TxnRef> blockers = Chains.findBlockers(state, resolution.id);
         if (blockers.isEmpty()) {
             resolution.task.request();
             return;
         }
         postponeFetch(resolution);
         scheduler.defer(() -> blockers.forEach(ref -> resolveTransaction(ref.id(), ref.token())));
-    }
-
-    /** What this replica must apply or see decided before it can apply {@code id}, if that is committed. */
-    private List<TxnRef> findBlockers(TxnId id) {
-        TxnState txn = state.findTxn(id);
-        if (txn == null || !txn.isCommitted() || txn.getUnreplicatedOutcome() != null) {
-            return List.of();
-        }
-        List<TxnRef> blockers = new ArrayList<>(0);
-        Commit commit = txn.getCommit();
-        for (TokenEntry entry : txn.getEntries()) {
-            TokenState token = entry.getTokenState();
-            TokenEntry lowest = token.getRange().isCurrent() ? token.findLowestCommitted() : null;
-            if (lowest != null && txn.getTimestamp().isAfter(lowest.getTxn().getTimestamp())) {
-                blockers.add(lowest.toRef());
-            } else if (lowest != null && commit != null) {
-                commit.dependencies().get(commit.definition().indexOf(token.getToken())).pending().stream()
-                        .filter(other ->
-                                state.isBlocking(token.getRange(), token.getToken(), other, txn.getTimestamp()))
-                        .forEach(other -> blockers.add(new TxnRef(other, token.getToken())));
-            }
-        }
-        return blockers;
     }
 
     private boolean isDue(Resolution resolution) {
@@ -357,10 +291,10 @@ public final class Resolver {
     private boolean isRecoveryDue(Resolution resolution) {
         long nowMicros = scheduler.getNowMicros();
         return !resolution.isCommitted
-                && nowMicros >= resolution.nextRecoveryMicros
+                && resolution.ballots.isBackoffOver()
                 && (resolution.isCoordinatorWaiting
                         || nowMicros - resolution.startMicros
-                                >= getRecoveryDelayMicros(resolution.id, resolution.getShards()));
+                                >= takeover.getRecoveryDelayMicros(resolution.id, resolution.getShards()));
     }
 
     /** Returns the time in which the answers should arrive. */
@@ -376,11 +310,11 @@ public final class Resolver {
         }
         if (txn != null && txn.getCommit() != null) {
             if (++resolution.executableCount > ATTEMPTS_BEFORE_SUBSTITUTING
-                    || !isCoordinatorExecuting(resolution.id, resolution.token)) {
+                    || !takeover.isCoordinatorExecuting(resolution.id, resolution.token)) {
                 executor.accept(txn.getCommit());
             }
         } else if ((txn == null || !txn.isDecided()) && isRecoveryDue(resolution)) {
-            recoverTransaction(resolution, txn);
+            resolution.ballots.startBallot(resolution.token, txn);
         }
         return roundTrips.getTimeoutMicros(shards);
     }
@@ -398,73 +332,6 @@ public final class Resolver {
                 shards,
                 failureDetector.getLiveMask(shards) & ~(isOwnLoop ? shards.getBit(self.getNodeId()) : 0),
                 fetch);
-    }
-
-    private long getRecoveryDelayMicros(TxnId id, Shards shards) {
-        long timeoutMicros = roundTrips.getTimeoutMicros(shards);
-        // A lagging coordinator's transaction is often old before anything waits for it, so its age counts.
-        long ageMicros = scheduler.getClusterMicros() - Timestamp.toClusterMicros(id.micros());
-        boolean isOverdue = failureDetector.isCoordinatorUnreachable(id)
-                || ageMicros >= settings.requestTimeoutMicros()
-                || (roundTrips.isLagging(id.getNodeId(), shards)
-                        && ageMicros >= TIMEOUTS_BEFORE_PREEMPTING_LAGGING * timeoutMicros);
-        int candidates = failureDetector.getLiveMask(shards) & ~shards.getBit(id.getNodeId());
-        int rank = Integer.bitCount(candidates & (shards.getBit(self.getNodeId()) - 1));
-        return timeoutMicros * (rank + (isOverdue ? 0 : TIMEOUTS_BEFORE_PREEMPTING));
-    }
-
-    private void recoverTransaction(Resolution resolution, @Nullable TxnState txn) {
-        TxnId id = resolution.id;
-        if (id.getEpoch() > ring.getEpoch()) {
-            resolution.getShards().voters().stream().forEach(nodeId -> outbox.requestEpoch(nodeId, id.getEpoch()));
-            return;
-        }
-        if (resolution.recovery != null && resolution.recovery.isAwaitingAnswers(resolution.hasSeenNoRecord)) {
-            resolution.recovery.requestAcknowledgements();
-            return;
-        }
-        if (txn != null) {
-            resolution.highestRound =
-                    Math.max(resolution.highestRound, txn.getPromised().round());
-            resolution.definition = resolution.definition != null ? resolution.definition : txn.getDefinition();
-        }
-        startRecovery(
-                id,
-                resolution.definition != null ? resolution.definition.tokens() : new long[] {resolution.token},
-                resolution);
-    }
-
-    private void startRecovery(TxnId id, long[] knownTokens, Resolution resolution) {
-        // A transaction that committed left evidence of that in every shard, so forced ranges can be left out.
-        long[] tokens = ring.getRetainedTokens(id, knownTokens);
-        if (tokens.length == 0) {
-            return;
-        }
-        long timeoutMicros = roundTrips.getTimeoutMicros(ring.getShards(tokens, id.getEpoch()));
-        long backoffMicros =
-                retransmitter.getDelayMicros(TIMEOUTS_PER_RECOVERY * timeoutMicros, resolution.recoveryCount++);
-        resolution.nextRecoveryMicros = scheduler.getNowMicros() + backoffMicros + random.nextLong(backoffMicros);
-        long origin = TxnId.createOrigin(self.getNodeId(), self.getIncarnation(), 0);
-        Ballot ballot = new Ballot(++resolution.highestRound, origin, self.createSequence());
-        resolution.recovery = new Recovery(
-                settings,
-                ring,
-                scheduler,
-                flowControl,
-                outbox,
-                observer,
-                new Recover(id, tokens, ballot, resolution.definition),
-                resolution.hasSeenNoRecord,
-                resolution.isAbandoned);
-        resolution.recovery.start();
-    }
-
-    private void announceDecision(Resolution resolution, Message.@Nullable ForTransaction decision) {
-        if (decision != null) {
-            resolution.recovery = null;
-            outbox.broadcast(decision);
-            outbox.deliverDecision(decision);
-        }
     }
 
     private void scheduleExpiry(Resolution resolution) {

@@ -74,6 +74,12 @@ public final class StallDetector {
                 && stallMicros >= STALL_IN_TIMEOUTS * getTimeoutMicros(token);
     }
 
+    /** Whether {@code token} has applied nothing for one timeout. */
+    boolean isLate(TokenState token) {
+        long stallMicros = scheduler.getNowMicros() - token.getLastAdvanceMicros();
+        return stallMicros >= settings.minRetryMicros() && stallMicros >= getTimeoutMicros(token);
+    }
+
     private @Nullable TokenState findCurrentToken(long token) {
         TokenState tokenState = state.findToken(token);
         return tokenState != null && tokenState.getRange().isCurrent() ? tokenState : null;

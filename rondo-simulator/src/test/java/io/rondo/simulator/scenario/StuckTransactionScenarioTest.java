@@ -72,6 +72,20 @@ class StuckTransactionScenarioTest {
         scenario.finish();
     }
 
+    /** The write arrives before any node suspects a fault. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void transactionOnHealthyRangesDoesNotCommitBehindOneThatIsAboutToBeStuck(int nodeId) {
+        leaveUndecidedTransaction();
+
+        Operation write = scenario.append(nodeId, TOKEN_A2, TOKEN_A);
+
+        assertThat(scenario.awaitAnswer(write)).isEqualTo(new Operation.Answer.Failed(Failure.PARTITION_BLOCKED));
+        scenario.awaitSuccess(scenario.read(2, TOKEN_A2));
+        scenario.awaitSuccess(scenario.append(2, TOKEN_A2));
+        scenario.finish();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 8})
     void stallOfAFailedCoordinatorEndsWithoutABarrier(int nodeId) {

@@ -1,0 +1,180 @@
+package io.rondo.protocol.recovery;
+
+import io.rondo.protocol.Settings;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.Recover;
+import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.runtime.FlowControl;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Retransmitter;
+import io.rondo.protocol.runtime.RoundTrips;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Ballot;
+import io.rondo.protocol.txn.Definition;
+import io.rondo.protocol.txn.TxnId;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one {@link Recovery} after another for a transaction, with rising ballots and random backoff. */
+public final class Recoverer {
+    private static final int TIMEOUTS_PER_RECOVERY = 3;
+
+    private final Identity self;
+    private final Settings settings;
+    private final Ring ring;
+    private final Scheduler scheduler;
+    private final RoundTrips roundTrips;
+    private final Retransmitter retransmitter;
+    private final FlowControl flowControl;
+    private final Outbox outbox;
+    private final Observer observer;
+    private final RandomGenerator random;
+
+    public Recoverer(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            RoundTrips roundTrips,
+            Retransmitter retransmitter,
+            FlowControl flowControl,
+            Outbox outbox,
+            Observer observer,
+            RandomGenerator random) {
+        this.self = self;
+        this.settings = settings;
+        this.ring = ring;
+        this.scheduler = scheduler;
+        this.roundTrips = roundTrips;
+        this.retransmitter = retransmitter;
+        this.flowControl = flowControl;
+        this.outbox = outbox;
+        this.observer = observer;
+        this.random = random;
+    }
+
+    Ballots createBallots(TxnId id) {
+        return new Ballots(id);
+    }
+
+    /** This engine's recoveries of one transaction. */
+    final class Ballots {
+        private final TxnId id;
+        private @Nullable Definition definition;
+        private @Nullable Recovery recovery;
+        private long nextRecoveryMicros;
+        private long highestRound;
+        private int recoveryCount;
+        private boolean hasSeenNoRecord;
+        private boolean isAbandoned;
+
+        private Ballots(TxnId id) {
+            this.id = id;
+        }
+
+        boolean isBackoffOver() {
+            return scheduler.getNowMicros() >= nextRecoveryMicros;
+        }
+
+        void setDefinition(Definition ownDefinition) {
+            definition = ownDefinition;
+        }
+
+        /** Notes that this engine is the coordinator, and will never commit in ballot zero. */
+        void markAbandoned() {
+            if (!isAbandoned) {
+                isAbandoned = true;
+                nextRecoveryMicros = 0;
+                recovery = null;
+            }
+        }
+
+        void onDecision() {
+            recovery = null;
+        }
+
+        void onPromise(int nodeId, Promise promise) {
+            if (recovery == null || !recovery.getBallot().equals(promise.ballot())) {
+                return;
+            }
+            if (promise.definition() != null) {
+                // Votes on the other tokens matter, and only replies to a request with the definition may be counted.
+                definition = promise.definition();
+                startRecovery(promise.definition().tokens());
+            } else {
+                announceDecision(recovery.countPromise(nodeId, promise));
+            }
+        }
+
+        void onAccepted(int nodeId, Accepted accepted) {
+            if (recovery != null) {
+                announceDecision(recovery.countAcceptance(nodeId, accepted));
+            }
+        }
+
+        void onRefusal(Refusal refusal) {
+            if (refusal.reason() instanceof Refusal.Preempted reason) {
+                highestRound = Math.max(highestRound, reason.promisedRound());
+            } else if (refusal.reason() instanceof Refusal.NoRecord) {
+                hasSeenNoRecord = true;
+            }
+        }
+
+        /** Starts a new ballot, unless the responses to the last one may still arrive. {@code token} is one of the transaction's. */
+        void startBallot(long token, @Nullable TxnState txn) {
+
+            if (id.getEpoch() > ring.getEpoch()) {
+                ring.getShards(ring.getRange(token)).voters().stream()
+                        .forEach(nodeId -> outbox.requestEpoch(nodeId, id.getEpoch()));
+                return;
+            }
+            if (recovery != null && recovery.isAwaitingAnswers(hasSeenNoRecord)) {
+                recovery.requestAcknowledgements();
+                return;
+            }
+            if (txn != null) {
+                highestRound = Math.max(highestRound, txn.getPromised().round());
+                definition = definition != null ? definition : txn.getDefinition();
+            }
+            startRecovery(definition != null ? definition.tokens() : new long[] {token});
+        }
+
+        private void startRecovery(long[] knownTokens) {
+            // A transaction that committed left evidence of that in every shard, so forced ranges can be left out.
+            long[] tokens = ring.getRetainedTokens(id, knownTokens);
+            if (tokens.length == 0) {
+                return;
+            }
+            long timeoutMicros = roundTrips.getTimeoutMicros(ring.getShards(tokens, id.getEpoch()));
+            long backoffMicros = retransmitter.getDelayMicros(TIMEOUTS_PER_RECOVERY * timeoutMicros, recoveryCount++);
+            nextRecoveryMicros = scheduler.getNowMicros() + backoffMicros + random.nextLong(backoffMicros);
+            long origin = TxnId.createOrigin(self.getNodeId(), self.getIncarnation(), 0);
+            Ballot ballot = new Ballot(++highestRound, origin, self.createSequence());
+            recovery = new Recovery(
+                    settings,
+                    ring,
+                    scheduler,
+                    flowControl,
+                    outbox,
+                    observer,
+                    new Recover(id, tokens, ballot, definition),
+                    hasSeenNoRecord,
+                    isAbandoned);
+            recovery.start();
+        }
+
+        private void announceDecision(Message.@Nullable ForTransaction decision) {
+            if (decision != null) {
+                recovery = null;
+                outbox.broadcast(decision);
+                outbox.deliverDecision(decision);
+            }
+        }
+    }
+}
