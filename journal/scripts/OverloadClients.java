@@ -33,6 +33,8 @@ import org.HdrHistogram.Recorder;
  *
  * <p>Arguments: HOST KEYS PHASE... KEYS is "all", "set" for those of HOST's replica set, or "hot" for those through random nodes, with 60% on
  * one row. A PHASE is LOAD:SECONDS, where LOAD is "peak" for a closed loop, or a multiple of the last such phase's rate.
+ *
+ * <p>System properties: threads, connections (of each thread to each node), clients, keys; and, for several generators, firstKey and startEpochSecond.
  */
 public final class OverloadClients {
     private static final int THREAD_COUNT = Integer.getInteger("threads", 2);
@@ -58,6 +60,7 @@ public final class OverloadClients {
     private static final Recorder LATENCY_MICROS = new Recorder(2);
     private static final LongAdder ERRORS = new LongAdder();
     private static final LongAdder REFUSALS = new LongAdder();
+    private static final LongAdder CLOSED_CONNECTIONS = new LongAdder();
     private static volatile double ratePerSecond;
     private static List<InetSocketAddress> addresses;
     private static List<ByteBuffer> statementIds;
@@ -162,7 +165,7 @@ public final class OverloadClients {
             int node = attempt < replicas.length ? replicas[position % replicas.length] : position % addresses.size();
             if (attempt < replicas.length || IntStream.of(replicas).noneMatch(replica -> replica == node)) {
                 for (Connection connection : connectionsByNode.get(node)) {
-                    if (connection.freeCount > 0) {
+                    if (connection.freeCount > 0 && connection.channel.isOpen()) {
                         connection.sendRequest(request);
                         return;
                     }
@@ -200,12 +203,22 @@ public final class OverloadClients {
             }
             selector.selectNow();
             for (SelectionKey key : selector.selectedKeys()) {
-                ((Connection) key.attachment()).readResponses();
+                Connection connection = (Connection) key.attachment();
+                try {
+                    connection.readResponses();
+                } catch (IOException e) {
+                    connection.channel.close();
+                    CLOSED_CONNECTIONS.increment();
+                }
             }
             selector.selectedKeys().clear();
             for (Connection connection : unflushed) {
-                connection.channel.write(connection.output.flip());
-                connection.output.compact();
+                try {
+                    connection.channel.write(connection.output.flip());
+                    connection.output.compact();
+                } catch (IOException e) {
+                    connection.output.clear();
+                }
             }
             unflushed.removeIf(connection -> connection.output.position() == 0);
         }
@@ -230,13 +243,13 @@ public final class OverloadClients {
                     .toList();
             addresses = nodes.stream().map(node -> (InetSocketAddress) node.getEndPoint().resolve()).toList();
             TokenMap tokens = session.getMetadata().getTokenMap().orElseThrow();
-            keys = LongStream.iterate(0, id -> id + 1)
+            keys = LongStream.iterate(Long.getLong("firstKey", 0), id -> id + 1)
                     .mapToObj(id -> new Key(id, tokens.getReplicas("overload", ByteBuffer.allocate(8).putLong(0, id)).stream()
                             .mapToInt(nodes::indexOf)
                             .filter(index -> index >= 0)
                             .toArray()))
                     .filter(key -> keySet.equals("all") || IntStream.of(key.replicas()).anyMatch(index -> index == 0))
-                    .limit(100_000)
+                    .limit(Integer.getInteger("keys", 100_000))
                     .toList();
             hasHotRow = keySet.equals("hot");
         }
@@ -264,6 +277,7 @@ public final class OverloadClients {
         while (generators.size() < THREAD_COUNT) {
             generators.add(new OverloadClients());
         }
+        Thread.sleep(Math.max(0, 1000 * Long.getLong("startEpochSecond", 0) - System.currentTimeMillis()));
         generators.forEach(generator -> Thread.ofPlatform().daemon().start(() -> {
             try {
                 generator.runLoop();
@@ -279,5 +293,6 @@ public final class OverloadClients {
             double rate = runPhase(fields[0], Integer.parseInt(fields[1]), peakRate);
             peakRate = ratePerSecond == 0 ? rate : peakRate;
         }
+        System.out.println("Connections that nodes closed: " + CLOSED_CONNECTIONS);
     }
 }

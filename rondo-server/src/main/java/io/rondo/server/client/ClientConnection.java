@@ -54,8 +54,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     /** So many unanswered requests of a connection never wait in the {@link RequestIntake}, which protects light clients. */
     private static final int MAX_EXEMPT_REQUEST_COUNT = 8;
 
-    private static final CqlException BACKLOG_ERROR = CqlException.ofWriteFailure(Failure.EVENT_LOOP_BACKLOG);
-
     private final class WaitingFrame implements RequestIntake.Waiter {
         private final int streamId;
         private final byte[] bytes;
@@ -80,7 +78,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
         @Override
         public void refuse() {
-            respond(streamId, processor.toError(BACKLOG_ERROR), List.of());
+            respond(streamId, processor.toError(CqlException.ofWriteFailure(Failure.EVENT_LOOP_BACKLOG)), List.of());
         }
     }
 
