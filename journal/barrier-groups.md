@@ -48,18 +48,19 @@ bin/benchmark --train no --cores 2 --rtt-ms 1 --players 20000 --jit-seconds 20 -
 
 | Load | Figure | Separate | Groups | Batches | Bound |
 |---|---|---|---|---|---|
-| Zipf, peak | Thousand ops/s | 150; 167 | 174; 170 | 176; 160 | 183 |
-| | CPU (µs) | 37.6; 33.4 | 32.4; 33.0 | 31.9; 34.6 | 30.4 |
-| Uniform, peak | Thousand ops/s | 149; 161 | 133; 170 | 188; 161 | 159 |
-| | CPU (µs) | 33.8; 33.9 | 33.8; 31.0 | 30.3; 32.5 | 35.3 |
-| Zipf, 60,000 ops/s | CPU (µs) | 68.6; 67.1 | 65.9; 66.8 | 66.9; 67.3 | 67.6 |
-| | CAS p99 (ms) | 57.5; 14.2 | 21.1; 18.8 | 17.5; 18.0 | 14.7 |
-| Zipf, 20,000 ops/s | CPU (µs) | 193; 195 | 189; 191 | 193; 182† | 195 |
-| | CAS p99 (ms) | 8.6; 7.0 | 10.0; 6.6 | 5.8; 10.9† | 8.1 |
-| Uniform, 20,000 ops/s | CPU (µs) | 179†; 199 | 197; 196 | 196; 198 | 192 |
-| | CAS p99 (ms) | 16.8†; 8.0 | 7.4; 6.0 | 6.9; 7.2 | 7.9 |
+| Zipf, peak | Thousand ops/s | 150; 167; 145 | 174; 170; 154 | 176; 160; 150 | 183; 160 |
+| | CPU (µs) | 37.6; 33.4; 37.2 | 32.4; 33.0; 36.8 | 31.9; 34.6; 36.7 | 30.4; 34.6 |
+| Uniform, peak | Thousand ops/s | 149; 161; 135 | 133; 170; 172 | 188; 161; 157 | 159; 166 |
+| | CPU (µs) | 33.8; 33.9; 34.7 | 33.8; 31.0; 31.5 | 30.3; 32.5; 33.6 | 35.3; 32.2 |
+| Zipf, 60,000 ops/s | CPU (µs) | 68.6; 67.1; 66.6 | 65.9; 66.8; 69.9 | 66.9; 67.3; 67.2 | 67.6; 68.7 |
+| | CAS p99 (ms) | 57.5; 14.2; 132 | 21.1; 18.8; 14.0 | 17.5; 18.0; 21.1 | 14.7; 15.2 |
+| Zipf, 20,000 ops/s | CPU (µs) | 193; 195; 185† | 189; 191; 197 | 193; 182†; 193 | 195; 194 |
+| | CAS p99 (ms) | 8.6; 7.0; 11.6† | 10.0; 6.6; 7.1 | 5.8; 10.9†; 6.1 | 8.1; 6.5 |
+| Uniform, 20,000 ops/s | CPU (µs) | 179†; 199; 202 | 197; 196; 199 | 196; 198; 196 | 192; 195 |
+| | CAS p99 (ms) | 16.8†; 8.0; 7.4 | 7.4; 6.0; 6.2 | 6.9; 7.2; 6.8 | 7.9; 5.2 |
 
-† marks over 10% of steal time. These runs of 15 s cannot exclude a difference of 10% at peak. An earlier pair with 100,000 players had peaks of 141 and 141 on Zipf's distribution, and 169 and 101 on uniform keys, for separate
+† marks over 10% of steal time. Separate barriers had the lowest median peaks, by 6 to 12%, and the two worst p99s. But the runs overlap, and the engines alone explain under 1% of that,
+so this is unresolved until longer runs on a quiet machine. An earlier pair with 100,000 players had peaks of 141 and 141 on Zipf's distribution, and 169 and 101 on uniform keys, for separate
 barriers and groups. The nodes were a third idle in that last run, for an unknown reason.
 
 ## Decision

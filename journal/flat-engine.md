@@ -56,7 +56,7 @@ old eviction in 5 of 376 seeds. A copied outcome below the watermark had also le
 - The profile showed 21% in the codec, but replacing `ByteBuf` gained 3 to 7%. The rest were cache misses and virtual calls on lists, which the profiler charged to the writer.
 - A young generation of 8 MB, which keeps allocation in the cache, gained nothing over a large one (5.9 and 5.4 µs against 4.4 and 4.8). So the bytes allocated are not what costs,
   and messages stay immutable records instead of views of the frame.
-- [One barrier for the ranges of a replica set](barrier-groups.md) was built and not kept. It saved 15% of the messages at a low rate, 1% at peak, and no measurable CPU time on a node. A quiet range instead has a barrier every three seconds.
+- [One barrier for the ranges of a replica set](barrier-groups.md) was built and not kept. It saved 15% of the messages at a low rate, 1% at peak, and at most 5% of the engine's CPU time. A quiet range instead has a barrier every three seconds.
 
 ## Later steps
 
