@@ -52,6 +52,10 @@ versions are measured against it.
 - [Watermark exceptions](watermark-exceptions.md)
 - [The journal's layout and its way to the disk](write-ahead-log.md)
 - [Write buffers in place of the overlay and the memtable](write-buffer.md)
+- [Reading cache misses on the event loops](cache-misses.md)
+- [Caching each token on one replica](home-replicas.md)
+- [The shape and pace of compaction](compaction.md)
+- [Runs with 15 GB a node](large-data.md)
 - [The loops write the journal](direct-journal.md)
 - [The choice of the protocol and its fast quorums](protocol-choice.md)
 - [The roofline of the main job](roofline.md)

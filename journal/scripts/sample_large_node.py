@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Observes a node that has a machine and a disk of its own. See ../cache-misses.md.
+"""Observes a node that has a machine and a disk of its own. See ../large-data.md.
 
 sample_large_node.py record DATA_DIRECTORY PID DEVICE HOST >SAMPLES
     Until PID exits, evicts the table files from the page cache twice a second, and prints a sample every 5 s.
