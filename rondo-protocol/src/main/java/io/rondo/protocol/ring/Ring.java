@@ -89,7 +89,7 @@ public final class Ring {
      * which is safe because every majority of them has a replica that knows the transaction's fate.
      */
     public Shards getShards(int range, int epoch) {
-        if (epoch >= placementEpochs[range]) {
+        if (epoch >= placementEpochs[range] || getPlacement(range).phase() == Placement.Phase.STABLE) {
             return getShards(range);
         }
         Placement placement = getPlacement(range);
