@@ -26,13 +26,7 @@ public final class Program {
             this.spansByToken = List.of(commands.getFirst().getReads());
             return;
         }
-        LongSet distinctTokens = new LongOpenHashSet();
-        for (Command command : commands) {
-            for (long token : command.getTokens()) {
-                distinctTokens.add(token);
-            }
-        }
-        this.tokens = distinctTokens.toLongArray();
+        this.tokens = commands.size() == 1 ? commands.getFirst().getTokens().clone() : collectTokens(commands);
         Arrays.sort(tokens);
         this.spansByToken = createLists(tokens.length);
         for (Command command : commands) {
@@ -73,6 +67,16 @@ public final class Program {
 
     List<Command> getCommands() {
         return commands;
+    }
+
+    private static long[] collectTokens(List<Command> commands) {
+        LongSet distinctTokens = new LongOpenHashSet();
+        for (Command command : commands) {
+            for (long token : command.getTokens()) {
+                distinctTokens.add(token);
+            }
+        }
+        return distinctTokens.toLongArray();
     }
 
     private static void sortAndDeduplicate(List<Span> spans) {

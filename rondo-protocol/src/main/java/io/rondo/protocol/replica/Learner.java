@@ -25,9 +25,9 @@ import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenOutcome;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Records decisions and outcomes, and applies each token's outcomes in predecessor order, without reading storage. */
@@ -81,9 +81,7 @@ public final class Learner {
             advanceTokens(txn);
         }
         if (outcome instanceof StoreOutcome) {
-            long[] heldTokens = LongStream.of(outcome.tokens())
-                    .filter(token -> state.findRangeOfToken(token) != null)
-                    .toArray();
+            long[] heldTokens = selectHeldTokens(outcome.tokens());
             if (heldTokens.length > 0) {
                 outbox.send(sender, new OutcomeStored(outcome.id(), heldTokens));
             }
@@ -117,6 +115,17 @@ public final class Learner {
                 advanceToken(entry.getTokenState());
             }
         }
+    }
+
+    private long[] selectHeldTokens(long[] tokens) {
+        long[] heldTokens = new long[tokens.length];
+        int heldCount = 0;
+        for (long token : tokens) {
+            if (state.findRangeOfToken(token) != null) {
+                heldTokens[heldCount++] = token;
+            }
+        }
+        return Arrays.copyOf(heldTokens, heldCount);
     }
 
     private void advanceTokens(TxnState txn) {
