@@ -22,6 +22,8 @@ public final class LowPriorityScheduler {
     /** Behind a longer queue the newest job starts first, because a driver would abandon each of the oldest before it ends. */
     private static final Duration MAX_FIFO_WAIT = Duration.ofSeconds(1);
 
+    private static final Duration MIN_LONG_JOB_DURATION = Duration.ofMillis(500);
+
     private final LongSupplier nanoClock;
     private final CpuThrottle throttle;
     private final Executor threads;
@@ -39,6 +41,13 @@ public final class LowPriorityScheduler {
         private final Deque<Job> waitingJobs = new ArrayDeque<>(0);
         private long serviceNanos;
         private long queueKey;
+        private boolean hasJustStartedJob;
+
+        /** Long jobs, such as scans, would starve the waiting ones, so they alternate with those. */
+        private boolean canStartJob() {
+            return startedJobs.isEmpty()
+                    || (!hasJustStartedJob && startedJobs.stream().allMatch(Job::isLong));
+        }
 
         private boolean isRunnable() {
             return !startedJobs.isEmpty() || !waitingJobs.isEmpty();
@@ -100,12 +109,14 @@ public final class LowPriorityScheduler {
     private synchronized Job dequeueJob() {
         Flow flow = runnableFlows.remove();
         virtualNanos = flow.queueKey;
-        Job job = flow.startedJobs.poll();
+        flow.hasJustStartedJob = !flow.waitingJobs.isEmpty() && flow.canStartJob();
+        Job job = flow.hasJustStartedJob ? null : flow.startedJobs.remove();
         if (job == null) {
             job = flow.waitingJobs.getFirst().isOlderThan(MAX_FIFO_WAIT)
                     ? removeFromBacklog(flow.waitingJobs)
                     : flow.waitingJobs.removeFirst();
             job.hasStarted = true;
+            job.startNanos = nanoClock.getAsLong();
             waitingJobCount--;
         }
         if (flow.isRunnable()) {
@@ -127,6 +138,7 @@ public final class LowPriorityScheduler {
         private final Duration startTimeout;
         private final List<Runnable> steps = new ArrayList<>(1);
         private boolean hasStarted;
+        private long startNanos;
         /** Whether the job is in its flow, or running. */
         private boolean isScheduled;
 
@@ -176,6 +188,10 @@ public final class LowPriorityScheduler {
                     provisionalPauseNanos = 0;
                 }
             }
+        }
+
+        private boolean isLong() {
+            return nanoClock.getAsLong() - startNanos > MIN_LONG_JOB_DURATION.toNanos();
         }
 
         private boolean isOlderThan(Duration age) {

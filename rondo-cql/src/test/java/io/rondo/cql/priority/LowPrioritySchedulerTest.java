@@ -51,6 +51,17 @@ class LowPrioritySchedulerTest {
     }
 
     @Test
+    void longJobAlternatesWithWaitingOnes() throws InterruptedException {
+        nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+        startJob(flow, "waiting");
+        blockingJob.execute(() -> {
+            events.add("long");
+            blockingJob.execute(() -> events.add("long"));
+        });
+        assertThat(resumeAndTakeEvents(3)).containsExactly("long", "waiting", "long");
+    }
+
+    @Test
     void backlogOfOneFlowDoesNotDelayAnother() throws InterruptedException {
         for (int index = 0; index < LowPriorityScheduler.MAX_WAITING_JOBS_PER_FLOW; index++) {
             startJob(flow, "backlog");
