@@ -28,6 +28,7 @@ final class CpuThrottle {
     private static final long MIN_PAUSE_NANOS = 100_000;
 
     private final int coreCount;
+    private final int maxBackoff;
     private final LongSupplier nanoClock;
     private final LongSupplier stallClock;
     private final LongAdder cheapRequestCount = new LongAdder();
@@ -38,8 +39,14 @@ final class CpuThrottle {
     private double pausePerCost;
     private long resumeNanos;
 
-    /** @param stallClock the total time of long iterations of the event loops */
-    CpuThrottle(int coreCount, LongSupplier nanoClock, LongSupplier stallClock) {
+    /**
+     * Creates a throttle without a pause.
+     *
+     * @param stallClock the total time of long iterations of the event loops
+     * @param maxBackoff bounds the factor by which stalls lower the share
+     */
+    CpuThrottle(int coreCount, LongSupplier nanoClock, LongSupplier stallClock, int maxBackoff) {
+        this.maxBackoff = maxBackoff;
         this.stallClock = stallClock;
         this.coreCount = coreCount;
         this.nanoClock = nanoClock;
@@ -75,7 +82,7 @@ final class CpuThrottle {
         long stallNanos = stallClock.getAsLong();
         boolean hasStalled = stallNanos - windowStartStallNanos > MAX_STALLED_SHARE * windowNanos * coreCount;
         windowStartStallNanos = stallNanos;
-        backoff = Math.clamp(backoff * (hasStalled ? 2 : BACKOFF_DECAY), 1, Math.max(1, inverseShare));
+        backoff = Math.clamp(backoff * (hasStalled ? 2 : BACKOFF_DECAY), 1, Math.clamp(inverseShare, 1, maxBackoff));
         pausePerCost = backoff * inverseShare / coreCount;
     }
 

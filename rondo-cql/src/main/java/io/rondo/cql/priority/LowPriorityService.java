@@ -8,6 +8,10 @@ public final class LowPriorityService {
     /** A read holds memory of the row store and has a timeout, so it keeps a quarter of a core. Later jobs pause for the rest. */
     private static final long MAX_READER_PAUSE_NANOS = 2 * LowPriorityThread.SLICE_NANOS;
 
+    private static final int MAX_DATA_BACKOFF = 6;
+    /** Drivers must be able to connect at peak load. */
+    private static final int MAX_METADATA_BACKOFF = 2;
+
     private final CpuThrottle dataThrottle;
     private final CpuThrottle metadataThrottle;
     private final LowPriorityScheduler dataScheduler;
@@ -17,9 +21,9 @@ public final class LowPriorityService {
 
     /** @param stallClock the total nanoseconds of the long iterations of all event loops */
     public LowPriorityService(int loopCount, LongSupplier nanoClock, LongSupplier stallClock) {
-        dataThrottle = new CpuThrottle(loopCount, nanoClock, stallClock);
-        // Drivers must be able to connect at peak load, so this share does not fall with stalls.
-        metadataThrottle = new CpuThrottle(loopCount, nanoClock, () -> 0);
+        dataThrottle = new CpuThrottle(loopCount, nanoClock, stallClock, MAX_DATA_BACKOFF);
+
+        metadataThrottle = new CpuThrottle(loopCount, nanoClock, stallClock, MAX_METADATA_BACKOFF);
         dataScheduler = new LowPriorityScheduler("expensive-data-", loopCount, dataThrottle, nanoClock);
         metadataScheduler = new LowPriorityScheduler("expensive-metadata-", loopCount, metadataThrottle, nanoClock);
         readerThreads =

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Request} that counts its cost, and moves it to the {@link LowPriorityScheduler} once it is expensive. */
 abstract class MeteredExecution implements Execution {
+    /** This part of a cost arises on the event loops of all replicas, where it delays cheap requests the most. */
+    private static final int KNOWN_COST_WEIGHT = 3;
+
     private final LowPriorityService lowPriority;
     private final Session session;
     private LowPriorityScheduler.@Nullable Job job;
@@ -69,7 +72,7 @@ abstract class MeteredExecution implements Execution {
         }
         totalNanos += knownNanos;
         if (job != null) {
-            job.addCost(knownNanos);
+            job.addCost(KNOWN_COST_WEIGHT * knownNanos);
             job.expectCost(expectedNanos);
         }
     }

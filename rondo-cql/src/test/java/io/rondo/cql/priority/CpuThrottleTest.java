@@ -51,7 +51,7 @@ class CpuThrottleTest {
     }
 
     private CpuThrottle createThrottle(int coreCount, int requestsPerSecond) {
-        CpuThrottle throttle = new CpuThrottle(coreCount, () -> nowNanos, () -> stallNanos);
+        CpuThrottle throttle = new CpuThrottle(coreCount, () -> nowNanos, () -> stallNanos, 8);
         advanceSecond(throttle, requestsPerSecond);
         return throttle;
     }
