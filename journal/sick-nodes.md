@@ -56,7 +56,7 @@ Injected delay does not affect clients, so the gain from closing the connections
 Reads that had timed out stayed in the row store's queue, and scans and queued statements outlived their connections. All are now dropped. That would still leave a
 standing queue of one request timeout, so a token with four slow reads in a row moves to the scan threads; the two were not measured apart.
 
-`scripts/GreedyClients.java`, three nodes with one loop and 128 MiB of storage memory on 4 shared cores, one run each. Without a greedy client, the other reads have 1 and 22 ms.
+`scripts/GreedyClients.java` as of `82dea0a`, three nodes with one loop and 128 MiB of storage memory on 4 shared cores, one run each. Without a greedy client, the other reads have 1 and 22 ms.
 
 | Greedy client | Other uncached reads, p50 and p99 in ms | Seconds of busy CPU after it left |
 |---|---|---|
