@@ -14,6 +14,7 @@ versions are measured against it.
 - [Statements on bytes](statements-on-bytes.md)
 - [Snapshots of named partitions, and arithmetic in batches](snapshots-and-debits.md)
 - [The garbage collector](collector.md)
+- [One admission controller](admission.md)
 - [Admission of conflicting transactions](contention.md)
 - [Removing a damaged block from RocksDB](damaged-table-files.md)
 - [Event loops and the peer transport](event-loops.md)

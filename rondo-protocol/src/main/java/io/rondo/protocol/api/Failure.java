@@ -23,7 +23,7 @@ public enum Failure {
     PAUSED("writes are suspended after a pause of the process, or for a backup"),
 
     // The reasons of the layers above it.
-    EVENT_LOOP_BACKLOG("the task queue of an event loop is full"),
+    EVENT_LOOP_BACKLOG("an event loop receives more requests than it can process"),
     REQUEST_MEMORY("the memory for large requests is full"),
     RESULT_MEMORY("the memory for large results is full; use paging, or fewer reads at a time"),
     EXPENSIVE_REQUESTS("too many expensive requests are queued"),
