@@ -135,7 +135,7 @@ final class CommandQueue implements Proposal.Listener {
 
     private void releaseClaims(Request request) {
         if (isMultiToken) {
-            batcher.conflicts.releaseClaims(request);
+            batcher.conflicts.releaseClaims(request, this);
         }
     }
 

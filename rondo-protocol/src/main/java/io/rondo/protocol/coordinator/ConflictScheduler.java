@@ -41,8 +41,11 @@ final class ConflictScheduler {
     /** The commands that wait for a claim to end, each with the timer that batches it instead. */
     private final Map<Request, Scheduler.Timer> blocked = new LinkedHashMap<>();
 
-    /** For each token, the commands in a {@link CommandQueue} or in flight. */
-    private final Long2IntOpenHashMap claimCounts = new Long2IntOpenHashMap();
+    /** The tokens of the commands that run alone. */
+    private final LongSet singleClaims = new LongOpenHashSet();
+
+    /** For each token, the commands of {@link #batchQueue} and the extended claims. */
+    private final Long2IntOpenHashMap batchClaimCounts = new Long2IntOpenHashMap();
 
     private final LongSet sampledTokens = new LongOpenHashSet();
     private int sampledCommandCount;
@@ -79,9 +82,15 @@ final class ConflictScheduler {
         }
     }
 
-    /** Called when {@code request} leaves its queue. */
-    void releaseClaims(Request request) {
-        addClaims(request.command.getTokens(), -1);
+    /** Called when {@code request} leaves {@code queue}. */
+    void releaseClaims(Request request, CommandQueue queue) {
+        if (queue.equals(batchQueue)) {
+            addBatchClaims(request.command.getTokens(), -1);
+        } else {
+            for (long token : request.command.getTokens()) {
+                singleClaims.remove(token);
+            }
+        }
         if (!blocked.isEmpty() && !isAdvanceScheduled) {
             isAdvanceScheduled = true;
             scheduler.defer(this::startUnblockedRequests);
@@ -91,10 +100,10 @@ final class ConflictScheduler {
     /** Batches the commands on {@code tokens} for a request timeout, because a long chain runs through other coordinators. */
     void extendClaims(long[] tokens) {
         extendedClaimCount++;
-        addClaims(tokens, BATCHED_CHAIN_LENGTH);
+        addBatchClaims(tokens, 1);
         scheduler.schedule(batcher.settings.requestTimeoutMicros(), () -> {
             extendedClaimCount--;
-            addClaims(tokens, -BATCHED_CHAIN_LENGTH);
+            addBatchClaims(tokens, -1);
         });
     }
 
@@ -133,20 +142,24 @@ final class ConflictScheduler {
     }
 
     private void startAlone(Request request) {
-        addClaims(request.command.getTokens(), 1);
+        for (long token : request.command.getTokens()) {
+            singleClaims.add(token);
+        }
         new CommandQueue(batcher, 0, true).addRequest(request);
     }
 
     private void batchRequest(Request request) {
         batcher.observer.countEvent(Event.COMMAND_BATCHED);
-        addClaims(request.command.getTokens(), 1);
+        addBatchClaims(request.command.getTokens(), 1);
         batchQueue.addRequest(request);
     }
 
+    /** Waiting for a batch would not help, because the next one follows it. */
     private boolean shouldBatch(long[] tokens) {
         for (long token : tokens) {
-            int claimCount = claimCounts.get(token);
-            if (claimCount > 0 && (isDense() || claimCount + countBlocked(token) >= BATCHED_CHAIN_LENGTH)) {
+            if (batchClaimCounts.containsKey(token)
+                    || (singleClaims.contains(token)
+                            && (isDense() || 1 + countBlocked(token) >= BATCHED_CHAIN_LENGTH))) {
                 return true;
             }
         }
@@ -181,17 +194,17 @@ final class ConflictScheduler {
 
     private boolean isClaimed(long[] tokens) {
         for (long token : tokens) {
-            if (claimCounts.containsKey(token)) {
+            if (singleClaims.contains(token) || batchClaimCounts.containsKey(token)) {
                 return true;
             }
         }
         return false;
     }
 
-    private void addClaims(long[] tokens, int increment) {
+    private void addBatchClaims(long[] tokens, int increment) {
         for (long token : tokens) {
-            if (claimCounts.addTo(token, increment) == -increment) {
-                claimCounts.remove(token);
+            if (batchClaimCounts.addTo(token, increment) == -increment) {
+                batchClaimCounts.remove(token);
             }
         }
     }
