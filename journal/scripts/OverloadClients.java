@@ -1,3 +1,4 @@
+import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
@@ -13,11 +14,16 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -34,16 +40,17 @@ import org.HdrHistogram.Recorder;
  * <p>Arguments: HOST KEYS PHASE... KEYS is "all", "set" for those of HOST's replica set, or "hot" for those through random nodes, with 60% on
  * one row. A PHASE is LOAD:SECONDS, where LOAD is "peak" for a closed loop, or a multiple of the last such phase's rate.
  *
- * <p>System properties: threads, connections (of each thread to each node), clients, keys; and, for several generators, firstKey and startEpochSecond.
+ * <p>System properties: threads, connections (of each thread to each node), clients, keys, tickMicros; and, for several generators, firstKey and startEpochSecond.
  */
 public final class OverloadClients {
     private static final int THREAD_COUNT = Integer.getInteger("threads", 2);
     private static final int CONNECTIONS_PER_NODE = Integer.getInteger("connections", 32);
     private static final int CLOSED_LOOP_CLIENTS = Integer.getInteger("clients", 4000) / THREAD_COUNT;
+    private static final int TICK_MICROS = Integer.getInteger("tickMicros", 300);
     private static final int STREAM_COUNT = 1024;
     private static final long TIMEOUT_NANOS = 2_000_000_000L;
     private static final int ERROR = 0, STARTUP = 1, EXECUTE = 10;
-    private static final int UNAVAILABLE = 0x1000, OVERLOADED = 0x1001;
+    private static final int UNAVAILABLE = 0x1000, OVERLOADED = 0x1001, IS_BOOTSTRAPPING = 0x1002;
     private static final int READ = 0, WRITE = 1, CAS = 2;
 
     private record Key(long id, int[] replicas) {}
@@ -61,6 +68,7 @@ public final class OverloadClients {
     private static final LongAdder ERRORS = new LongAdder();
     private static final LongAdder REFUSALS = new LongAdder();
     private static final LongAdder CLOSED_CONNECTIONS = new LongAdder();
+    private static final LongAccumulator LAG_MILLIS = new LongAccumulator(Math::max, 0);
     private static volatile double ratePerSecond;
     private static List<InetSocketAddress> addresses;
     private static List<ByteBuffer> statementIds;
@@ -72,9 +80,11 @@ public final class OverloadClients {
     private final List<List<Connection>> connectionsByNode = new ArrayList<>();
     private final Set<Connection> unflushed = new LinkedHashSet<>();
     private final ArrayDeque<Request> started = new ArrayDeque<>();
+    private final boolean[] isNodeFull = new boolean[addresses.size()];
     private int unfinishedCount;
 
     private final class Connection {
+        final int node;
         final SocketChannel channel;
         final ByteBuffer input = ByteBuffer.allocateDirect(1 << 16);
         final ByteBuffer output = ByteBuffer.allocateDirect(STREAM_COUNT * 64);
@@ -82,8 +92,9 @@ public final class OverloadClients {
         final int[] freeStreams = IntStream.range(0, STREAM_COUNT).toArray();
         int freeCount = STREAM_COUNT;
 
-        Connection(InetSocketAddress address) throws IOException {
-            channel = SocketChannel.open(address).setOption(StandardSocketOptions.TCP_NODELAY, true);
+        Connection(int node) throws IOException {
+            this.node = node;
+            channel = SocketChannel.open(addresses.get(node)).setOption(StandardSocketOptions.TCP_NODELAY, true);
             byte[] options = "\0\1\0\13CQL_VERSION\0\0053.0.0".getBytes(StandardCharsets.ISO_8859_1);
             channel.write(putHeader(0, STARTUP, options.length).put(options).flip());
             output.clear();
@@ -123,13 +134,23 @@ public final class OverloadClients {
     }
 
     private OverloadClients() throws IOException {
-        for (InetSocketAddress address : addresses) {
-            List<Connection> connections = new ArrayList<>();
-            while (connections.size() < CONNECTIONS_PER_NODE) {
-                connections.add(new Connection(address));
+        addresses.forEach(_ -> connectionsByNode.add(new CopyOnWriteArrayList<>()));
+        IntStream.range(0, addresses.size() * CONNECTIONS_PER_NODE).forEach(index -> openConnection(index % addresses.size()));
+    }
+
+    /** Tries once a second, since a node that sheds its clients closes new connections. */
+    private void openConnection(int node) {
+        Thread.startVirtualThread(() -> {
+            while (true) {
+                try {
+                    LockSupport.parkNanos(1_000_000_000);
+                    connectionsByNode.get(node).add(new Connection(node));
+                    return;
+                } catch (IOException e) {
+                    CLOSED_CONNECTIONS.increment();
+                }
             }
-            connectionsByNode.add(connections);
-        }
+        });
     }
 
     private void handleResponse(Request request, int errorCode) {
@@ -137,7 +158,7 @@ public final class OverloadClients {
             REFUSALS.increment();
         }
         boolean isRetried = errorCode == OVERLOADED ? request.statement != CAS : errorCode == UNAVAILABLE && request.attemptCount == 1;
-        if (isRetried && !request.isFinished) {
+        if ((isRetried || errorCode == IS_BOOTSTRAPPING) && !request.isFinished) {
             sendToNextNode(request);
         } else {
             finishRequest(request, errorCode < 0);
@@ -163,13 +184,14 @@ public final class OverloadClients {
             int attempt = request.attemptCount++;
             int position = request.planOffset + attempt;
             int node = attempt < replicas.length ? replicas[position % replicas.length] : position % addresses.size();
-            if (attempt < replicas.length || IntStream.of(replicas).noneMatch(replica -> replica == node)) {
+            if (!isNodeFull[node] && (attempt < replicas.length || Arrays.binarySearch(replicas, node) < 0)) {
                 for (Connection connection : connectionsByNode.get(node)) {
                     if (connection.freeCount > 0 && connection.channel.isOpen()) {
                         connection.sendRequest(request);
                         return;
                     }
                 }
+                isNodeFull[node] = true;
             }
         }
         finishRequest(request, false);
@@ -188,19 +210,23 @@ public final class OverloadClients {
     }
 
     private void runLoop() throws IOException {
-        for (long nextNanos = System.nanoTime(); ; LockSupport.parkNanos(300_000)) {
+        for (long nextNanos = System.nanoTime(); ; LockSupport.parkNanos(1000L * TICK_MICROS)) {
             long nowNanos = System.nanoTime();
             double rate = ratePerSecond / THREAD_COUNT;
             if (rate == 0) {
                 nextNanos = nowNanos;
                 IntStream.range(unfinishedCount, CLOSED_LOOP_CLIENTS).forEach(_ -> startRequest(nowNanos));
             }
-            for (; rate > 0 && nextNanos < nowNanos; nextNanos += (long) (1e9 / rate)) {
+            // A generator that is behind must still read its responses. Its lag counts as latency.
+            long endNanos = Math.min(nowNanos, nextNanos + 100_000_000);
+            LAG_MILLIS.accumulate((nowNanos - nextNanos) / 1_000_000);
+            for (; rate > 0 && nextNanos < endNanos; nextNanos += (long) (1e9 / rate)) {
                 startRequest(nextNanos);
             }
             while (!started.isEmpty() && (started.element().isFinished || nowNanos - started.element().startNanos > TIMEOUT_NANOS)) {
                 finishRequest(started.remove(), false);
             }
+            Arrays.fill(isNodeFull, false);
             selector.selectNow();
             for (SelectionKey key : selector.selectedKeys()) {
                 Connection connection = (Connection) key.attachment();
@@ -208,10 +234,12 @@ public final class OverloadClients {
                     connection.readResponses();
                 } catch (IOException e) {
                     connection.channel.close();
+                    openConnection(connection.node);
                     CLOSED_CONNECTIONS.increment();
                 }
             }
             selector.selectedKeys().clear();
+            Arrays.fill(isNodeFull, false);
             for (Connection connection : unflushed) {
                 try {
                     connection.channel.write(connection.output.flip());
@@ -238,15 +266,19 @@ public final class OverloadClients {
                     .map(text -> session.prepare(text).getId())
                     .toList();
             List<Node> nodes = session.getMetadata().getNodes().values().stream()
-                    .filter(node -> node.getOpenConnections() > 0)
+                    .filter(node -> keySet.equals("all") || node.getOpenConnections() > 0)
                     .sorted(Comparator.comparing(node -> !node.getEndPoint().resolve().equals(contact)))
                     .toList();
             addresses = nodes.stream().map(node -> (InetSocketAddress) node.getEndPoint().resolve()).toList();
+            Map<Node, Integer> nodeIndexes = new IdentityHashMap<>();
+            nodes.forEach(node -> nodeIndexes.put(node, nodeIndexes.size()));
+            CqlIdentifier keyspace = CqlIdentifier.fromCql("overload");
             TokenMap tokens = session.getMetadata().getTokenMap().orElseThrow();
             keys = LongStream.iterate(Long.getLong("firstKey", 0), id -> id + 1)
-                    .mapToObj(id -> new Key(id, tokens.getReplicas("overload", ByteBuffer.allocate(8).putLong(0, id)).stream()
-                            .mapToInt(nodes::indexOf)
+                    .mapToObj(id -> new Key(id, tokens.getReplicas(keyspace, ByteBuffer.allocate(8).putLong(0, id)).stream()
+                            .mapToInt(node -> nodeIndexes.getOrDefault(node, -1))
                             .filter(index -> index >= 0)
+                            .sorted()
                             .toArray()))
                     .filter(key -> keySet.equals("all") || IntStream.of(key.replicas()).anyMatch(index -> index == 0))
                     .limit(Integer.getInteger("keys", 100_000))
@@ -277,7 +309,7 @@ public final class OverloadClients {
         while (generators.size() < THREAD_COUNT) {
             generators.add(new OverloadClients());
         }
-        Thread.sleep(Math.max(0, 1000 * Long.getLong("startEpochSecond", 0) - System.currentTimeMillis()));
+        Thread.sleep(Math.max(2000, 1000 * Long.getLong("startEpochSecond", 0) - System.currentTimeMillis()));
         generators.forEach(generator -> Thread.ofPlatform().daemon().start(() -> {
             try {
                 generator.runLoop();
@@ -293,6 +325,6 @@ public final class OverloadClients {
             double rate = runPhase(fields[0], Integer.parseInt(fields[1]), peakRate);
             peakRate = ratePerSecond == 0 ? rate : peakRate;
         }
-        System.out.println("Connections that nodes closed: " + CLOSED_CONNECTIONS);
+        System.out.println("Connections that nodes closed: " + CLOSED_CONNECTIONS + "; highest send lag in ms: " + LAG_MILLIS);
     }
 }
