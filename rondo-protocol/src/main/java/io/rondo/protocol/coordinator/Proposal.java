@@ -19,6 +19,7 @@ import io.rondo.protocol.recovery.AcceptRound;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Retransmitter;
+import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Acceptance;
@@ -88,6 +89,7 @@ final class Proposal {
     private long deadlineMicros;
 
     private boolean isRefusedPermanently;
+    private boolean hasSeenNoRecord;
     private boolean hasTimedOut;
     private boolean isChoiceScheduled;
 
@@ -142,6 +144,7 @@ final class Proposal {
         int index = votes.addRefusal(nodeId, refusal.token());
         if (index >= 0) {
             isRefusedPermanently |= !(refusal.reason() instanceof Refusal.NotReady);
+            hasSeenNoRecord |= refusal.reason() instanceof Refusal.NoRecord;
             if (!isMajorityPossible(index)) {
                 coordinator.capacity.recordRefusal(refusal);
             }
@@ -319,6 +322,7 @@ final class Proposal {
         boolean hasLiveMajority = votes.holdsOnEveryToken(this::hasLiveMajority);
         if (hasTimedOut
                 && (coordinator.scheduler.getNowMicros() >= deadlineMicros
+                        || isEvicted()
                         || !votes.holdsOnEveryToken(
                                 index -> !coordinator.failureDetector.isMajorityLost(shards[index], startMicros)))) {
             finish();
@@ -371,6 +375,13 @@ final class Proposal {
         advanceTo(Phase.FINISHED);
         retry.cancel();
         coordinator.remove(id);
+    }
+
+    /** Whether a watermark has passed the transaction, so that no other waits for it and no outcome will arrive. */
+    private boolean isEvicted() {
+        long token = definition.tokens()[0];
+        RangeState range = coordinator.state.findRangeOfToken(token);
+        return hasSeenNoRecord || (range != null && coordinator.state.hasNoRecord(range, id, token));
     }
 
     private boolean isUndecided() {

@@ -122,6 +122,22 @@ class OverloadScenarioTest {
         scenario.finish();
     }
 
+    /** The other replicas have recovered and evicted both transactions, so their coordinator never gets an outcome. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void evictedProposalsDoNotOccupyTheirQueue(int nodeId) {
+        Interception loss = scenario.block(Packets.sentTo(nodeId));
+        scenario.append(nodeId, TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        Operation second = scenario.append(nodeId, TOKEN_A);
+        scenario.runFor(2_900 * MILLISECOND);
+        loss.remove();
+        scenario.awaitAnswer(second);
+
+        scenario.awaitSuccess(scenario.append(nodeId, TOKEN_A));
+        scenario.finish();
+    }
+
     /** Its own votes would otherwise fill the journal's queue, which stops the node. */
     @Test
     void coordinatorWithAStalledDiskRefusesWrites() {
