@@ -60,7 +60,8 @@ bin/benchmark --train no --cores 2 --rtt-ms 1 --players 20000 --jit-seconds 20 -
 | | CAS p99 (ms) | 16.8†; 8.0; 7.4 | 7.4; 6.0; 6.2 | 6.9; 7.2; 6.8 | 7.9; 5.2 |
 
 † marks over 10% of steal time. Separate barriers had the lowest median peaks, by 6 to 12%, and the two worst p99s. But the runs overlap, and the engines alone explain under 1% of that,
-so this is unresolved until longer runs on a quiet machine. An earlier pair with 100,000 players had peaks of 141 and 141 on Zipf's distribution, and 169 and 101 on uniform keys, for separate
+and alternating runs of 25 s on a quiet machine, with nodes of 4 cores, did not repeat it: 400; 456; 447 thousand ops/s with separate barriers, and 407; 392; 429 with groups. CAS p99 at 150,000 ops/s was
+7.5; 7.1; 7.5 ms against 7.7; 6.8; 6.8. An earlier pair with 100,000 players had peaks of 141 and 141 on Zipf's distribution, and 169 and 101 on uniform keys, for separate
 barriers and groups. The nodes were a third idle in that last run, for an unknown reason.
 
 ## Decision
