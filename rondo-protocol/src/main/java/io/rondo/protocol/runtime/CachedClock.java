@@ -10,6 +10,7 @@ public final class CachedClock implements Clock {
     private long monotonicMicros;
     private long confirmationDeadlineMicros;
     private long maxClusterMicros;
+    private boolean wasSettled;
     private int remainingCallCount;
 
     public CachedClock(Clock source) {
@@ -24,6 +25,7 @@ public final class CachedClock implements Clock {
     @Override
     public long getMonotonicMicros() {
         if (--remainingCallCount < 0) {
+            wasSettled = source.isSettled();
             // If the time steps forward between these two readings, their order makes the maximum too low, not too
             // high.
             long clusterMicros = source.getClusterMicros();
@@ -51,9 +53,10 @@ public final class CachedClock implements Clock {
         return confirmationDeadlineMicros;
     }
 
+    /** The maximum of a reading from before the time was settled can be behind by a whole outage. */
     @Override
     public boolean isSettled() {
-        return source.isSettled();
+        return wasSettled && source.isSettled();
     }
 
     @Override
