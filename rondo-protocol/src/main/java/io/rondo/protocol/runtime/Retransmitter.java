@@ -4,6 +4,9 @@ import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Message;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**
@@ -51,6 +54,9 @@ public final class Retransmitter {
         private final Runnable onTimeout;
         private Scheduler.Timer timer = Scheduler.Timer.NONE;
         private long sentMicros = scheduler.getNowMicros();
+        /** By node ID, the time of the last repetition since {@link #sentMicros}. */
+        private Int2LongMap resentMicrosByNode = Int2LongMaps.EMPTY_MAP;
+
         private int timeoutCount;
 
         private Retry(Runnable onTimeout) {
@@ -80,16 +86,18 @@ public final class Retransmitter {
         /** Notes that the caller sends a request for the first time. */
         public void markSent() {
             sentMicros = scheduler.getNowMicros();
+            resentMicrosByNode = Int2LongMaps.EMPTY_MAP;
         }
 
         /** Sends {@code request} to those of {@code nodeIds} that should have responded, and returns whether there are any. */
         public boolean resend(IntSet nodeIds, Message request) {
-            long lastSentMicros = sentMicros;
+            resentMicrosByNode = new Int2LongOpenHashMap(resentMicrosByNode);
             boolean isResent = false;
             for (int nodeId : nodeIds.toIntArray()) {
+                long lastSentMicros = resentMicrosByNode.getOrDefault(nodeId, sentMicros);
                 if (flowControl.hasProcessed(nodeId, lastSentMicros)) {
                     observer.countEvent(Event.RETRANSMISSION_SENT);
-                    markSent();
+                    resentMicrosByNode.put(nodeId, scheduler.getNowMicros());
                     outbox.send(nodeId, request);
                     isResent = true;
                 } else {

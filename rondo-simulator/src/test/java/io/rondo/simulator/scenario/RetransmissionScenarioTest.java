@@ -1,0 +1,53 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentBy;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+
+import io.rondo.protocol.message.Barrier;
+import io.rondo.protocol.message.Pong;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.simulator.workload.Operation;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class RetransmissionScenarioTest {
+    /** Exceeds the longest delay between two repetitions. */
+    private static final long SLOW_ROUND_TRIP_MICROS = 600 * MILLISECOND;
+
+    private record Delivery(long dueMicros, Runnable task) {}
+
+    private final Scenario scenario = Scenario.withThreeReplicas(3);
+
+    @Test
+    void repetitionsToAFastPeerDoNotPostponeThatToASlowOne() {
+        Queue<Delivery> pongs = new ArrayDeque<>();
+        scenario.getNetwork().addRule((packet, delivery) -> {
+            if (sentBy(3).and(ofType(Pong.class)).test(packet)) {
+                pongs.add(new Delivery(scenario.getNowMicros() + SLOW_ROUND_TRIP_MICROS, delivery));
+            } else {
+                delivery.run();
+            }
+        });
+        scenario.block(sentTo(2).and(ofType(PreAccept.class)));
+        Interception loss = scenario.block(sentTo(3).and(ofType(PreAccept.class)));
+        // A barrier would invalidate the transaction, and its next attempt would hide the missing repetition.
+        scenario.block(ofType(Barrier.class));
+        Operation write = scenario.append(1, TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        loss.remove();
+
+        while (!write.isAnswered()) {
+            scenario.runFor(MILLISECOND);
+            while (!pongs.isEmpty() && pongs.element().dueMicros() <= scenario.getNowMicros()) {
+                pongs.remove().task().run();
+            }
+        }
+
+        scenario.awaitSuccess(write);
+        scenario.finish();
+    }
+}
