@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.runtime.ClusterClock;
+import io.rondo.protocol.ring.NodeSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +133,43 @@ class UncountedOutageTest {
         cluster.events.runFor(2 * SECOND);
 
         assertThat(cluster.getRunningNodes()).allMatch(UncountedOutageTest::canStartTtl);
+    }
+
+    /** No ballot can finish, and the nodes that start last have promised one before they hear of the later time. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, OUTAGE_MICROS})
+    void majorityWithDifferentTimesServesWhileAnotherRangeHasNone(long stopIntervalMicros) {
+        startCluster(12, 3);
+        NodeSet replicas = cluster.getNode(1)
+                .membership
+                .getState()
+                .topology()
+                .getPlacement(0)
+                .source();
+        FakeNode leadingNode = cluster.getNode(replicas.get(0));
+        FakeNode laggingNode = cluster.getNode(replicas.get(1));
+        laggingNode.losePower();
+        cluster.events.runFor(stopIntervalMicros);
+        long lastTimestampMicros = getClusterMicros(leadingNode);
+        cluster.nodes.forEach(FakeNode::losePower);
+        leadingNode.start();
+        cluster.events.runFor(60 * SECOND);
+
+        laggingNode.start();
+        cluster.events.runFor(15 * SECOND);
+
+        for (int second = 0; second < 20; second++) {
+            assertThat(List.of(leadingNode, laggingNode))
+                    .allMatch(UncountedOutageTest::isServing, "is serving")
+                    .allMatch(node -> getClusterMicros(node) > lastTimestampMicros, "is past the last timestamp")
+                    .noneMatch(UncountedOutageTest::canStartTtl);
+            assertThat(getClusterMicros(leadingNode) - getClusterMicros(laggingNode))
+                    .isBetween(-TOLERANCE_MICROS, TOLERANCE_MICROS);
+            cluster.events.runFor(SECOND);
+        }
+        cluster.nodes.stream().filter(node -> !node.isRunning()).forEach(FakeNode::start);
+        cluster.events.runFor(20 * SECOND);
+        assertThat(cluster.nodes).allMatch(UncountedOutageTest::canStartTtl);
     }
 
     /** Each disk keeps what it had before the first save after the partition, during which the engines went on. */

@@ -80,7 +80,7 @@ public final class ClockEstimator {
         settlement.promiseBallot(ping.promisedBallot());
         long clusterMicros = 0;
         if (clock.isTrusted()) {
-            clusterMicros = clock.getClusterMicros();
+            clusterMicros = clock.getOwnMicros();
             saveTimeIfStale(clock.getLimitMicros());
         }
         ClockState state = new ClockState(
@@ -114,7 +114,7 @@ public final class ClockEstimator {
         settlement.advanceBallot();
         if (context.isReady()) {
             calendar.updateEstimate();
-            if (clock.isSettled() && clock.isConfirmed()) {
+            if (clock.isSettled() && clock.isOwnTimeConfirmed()) {
                 correctOrigin(maxSlewMicros);
             }
         }
@@ -170,7 +170,7 @@ public final class ClockEstimator {
     /** The engines are safe with any time. They start when it lets them serve every request, or when it should have. */
     private void startEnginesIfDue(long nowMicros) {
         startDeadlineMicros = Math.min(startDeadlineMicros, nowMicros + BALLOT_MICROS);
-        if ((clock.isSettled() && clock.isConfirmed()) || nowMicros >= startDeadlineMicros) {
+        if ((clock.isSettled() && clock.isOwnTimeConfirmed()) || nowMicros >= startDeadlineMicros) {
             clock.setCalendarOrigin(clock.getOriginMicros());
             calendar.updateEstimate();
             onReady.run();
@@ -220,10 +220,11 @@ public final class ClockEstimator {
     private void extendLimit(long limitMicros) {
         saveTimeIfStale(limitMicros);
         clock.setLimit(limitMicros);
+        clock.setFallbackTime(clock.isOwnTimeConfirmed() ? null : confirmation.findFallbackTime());
     }
 
     private void saveTimeIfStale(long limitMicros) {
-        long clusterMicros = clock.getClusterMicros();
+        long clusterMicros = clock.getOwnMicros();
         ClockState state = new ClockState(
                 settlement.getBallot(), settlement.getStatus(), settlement.getPromisedBallot(), limitMicros);
         if (saved == null || !saved.covers(clusterMicros, state)) {

@@ -1,12 +1,16 @@
 package io.rondo.membership.clock;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.membership.message.ClockState;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node from using a time that is ahead. It may put its cluster time in timestamps only up to a limit: shortly after the
@@ -43,7 +47,7 @@ final class Confirmation {
 
     /** The nodes that must be pinged to keep the time confirmed. */
     NodeSet getAwaitedNodeIds() {
-        return clock.getLimitMicros() - clock.getClusterMicros() < RENEWAL_MICROS
+        return clock.getLimitMicros() - clock.getOwnMicros() < RENEWAL_MICROS
                 ? decidingSets.stream().flatMap(List::stream).reduce(NodeSet.EMPTY, NodeSet::union)
                 : NodeSet.EMPTY;
     }
@@ -64,7 +68,24 @@ final class Confirmation {
                 limitMicros = Math.max(limitMicros, state.limitMicros());
             }
         }
-        return Math.min(limitMicros, clock.getClusterMicros() + LIFETIME_MICROS);
+        return Math.min(limitMicros, clock.getOwnMicros() + LIFETIME_MICROS);
+    }
+
+    /**
+     * The confirmed time of a peer that has passed every time that this node has used. A node that is ahead of the others needs it while
+     * no ballot can finish: they have promised not to advance, and it cannot go back, because it has confirmed their times.
+     */
+    ClusterClock.@Nullable PeerTime findFallbackTime() {
+        return samples.stream()
+                .filter(sample -> !sample.isLegacy()
+                        && sample.isConfirmed()
+                        && sample.pong().clusterMicros() >= clock.getLimitMicros())
+                .map(sample -> new ClusterClock.PeerTime(
+                        sample.getLowestOriginMicros(),
+                        requireNonNull(sample.pong().clockState()).limitMicros()))
+                .filter(time -> time.originMicros() + context.getNowMicros() < time.limitMicros())
+                .max(Comparator.comparingLong(ClusterClock.PeerTime::limitMicros))
+                .orElse(null);
     }
 
     private long getMajorityMicros(NodeSet replicas, long ballot) {
@@ -76,7 +97,7 @@ final class Confirmation {
 
     private long getReachedMicros(int nodeId, long ballot) {
         if (nodeId == context.getNodeId()) {
-            return clock.getClusterMicros();
+            return clock.getOwnMicros();
         }
         Sample sample = samples.findVote(nodeId);
         return sample != null && hasReachedOwnTime(sample, ballot)

@@ -98,11 +98,13 @@ final class Settlement {
         } else if (peer.ballot() >= ballot && !breaksPromise(sample, peer)) {
             if (peer.ballot() > ballot
                     || peer.status().compareTo(status) > 0
-                    || (peer.status() == Status.SETTLED && sample.isConfirmed() && !clock.isConfirmed())) {
+                    || (peer.status() == Status.SETTLED && sample.isConfirmed() && !clock.isOwnTimeConfirmed())) {
                 followPeer(sample, peer);
             } else if (peer.status() == status && status != Status.SETTLED) {
                 setTime(Math.max(clock.getOriginMicros(), sample.getLowestOriginMicros()), ballot, status);
             }
+        } else if (peer.ballot() >= ballot) {
+            advanceToUsedTime(sample, peer);
         }
     }
 
@@ -127,6 +129,14 @@ final class Settlement {
         return peer.ballot() < promisedBallot
                 && !sample.isConfirmed()
                 && sample.getLowestOriginMicros() > clock.getOriginMicros();
+    }
+
+    /** Continues after the last time that an unconfirmed peer may have used. Its ranges would refuse earlier timestamps. */
+    private void advanceToUsedTime(Sample sample, ClockState peer) {
+        long originMicros = peer.limitMicros() - sample.receivedMicros();
+        if (originMicros > clock.getOriginMicros() + Samples.AGREEMENT_MICROS) {
+            setTime(originMicros, ballot, Status.RESUMED);
+        }
     }
 
     /** The latest time of the highest ballot. */
@@ -164,7 +174,7 @@ final class Settlement {
         long leadMicros = getUsedOriginMicros() - sample.getHighestOriginMicros();
         if (leadMicros <= Samples.AGREEMENT_MICROS) {
             adoptTime(sample, peer.ballot(), peer.status());
-        } else if (clock.isConfirmed() || leadMicros > SavedTime.MAX_LEAD_MICROS) {
+        } else if (clock.isOwnTimeConfirmed() || leadMicros > SavedTime.MAX_LEAD_MICROS) {
             setTime(clock.getOriginMicros(), promiseNextBallot(), status);
         }
     }
@@ -201,6 +211,10 @@ final class Settlement {
         ballot = newBallot;
         status = newStatus;
         clock.setSettled(clock.isSettled() && status == Status.SETTLED);
+        if (clock.isTrusted() && originMicros > clock.getOriginMicros() + Samples.AGREEMENT_MICROS) {
+            // The rest of the limit was confirmed for the earlier time only.
+            clock.setLimit(Math.min(clock.getLimitMicros(), clock.getOwnMicros()));
+        }
         clock.setTrustedOrigin(originMicros);
         clock.setSettled(status == Status.SETTLED);
     }

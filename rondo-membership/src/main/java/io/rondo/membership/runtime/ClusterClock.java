@@ -2,16 +2,21 @@ package io.rondo.membership.runtime;
 
 import io.rondo.membership.host.SystemClock;
 import io.rondo.protocol.host.Clock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cluster time and calendar time, for the engines. Each is the monotonic clock plus an <em>origin</em>: the time at which the
  * monotonic clock was 0. Clocks are compared by their origins, which do not advance. Thread-safe.
  */
 public final class ClusterClock implements Clock {
+    /** The confirmed time of a peer, which the engines use while this node's own time is unconfirmed. */
+    public record PeerTime(long originMicros, long limitMicros) {}
+
     private final SystemClock system;
     private volatile long originMicros;
     private volatile long calendarOriginMicros;
     private volatile long limitMicros;
+    private volatile @Nullable PeerTime fallbackTime;
     private volatile boolean isSettled;
     private volatile boolean isTrusted;
     private volatile boolean isUpgradeComplete;
@@ -24,7 +29,8 @@ public final class ClusterClock implements Clock {
 
     @Override
     public long getClusterMicros() {
-        return system.getMonotonicMicros() + originMicros;
+        PeerTime fallback = fallbackTime;
+        return fallback == null ? getOwnMicros() : system.getMonotonicMicros() + fallback.originMicros();
     }
 
     @Override
@@ -39,12 +45,13 @@ public final class ClusterClock implements Clock {
 
     @Override
     public long getConfirmationDeadlineMicros() {
-        return limitMicros - originMicros;
+        PeerTime fallback = fallbackTime;
+        return fallback == null ? limitMicros - originMicros : fallback.limitMicros() - fallback.originMicros();
     }
 
     @Override
     public boolean isSettled() {
-        return isSettled;
+        return isSettled && fallbackTime == null;
     }
 
     @Override
@@ -53,7 +60,20 @@ public final class ClusterClock implements Clock {
     }
 
     public boolean isConfirmed() {
-        return getClusterMicros() < limitMicros;
+        return system.getMonotonicMicros() < getConfirmationDeadlineMicros();
+    }
+
+    /** The cluster time that this node saves and reports, even while it uses a {@link PeerTime}. */
+    public long getOwnMicros() {
+        return system.getMonotonicMicros() + originMicros;
+    }
+
+    public boolean isOwnTimeConfirmed() {
+        return getOwnMicros() < limitMicros;
+    }
+
+    public void setFallbackTime(@Nullable PeerTime time) {
+        fallbackTime = time;
     }
 
     /** How far this node's wall clock is ahead of calendar time. */
@@ -88,7 +108,7 @@ public final class ClusterClock implements Clock {
         isTrusted = true;
     }
 
-    /** The cluster time up to which the time is confirmed. */
+    /** The cluster time up to which this node's own time is confirmed. */
     public long getLimitMicros() {
         return limitMicros;
     }
