@@ -7,6 +7,7 @@ import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.state.ClusterParameters;
+import io.rondo.protocol.ring.Placement;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +66,38 @@ class RandomOutageTest {
             runAndCheck(8 * SECOND + cluster.random.nextLong(SECOND / 2));
             cluster.isolatedNodes.clear();
             runAndCheck(5 * SECOND);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everyReplicaOfARunningMajorityGetsAUsableTime(long seed) {
+        cluster = new FakeCluster(seed);
+        cluster.addNodes(cluster.random.nextInt(5, 10), cluster.random.nextInt(1, 5));
+        cluster.initializeAndWait(new ClusterParameters(3, 16));
+        cluster.events.runFor(3 * SECOND);
+        List<Placement> placements =
+                cluster.getNode(1).membership.getState().topology().placements();
+
+        for (int round = 0; round < 5; round++) {
+            for (int index = 0; index < 6; index++) {
+                injectFault();
+                runAndCheck(cluster.random.nextLong(15 * SECOND));
+            }
+            cluster.isLinkCut = (_, _) -> false;
+            runAndCheck(20 * SECOND);
+
+            for (Placement placement : placements) {
+                List<FakeNode> replicas = placement.source().stream()
+                        .mapToObj(cluster::getNode)
+                        .filter(FakeNode::isRunning)
+                        .toList();
+                if (2 * replicas.size() > placement.source().size()) {
+                    assertThat(replicas)
+                            .as("replicas of %s in round %d", placement, round)
+                            .allMatch(node -> node.membership.getClock().isConfirmed());
+                }
+            }
         }
     }
 
