@@ -5,6 +5,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.priority.LowPriorityService;
+import io.rondo.cql.reclaim.CoveredSchema;
 import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.membership.Membership;
@@ -77,7 +78,12 @@ final class ClientService {
                 lowPriority,
                 accessControl);
         initializer = new ClientInitializer(processor, limits, view::getJoinProgress);
-        sweeper = new Sweeper(database, view.getRanges(), membership.getClock(), view::isSweeper, processor::getSchema);
+        sweeper = new Sweeper(
+                database,
+                view.getRanges(),
+                membership.getClock(),
+                view::isSweeper,
+                new CoveredSchema(processor::getSchema, view::checkSchemaCoverage));
     }
 
     /** Blocks until the schema is current and the port is bound. */

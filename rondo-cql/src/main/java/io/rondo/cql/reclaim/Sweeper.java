@@ -72,7 +72,7 @@ public final class Sweeper {
      * Creates an idle sweeper.
      *
      * @param isOwnRange whether this node sweeps a range; true at one replica of each
-     * @param schemas supplies the newest schema that this node knows
+     * @param schemas supplies a schema that no statement can precede any more, as {@link CoveredSchema} does
      */
     public Sweeper(Database database, Ranges ranges, Clock clock, IntPredicate isOwnRange, Supplier<Schema> schemas) {
         this.database = database;
@@ -107,7 +107,7 @@ public final class Sweeper {
         // After a failure, the rest of the range waits for the next pass.
         position = null;
         Span span = new Span(start, Keys.getTokenEnd(ranges.getLastToken(range)), false, PAGE_ROWS, PAGE_BYTES);
-        // The read carries this schema's fence, so no statement of an older schema can execute after the deletions.
+        // The read waits for every statement of an older schema, so none can execute after the deletions.
         Schema schema = schemas.get();
         database.read(
                 List.of(span),

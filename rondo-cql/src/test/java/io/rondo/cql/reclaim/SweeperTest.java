@@ -3,6 +3,7 @@ package io.rondo.cql.reclaim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.command.ReclaimCommand;
+import io.rondo.cql.schema.Schema;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.Failure;
@@ -10,6 +11,8 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +103,26 @@ final class SweeperTest {
 
         assertThat(database.countValueBytes()).isLessThan(100);
         assertThat(session.run(query)).hasSize(1).isEqualTo(expected);
+    }
+
+    @Test
+    void keepsADroppedTableUntilEveryMajorityStoresItsFence() {
+        IntStream.range(0, 200).forEach(player -> insertItem(player, 0, "TTL 0"));
+        Schema previous = session.getSchema();
+        session.define("DROP TABLE items");
+        Schema schema = session.getSchema().withFenceAfter(previous, 7);
+        AtomicLong storedVersion = new AtomicLong(6);
+        CoveredSchema covered = new CoveredSchema(
+                () -> schema, version -> CompletableFuture.completedFuture(version <= storedVersion.get()));
+        Sweeper nodeSweeper = new Sweeper(database, CheckedDatabase.RANGES, database, _ -> true, covered);
+
+        database.advanceSeconds(3600);
+        IntStream.range(0, 1000).forEach(_ -> nodeSweeper.runStep());
+        assertThat(database.getRowCount()).isEqualTo(200);
+
+        storedVersion.set(7);
+        IntStream.range(0, 1000).forEach(_ -> nodeSweeper.runStep());
+        assertThat(database.getRowCount()).isZero();
     }
 
     @Test
