@@ -1,9 +1,37 @@
 # The independent check
 
+## The fourth check of 0.5.0
+
+A fourth model that wrote none of the code read these changes from `82dea0a5` to `a7690657`: open proposals, outcome deltas, `TokenTable`, the third check's three fixes, delegated reads, `DecisionRelay`,
+`VoteDeferral`, the shortened barrier lists, confirmed and settled time, admission and retransmission. It recorded no requests on a real cluster. It wrote the fixes below, and nobody else has reviewed those.
+
+| Defect | Fix | Test |
+|---|---|---|
+| **A range with a live majority could stay unavailable** after a reboot, while another range had no majority. No ballot could finish, and a node that had promised one did not advance. The replica that was ahead was thus never confirmed. By the code, it also refused every vote for as long as the other had stopped before it. | A node advances to the last time that a peer has used, and one that is ahead uses a peer's confirmed time. A step forward also ends the rest of the old confirmation. | `UncountedOutageTest`, `RandomOutageTest` |
+| **A TTL could start at the time from before the settling step.** `CachedClock` capped the time at a cached limit, but read the settled flag live. Only the no votes of replicas that had stepped prevented an early expiry. | The flag is part of the reading. | `CachedClockTest` |
+| **A request that a slow peer had lost was never repeated** while a fast peer got repetitions, because all shared one send time. The write timed out. Release 0.4.0 has the same rule. | A time for each peer. | `RetransmissionScenarioTest` |
+| **The sweep could still delete what a statement had to see.** Its read carries the schema fence, but a replica forgets that in a restart, and can then vote with a third that never had it. The simulator's fence survives restarts. | The sweep waits until every majority stores the fence. | `SweeperTest` has the new rule; the schedule was derived. |
+
+The tests of the first three failed before their fixes. Three other fixes of the first were rejected on paper. The node that is ahead cannot go back, because it may have confirmed a time between the two.
+The other cannot advance under a new promise, because a later proposer prefers any half-accepted ballot to that time. Starting a ballot only when its quorum answers leaves the promises of earlier ballots.
+
+Open, by reading: `VoteDeferral` can wait for a transaction that has committed in the same microsecond and waits for the deferred one. The stall timeout or a recovery ends that.
+
+| Changed test | Verdict |
+|---|---|
+| `ContentionScenarioTest`: the first of two conflicting writes has one token | As strict for the choice of the reader, which it must still observe. |
+| `batchOfShortCommandsWithLargeRowsIsSplit` observes a replica whose votes are lost | As strict: only that one gets whole outcomes. |
+| `QUIESCENCE` allows `HealthReport` | As strict: one only accompanies a ping or a pong. |
+| `SimulationTest` continues past seeds with one node | As strict: each seed is still compared, and one must have peers. |
+| `ClientMemoryTest` completes its reads one at a time | The assertions are the same, but results no longer arrive in one loop iteration. |
+| `Parameters` draws small limits for a quarter of the runs | More schedules, but every seed now names another run. |
+| Named reasons for `Overloaded`, `ClusterTimeChecker`, `EngineBudgetTest`, `EvictionScenarioTest`, the checkers of `DelegatedRead` | Stricter. |
+| Planted bugs | They follow moved code. They were not run again here. |
+
 ## The third check of 0.5.0
 
 A third model that wrote none of the code read the changes to the nodes, the client and the backup from `9fe18cb` to `82dea0a5`, except cluster time.
-It recorded no requests on a real cluster. It wrote the first three fixes below, and nobody else has reviewed those. Each test failed before its fix.
+It recorded no requests on a real cluster. It wrote the first three fixes below. Each test failed before its fix.
 
 | Defect | Fix | Test |
 |---|---|---|
