@@ -150,7 +150,11 @@ public final class Watermarks {
     /** Reminds replicas that are behind the watermark, so that they catch up on an idle range too, and evict meanwhile. */
     public void resendProgressIfDue(RangeState range, long nowMicros) {
         Reports reports = getReports(range);
-        if (nowMicros < reports.nextResendMicros || !range.isCurrent()) {
+        if (nowMicros < reports.nextResendMicros) {
+            return;
+        }
+        if (!range.isCurrent()) {
+            requestWatermarkAsLearner(range, reports, nowMicros);
             return;
         }
         reports.nextResendMicros = nowMicros + settings.barrierIntervalMicros();
@@ -167,6 +171,15 @@ public final class Watermarks {
             if (range.isCurrent()) {
                 outbox.sendToVoters(shards, receiverMask, createEviction(range));
             }
+        }
+    }
+
+    /** No barrier reaches a learner, but it keeps the outcomes that it coordinates, and its copy may wait for a long time. */
+    private void requestWatermarkAsLearner(RangeState range, Reports reports, long nowMicros) {
+        Shards shards = ring.getShards(range.getIndex());
+        if (range.getTxnCount() > 0 && !shards.voters().contains(self.getNodeId())) {
+            reports.nextResendMicros = nowMicros + settings.barrierIntervalMicros();
+            outbox.sendToVoters(shards, failureDetector.getLiveMask(shards), createProgress(range, true));
         }
     }
 

@@ -9,6 +9,7 @@ import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,6 +38,21 @@ class SlowStartScenarioTest {
 
         assertThat(requests.hasPackets()).isEqualTo(!isDelayed);
         scenario.runUntil(requests::hasPackets);
+    }
+
+    @Test
+    void learnerEvictsOutcomesWhileItsCopyWaits() {
+        Interception requests = scenario.block(Packets.ofType(CatchUpRequest.class));
+        scenario.publish(Placement.Phase.LEARNING, TARGET, 1, 2, 3, 4);
+        for (int index = 0; index < 400; index++) {
+            scenario.awaitSuccess(scenario.append(4, Scenario.TOKEN_A));
+            scenario.runFor(10 * MILLISECOND);
+        }
+
+        assertThat(scenario.getEngine(4).getTransactionCount()).isLessThan(100);
+        requests.remove();
+        scenario.moveRange(TARGET, 1, 2, 3, 4);
+        scenario.finish();
     }
 
     private void runUnderLoad(int writeCount) {
