@@ -175,7 +175,8 @@ public final class CatchUp {
                 .filter(this::isReachable)
                 .toArray();
         if (sources.length > 0) {
-            int rotation = copy.range.getIndex() / self.getLoopCount() + copy.attemptCount++;
+            // Both the ranges of one loop, and the first ranges of all loops, alternate between the sources.
+            int rotation = copy.range.getIndex() / self.getLoopCount() + self.getLoopIndex() + copy.attemptCount++;
             CopySession session = new CopySession(
                     self,
                     settings,
