@@ -10,7 +10,6 @@ package io.rondo.protocol;
  * @param checkpointBytes the growth of the node's journal between checkpoints
  * @param historyBytes the length of the node's journal that is retained for replicas that lag
  * @param chunkBytes the size of a catch-up message
- * @param snapshotChunkBytes the size of the rows in one message of a snapshot
  * @param maxRequests the number of unanswered writes, and of unanswered reads, above which new ones are refused
  * @param maxBatchCommands the number of commands in one transaction
  * @param maxInputBytes the size of a transaction's rows above which it reads and runs one command at a time
@@ -26,7 +25,6 @@ public record Settings(
         long checkpointBytes,
         long historyBytes,
         int chunkBytes,
-        int snapshotChunkBytes,
         int maxRequests,
         int maxBatchCommands,
         int maxInputBytes,
@@ -57,7 +55,6 @@ public record Settings(
                 1_500_000,
                 96L << 20,
                 2L << 30,
-                256 << 10,
                 256 << 10,
                 32_768,
                 1024,

@@ -83,7 +83,7 @@ public final class CatchUp {
         this.learner = learner;
         this.watermarks = watermarks;
         this.loadMonitor = new LoadMonitor(settings, scheduler, state);
-        this.slowStart = new SlowStart(settings.barrierIntervalMicros());
+        this.slowStart = new SlowStart(settings.barrierIntervalMicros(), settings.snapshotBytesPerSecond());
     }
 
     /** Starts the copies for which there is capacity, and returns whether any range needs one. */

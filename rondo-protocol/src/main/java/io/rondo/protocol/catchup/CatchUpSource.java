@@ -268,7 +268,7 @@ public final class CatchUpSource {
                 return;
             }
             // The digests describe a chunk of rows, and the interval may have grown.
-            int byteLimit = settings.snapshotChunkBytes() * (digests.segments().isEmpty() ? 1 : 2);
+            int byteLimit = settings.chunkBytes() * (digests.segments().isEmpty() ? 1 : 2);
             Span span = new Span(digests.startKey(), digests.endKey(), false, Span.UNLIMITED, byteLimit);
             state.readRows(range, List.of(span), pages -> {
                 if (pages == null) {

@@ -74,7 +74,7 @@ final class ChunkWriter {
             storeOutcomes();
         }
         state.copyRows(changes.deletions());
-        if (file == null && Write.countBytes(changes.puts()) < settings.snapshotChunkBytes() / 2) {
+        if (file == null && Write.countBytes(changes.puts()) < settings.chunkBytes() / 2) {
             state.copyRows(changes.puts());
             onStored.run();
         } else {

@@ -12,11 +12,18 @@ final class SlowStart {
     /** Added to the number of held ranges, so that the first few do not take a minute each. */
     private static final int BASE_RANGE_COUNT = 8;
 
+    /** A copy waits for each chunk, so a rate above the default needs several at once. See journal/large-copies.md. */
+    private static final long BYTES_PER_SECOND_PER_COPY = 64L << 20;
+
+    private static final int MAX_INITIAL_COPIES = 4;
+
     private final long intervalMicros;
+    private final int initialCopyCount;
     private long lastStartMicros = Long.MIN_VALUE;
     private long busySpacingMicros;
 
-    SlowStart(long intervalMicros) {
+    SlowStart(long intervalMicros, long bytesPerSecond) {
+        this.initialCopyCount = Math.clamp(bytesPerSecond / BYTES_PER_SECOND_PER_COPY, 1, MAX_INITIAL_COPIES);
         this.intervalMicros = intervalMicros;
     }
 
@@ -27,7 +34,8 @@ final class SlowStart {
             case BUSY -> busySpacingMicros;
             case SATURATED -> SATURATED_SLOWDOWN * busySpacingMicros;
         };
-        return copyCount <= heldCount / HELD_RANGES_PER_COPY && nowMicros >= lastStartMicros + spacingMicros;
+        return copyCount < initialCopyCount + heldCount / HELD_RANGES_PER_COPY
+                && nowMicros >= lastStartMicros + spacingMicros;
     }
 
     void recordStart(int heldCount, long nowMicros) {

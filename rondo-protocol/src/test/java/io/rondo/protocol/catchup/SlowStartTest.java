@@ -2,18 +2,28 @@ package io.rondo.protocol.catchup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.Settings;
 import org.junit.jupiter.api.Test;
 
 class SlowStartTest {
     private static final long SECOND = 1_000_000;
 
-    private final SlowStart slowStart = new SlowStart(SECOND);
+    private final SlowStart slowStart =
+            new SlowStart(SECOND, Settings.createDefault().snapshotBytesPerSecond());
 
     @Test
     void concurrentCopiesGrowWithTheHeldRanges() {
         assertThat(slowStart.mayStartCopy(0, 0, Load.NORMAL, 0)).isTrue();
         assertThat(slowStart.mayStartCopy(3, 1, Load.NORMAL, 0)).isFalse();
         assertThat(slowStart.mayStartCopy(28, 7, Load.NORMAL, 0)).isTrue();
+    }
+
+    @Test
+    void higherRateStartsWithMoreCopies() {
+        SlowStart unthrottled = new SlowStart(SECOND, Long.MAX_VALUE);
+
+        assertThat(unthrottled.mayStartCopy(0, 3, Load.NORMAL, 0)).isTrue();
+        assertThat(unthrottled.mayStartCopy(0, 4, Load.NORMAL, 0)).isFalse();
     }
 
     @Test

@@ -42,10 +42,6 @@ public record NodeConfig(
         @Nullable Path faultFile) {
     public static final int MAX_LOOP_COUNT = Long.SIZE;
 
-    /** A copy waits for each chunk, so a higher rate needs larger ones. They delay clients more. */
-    private static final int SNAPSHOT_CHUNKS_PER_SECOND = 256;
-
-    private static final int MAX_SNAPSHOT_CHUNK_BYTES = 2 << 20;
     private static final long DEFAULT_SCRUB_INTERVAL_MICROS = 1_000_000;
     private static final long DEFAULT_SLOW_REQUEST_MICROS = 250_000;
     private static final long DEFAULT_ANNOUNCEMENT_WINDOW_MICROS = 30_000_000;
@@ -141,10 +137,6 @@ public record NodeConfig(
                 checkpointBytes,
                 historyBytes,
                 defaults.chunkBytes(),
-                Math.clamp(
-                        streamingBytesPerSecond / SNAPSHOT_CHUNKS_PER_SECOND,
-                        defaults.snapshotChunkBytes(),
-                        MAX_SNAPSHOT_CHUNK_BYTES),
                 maxRequests,
                 maxBatchCommands,
                 defaults.maxInputBytes(),

@@ -44,20 +44,14 @@ public record Parameters(
         long roundMicros = 2 * latencyMicros + syncMicros;
         long barrierIntervalMicros = roundMicros * random.nextLogUniform(5, 100);
         long requestTimeoutMicros = roundMicros * random.nextLogUniform(100, 400);
-        long minRetryMicros = roundMicros * random.nextLogUniform(1, 8);
-        long maxLagMicros = barrierIntervalMicros * random.nextLogUniform(1, 4);
-        long checkpointBytes = random.nextLogUniform(1_000, 20_000);
-        long historyBytes = random.nextLogUniform(1_000, 200_000);
-        int chunkBytes = (int) random.nextLogUniform(100, 10_000);
         Settings settings = new Settings(
                 requestTimeoutMicros,
-                minRetryMicros,
+                roundMicros * random.nextLogUniform(1, 8),
                 barrierIntervalMicros,
-                maxLagMicros,
-                checkpointBytes,
-                historyBytes,
-                chunkBytes,
-                chunkBytes,
+                barrierIntervalMicros * random.nextLogUniform(1, 4),
+                random.nextLogUniform(1_000, 20_000),
+                random.nextLogUniform(1_000, 200_000),
+                (int) random.nextLogUniform(100, 10_000),
                 random.choose(List.of(4, 1_000, 1_000, 1_000)),
                 random.choose(List.of(1, 3, 100, 100)),
                 // Small enough for some batches in every fourth run.

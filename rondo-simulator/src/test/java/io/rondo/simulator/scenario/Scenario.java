@@ -356,7 +356,6 @@ final class Scenario {
                 4_000,
                 20_000,
                 500,
-                500,
                 10_000,
                 1_000,
                 MAX_INPUT_BYTES,
