@@ -18,6 +18,7 @@ versions are measured against it.
 - [Admission of conflicting transactions](contention.md)
 - [Removing a damaged block from RocksDB](damaged-table-files.md)
 - [Event loops and the peer transport](event-loops.md)
+- [Around the engine](around-the-engine.md)
 - [Fixed ranges instead of per-node random tokens](fixed-ranges.md)
 - [Gossip, registers and the cluster clock](gossip-and-clock.md)
 - [Checking client histories](history-checking.md)

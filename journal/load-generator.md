@@ -54,6 +54,18 @@ does so only when another thread enqueues a write during a flush, which cannot h
 default and at 0, p50 was 0.14 and 0.15 ms and p99 1.0 and 1.2 ms: no measurable cost, so the default stays. An application
 that sends from its own threads was not measured.
 
+## Direct connections
+
+Against real nodes, the driver made two cores of generator the limit of six cores of nodes. `--direct` lets the driver open each connection, so TLS and login exist once, and
+then replaces its handlers. It needs no query plan, timer or result set for each request, and the requests of a burst share one buffer.
+
+| Two sessions on two cores, 2,000 in flight | ops/s | Generator CPU, µs/op |
+|---|---|---|
+| The driver, one run | 105,000 | 16.8 |
+| Direct, three runs on the same cluster | 220,000; 184,000; 198,000 | 5.4; 6.1; 6.1 |
+
+The cost for each socket write remains: an open loop at 75,000 ops/s took 15 µs, and 768 connections with TLS about 30. More than three nodes were not measured.
+
 ## Checking plain writes
 
 Concurrent plain writes have no order that a client can know.

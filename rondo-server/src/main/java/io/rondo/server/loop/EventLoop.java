@@ -22,8 +22,8 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread that runs sockets and a state machine. An iteration reads the sockets, runs the queued tasks, polls the
- * state machine, and only then wakes other loops and writes, so that batches grow with the load.
+ * One thread that runs sockets and state machines. An iteration reads the sockets, runs the queued tasks, polls the
+ * state machines, and only then wakes other loops and writes, so that batches grow with the load.
  *
  * <p>Netty logs and ignores an exception from its own tasks. One from a task given to {@link #execute} or {@link #offer}
  * is fatal instead, because the state machine may be inconsistent.
