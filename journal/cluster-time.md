@@ -126,7 +126,8 @@ The simulator now checks the rule itself: no confirmed time is 0.5 s ahead of on
 | A pong for the previous process of a node passed for a fresh sample, seconds off. Release 0.4.0 has this too. | Each process adds a random offset to the time in its pings. |
 | Later, 1 of 3,000 seeds: each node took the earliest time that a round trip of up to 400 ms allowed, and two such steps lost 503 ms. | The middle of a round trip of at most 250 ms, and a proposer does not follow its acceptors back. |
 
-A suspension remains outside the rule, because a machine whose clocks have all stopped cannot know it. A jump of the wall clock would reveal some, but then wrong wall clocks could make writes fail.
+A suspension shows as a jump of the wall clock. Refusing TTLs after one would let wrong wall clocks fail writes, so a node only holds them for one round of pings.
+A suspension that stops every clock of a range's majority remains outside the rule: those machines cannot know of it until their next ping.
 
 Idle gossip grew from 963 to 1,053 bytes per node and second at 100 nodes. The wait after a reboot of all machines grew from 5 to 8 s.
 

@@ -8,6 +8,7 @@ import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.runtime.Files;
 import io.rondo.membership.state.AdminResult;
+import io.rondo.protocol.host.Clock;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
@@ -276,6 +277,27 @@ class ClusterClockTest {
         cluster.events.runFor(HOUR + 10 * SECOND);
 
         assertTimeStaysTrue(10 * SECOND);
+    }
+
+    @Test
+    void suspendedNodesStartNoTtlUntilTheyHaveCaughtUp() {
+        startNineNodes();
+        List<FakeNode> nodes = List.of(getZone("z1").getFirst(), getZone("z2").getFirst());
+        nodes.forEach(node -> node.suspend(HOUR));
+        cluster.events.runFor(HOUR);
+
+        for (int millis = 1; millis <= 2_000; millis++) {
+            cluster.events.runFor(1_000);
+            long expectedMicros = getZone("z3").getFirst().membership.getClock().getClusterMicros();
+            for (FakeNode node : nodes) {
+                Clock clock = node.membership.getClock();
+                if (clock.mayStartTtl()) {
+                    assertThat(clock.getClusterMicros()).isGreaterThan(expectedMicros - SECOND / 2);
+                } else {
+                    assertThat(millis).isLessThan(510);
+                }
+            }
+        }
     }
 
     /** Two zones can commit as soon as they wake, before they have reached the third. */

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Gossiper {
     private static final long PING_INTERVAL_MICROS = 1_000_000;
     private static final long UNSETTLED_PING_INTERVAL_MICROS = 200_000;
+    private static final long SUSPENSION_CHECK_INTERVAL_MICROS = 250_000;
     private static final long PING_TIMEOUT_MICROS = 2_500_000;
     private static final long HINTED_PING_TIMEOUT_MICROS = 500_000;
     private static final long ANNOUNCEMENT_DELAY_MICROS = 20_000;
@@ -79,6 +80,7 @@ public final class Gossiper {
             registers.get(name).addListener(value -> scheduleAnnouncement());
         }
         context.scheduler.defer(this::pingNeighbors);
+        context.scheduler.defer(() -> detectSuspension(context.clock.getWallOriginMicros()));
     }
 
     public void renewStatus() {
@@ -140,6 +142,16 @@ public final class Gossiper {
             fetchDeadlineMicros = nowMicros + FETCH_TIMEOUT_MICROS;
             context.send(address, new RevisionRequest(versions));
         }
+    }
+
+    /** After a jump of the wall clock, TTLs wait for one interval, in which the neighbors can correct the time. */
+    private void detectSuspension(long previousWallOriginMicros) {
+        long wallOriginMicros = context.clock.getWallOriginMicros();
+        context.clock.setCheckedWallOrigin(previousWallOriginMicros);
+        if (context.clock.hasWallClockJumped()) {
+            getNeighbors().forEach(node -> sendPing(node.getAddress()));
+        }
+        context.scheduler.schedule(SUSPENSION_CHECK_INTERVAL_MICROS, () -> detectSuspension(wallOriginMicros));
     }
 
     private void pingNeighbors() {

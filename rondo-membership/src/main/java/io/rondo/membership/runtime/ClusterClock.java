@@ -12,9 +12,12 @@ public final class ClusterClock implements Clock {
     /** The confirmed time of a peer, which the engines use while this node's own time is unconfirmed. */
     public record PeerTime(long originMicros, long limitMicros) {}
 
+    private static final long MIN_WALL_JUMP_MICROS = 500_000;
+
     private final SystemClock system;
     private volatile long originMicros;
     private volatile long calendarOriginMicros;
+    private volatile long checkedWallOriginMicros;
     private volatile long limitMicros;
     private volatile @Nullable PeerTime fallbackTime;
     private volatile boolean isSettled;
@@ -25,6 +28,7 @@ public final class ClusterClock implements Clock {
         this.system = system;
         this.originMicros = getWallOriginMicros();
         this.calendarOriginMicros = originMicros;
+        this.checkedWallOriginMicros = originMicros;
     }
 
     @Override
@@ -52,6 +56,20 @@ public final class ClusterClock implements Clock {
     @Override
     public boolean isSettled() {
         return isSettled && fallbackTime == null;
+    }
+
+    @Override
+    public boolean mayStartTtl() {
+        return isSettled() && !hasWallClockJumped();
+    }
+
+    /** A suspension stops the monotonic clock and not the wall clock, and so looks like a forward jump of the latter. */
+    public boolean hasWallClockJumped() {
+        return getWallOriginMicros() - checkedWallOriginMicros > MIN_WALL_JUMP_MICROS;
+    }
+
+    public void setCheckedWallOrigin(long micros) {
+        checkedWallOriginMicros = micros;
     }
 
     @Override

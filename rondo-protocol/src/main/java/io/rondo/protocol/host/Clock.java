@@ -27,11 +27,14 @@ public interface Clock {
     }
 
     /**
-     * Whether no node can use a later time than {@link #getClusterMicros}. Otherwise this node's may still step forward, so it must
-     * not start a TTL.
-     */
+     * Whether no node can use a later time than {@link #getClusterMicros}. Otherwise this node's may still step forward. */
     default boolean isSettled() {
         return true;
+    }
+
+    /** Whether the time is settled, and nothing suggests that a suspension of the machine has left it behind. */
+    default boolean mayStartTtl() {
+        return isSettled();
     }
 
     /** Whether no node runs release 0.4.0, whose cluster time follows the wall clocks. */

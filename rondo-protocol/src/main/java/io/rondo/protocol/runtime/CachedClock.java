@@ -11,6 +11,7 @@ public final class CachedClock implements Clock {
     private long confirmationDeadlineMicros;
     private long maxClusterMicros;
     private boolean wasSettled;
+    private boolean couldStartTtl;
     private int remainingCallCount;
 
     public CachedClock(Clock source) {
@@ -26,6 +27,7 @@ public final class CachedClock implements Clock {
     public long getMonotonicMicros() {
         if (--remainingCallCount < 0) {
             wasSettled = source.isSettled();
+            couldStartTtl = source.mayStartTtl();
             // If the time steps forward between these two readings, their order makes the maximum too low, not too
             // high.
             long clusterMicros = source.getClusterMicros();
@@ -54,6 +56,11 @@ public final class CachedClock implements Clock {
     }
 
     /** The maximum of a reading from before the time was settled can be behind by a whole outage. */
+    @Override
+    public boolean mayStartTtl() {
+        return couldStartTtl && source.mayStartTtl();
+    }
+
     @Override
     public boolean isSettled() {
         return wasSettled && source.isSettled();

@@ -85,9 +85,9 @@ public final class Scheduler {
         return clock.getMonotonicMicros() < clock.getConfirmationDeadlineMicros();
     }
 
-    /** See {@link Clock#isSettled}. */
-    public boolean isClusterTimeSettled() {
-        return clock.isSettled();
+    /** See {@link Clock#mayStartTtl}. */
+    public boolean mayStartTtl() {
+        return clock.mayStartTtl();
     }
 
     public Timer schedule(long delayMicros, Runnable task) {
