@@ -80,11 +80,7 @@ public final class VoteDeferral {
             Dependencies dependencies = new Dependencies(
                     Timestamp.ZERO, List.of(predecessor.getTxn().getId()));
             waits.await(
-                    token.getRange(),
-                    token.getToken(),
-                    dependencies,
-                    getProposedTimestamp(definition.id()),
-                    _ -> release.run());
+                    token.getRange(), token.getToken(), dependencies, createWaitBound(definition), _ -> release.run());
             scheduler.schedule(limits.minStallMicros(), release);
         }
         return true;
@@ -92,7 +88,7 @@ public final class VoteDeferral {
 
     /** A transaction that {@code definition} would wait for, and that has a shard which {@code definition} lacks. */
     private @Nullable TokenEntry findForeignPredecessor(Definition definition) {
-        Timestamp timestamp = getProposedTimestamp(definition.id());
+        Timestamp timestamp = createWaitBound(definition);
         List<TxnId> examinedIds = new ArrayList<>(0);
         for (long token : definition.tokens()) {
             TokenState tokenState = state.findToken(token);
@@ -121,6 +117,11 @@ public final class VoteDeferral {
         return token.getRange().isCurrent()
                 && (definition.commands().size() == 1 || stalls.isLate(token))
                 && !stalls.isBlocked(token.getToken(), true);
+    }
+
+    /** A transaction that commits in the same microsecond can have {@code definition} as a dependency, so the bound excludes it. */
+    private static Timestamp createWaitBound(Definition definition) {
+        return Timestamp.createBound(definition.id().micros());
     }
 
     private static Timestamp getProposedTimestamp(TxnId id) {
