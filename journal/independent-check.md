@@ -8,15 +8,16 @@ A fourth model that wrote none of the code read these changes from `82dea0a5` to
 | Defect | Fix | Test |
 |---|---|---|
 | **A range with a live majority could stay unavailable** after a reboot, while another range had no majority. No ballot could finish, and a node that had promised one did not advance. The replica that was ahead was thus never confirmed. By the code, it also refused every vote for as long as the other had stopped before it. | A node advances to the last time that a peer has used, and one that is ahead uses a peer's confirmed time. A step forward also ends the rest of the old confirmation. | `UncountedOutageTest`, `RandomOutageTest` |
+| **A slow pong confirmed a time up to 2 s ahead of its sender**, which could then settle its own, so cells expired that much too early. `CLUSTER_TIME` found it in ring seed 3015 at `9fd0bc52`. | For a peer that has lost count, or has another ballot, at most 250 ms of the round trip count. | `UncountedOutageTest` |
 | **A TTL could start at the time from before the settling step.** `CachedClock` capped the time at a cached limit, but read the settled flag live. Only the no votes of replicas that had stepped prevented an early expiry. | The flag is part of the reading. | `CachedClockTest` |
 | **A request that a slow peer had lost was never repeated** while a fast peer got repetitions, because all shared one send time. The write timed out. Release 0.4.0 has the same rule. | A time for each peer. | `RetransmissionScenarioTest` |
 | **A deferred vote and a commit of the same microsecond waited for each other** until a timeout. Both take that microsecond while a token is ahead of the clocks. | The vote waits only for earlier microseconds. | `VoteDeferralScenarioTest` |
 | **The sweep could still delete what a statement had to see.** Its read carries the schema fence, but a replica forgets that in a restart, and can then vote with a third that never had it. The simulator's fence survives restarts. | The sweep waits until every majority stores the fence. | `SweeperTest` has the new rule; the schedule was derived. |
 
-The tests of the first four failed before their fixes. Three other fixes of the first were rejected on paper. The node that is ahead cannot go back, because it may have confirmed a time between the two.
+The tests of the first five failed before their fixes. Three other fixes of the first were rejected on paper. The node that is ahead cannot go back, because it may have confirmed a time between the two.
 The other cannot advance under a new promise, because a later proposer prefers any half-accepted ballot to that time. Starting a ballot only when its quorum answers leaves the promises of earlier ballots.
 
-With the fix, each test of `RandomOutageTest` passed 1,500 seeds. In 100 seeds, its new test failed 9 times without the fix, and the others still found the three planted bugs of the quorums and the promise.
+With the first fix, each test of `RandomOutageTest` passed 1,500 seeds. In 100 seeds, its new test failed 9 times without the fix, and the others still found the three planted bugs of the quorums and the promise.
 
 | Changed test | Verdict |
 |---|---|

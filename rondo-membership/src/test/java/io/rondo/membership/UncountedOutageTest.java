@@ -172,6 +172,24 @@ class UncountedOutageTest {
         assertThat(cluster.nodes).allMatch(UncountedOutageTest::canStartTtl);
     }
 
+    /** The rebooted node takes a time that is behind by one delay, and could settle that with the third. */
+    @Test
+    void slowAnswerOfARebootedNodeConfirmsNoLaterTime() {
+        startCluster(3, 3);
+        FakeNode runningNode = cluster.getNode(1);
+        FakeNode rebootedNode = cluster.getNode(2);
+        cluster.nodes.subList(1, 3).forEach(FakeNode::losePower);
+        cluster.events.runFor(OUTAGE_MICROS);
+        cluster.minDelayMicros = cluster.maxDelayMicros = 900_000;
+
+        rebootedNode.start();
+        cluster.events.runFor(20 * SECOND);
+
+        assertThat(List.of(runningNode, rebootedNode)).allMatch(UncountedOutageTest::isServing);
+        assertThat(getClusterMicros(runningNode) - getClusterMicros(rebootedNode))
+                .isLessThan(SECOND / 2);
+    }
+
     /** Each disk keeps what it had before the first save after the partition, during which the engines went on. */
     @Test
     void powerLossDuringStalledSaveResumesAfterLastTimestamp() {

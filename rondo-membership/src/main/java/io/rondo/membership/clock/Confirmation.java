@@ -105,8 +105,13 @@ final class Confirmation {
                 : 0;
     }
 
+    /** Only a peer that has kept count of the time of {@code ballot} is presumed to have it within the whole error of a slow exchange. */
     private boolean hasReachedOwnTime(Sample sample, long ballot) {
-        return sample.matchesState(state -> state.ballot() >= ballot
-                && sample.getHighestOriginMicros() >= clock.getOriginMicros() - Samples.AGREEMENT_MICROS);
+        return sample.matchesState(state -> {
+            long peerOriginMicros = state.ballot() == ballot && state.status() != ClockState.Status.RESUMED
+                    ? sample.getHighestOriginMicros()
+                    : sample.getHighestPreciseOriginMicros();
+            return state.ballot() >= ballot && peerOriginMicros >= clock.getOriginMicros() - Samples.AGREEMENT_MICROS;
+        });
     }
 }

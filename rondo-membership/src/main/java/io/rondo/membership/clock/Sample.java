@@ -51,6 +51,11 @@ record Sample(String zone, long wallOriginMicros, long wallErrorMicros, Pong pon
         return pong.clusterMicros() - pong.pingSentMicros();
     }
 
+    /** The same, but with no more error than a precise exchange has. */
+    long getHighestPreciseOriginMicros() {
+        return Math.min(getHighestOriginMicros(), getLowestOriginMicros() + PRECISE_ROUND_TRIP_MICROS);
+    }
+
     /** The first of a node's own clocks that is consistent with this sample, and so more precise, or else the middle. */
     long estimateOrigin(long... ownOriginsMicros) {
         return LongStream.of(ownOriginsMicros)
