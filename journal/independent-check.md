@@ -3,7 +3,7 @@
 ## The fourth check of 0.5.0
 
 A fourth model that wrote none of the code read these changes from `82dea0a5` to `a7690657`: open proposals, outcome deltas, `TokenTable`, the third check's three fixes, delegated reads, `DecisionRelay`,
-`VoteDeferral`, the shortened barrier lists, confirmed and settled time, admission and retransmission. It recorded no requests on a real cluster. It wrote the fixes below, and nobody else has reviewed those.
+`VoteDeferral`, the shortened barrier lists, confirmed and settled time, admission and retransmission. On real clusters it ran only the scenarios `clock` and `skew-restart`, once each at `9fd0bc52`; both passed. It wrote the fixes below, and nobody else has reviewed those.
 
 | Defect | Fix | Test |
 |---|---|---|
