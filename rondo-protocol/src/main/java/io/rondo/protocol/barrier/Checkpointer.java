@@ -58,7 +58,7 @@ public final class Checkpointer {
             return;
         }
         observer.countEvent(Event.CHECKPOINT);
-        checkpointPosition = state.startCheckpoint();
+        checkpointPosition = state.getCheckpointWriter().startCheckpoint();
         advanceLimit(new Mark(nodeBytes, checkpointPosition));
         catchUpSource.trimSessions(limitPosition);
         hasRelocated = false;
@@ -67,13 +67,13 @@ public final class Checkpointer {
             range.getHistory().forgetRecordsBelow(limitPosition);
             if (range.getOldestPosition() < limitPosition) {
                 hasRelocated = true;
-                state.relocateTransactions(range, limitPosition);
+                state.getCheckpointWriter().relocateTransactions(range, limitPosition);
                 relocateApplied(range);
             }
-            state.saveRange(range);
+            state.getCheckpointWriter().saveRange(range);
         }
-        state.saveRecoveryBounds();
-        state.saveScrubCursor();
+        state.getCheckpointWriter().saveRecoveryBounds();
+        state.getCheckpointWriter().saveScrubCursor();
         excludeOwnWrites(checkpointPosition);
         long neededPosition = findNeededPosition();
         releasedPosition = neededPosition;
@@ -106,7 +106,7 @@ public final class Checkpointer {
                 .toArray();
         state.readParts(positions, outcomes -> {
             long startPosition = journal.getEndPosition();
-            state.relocateApplied(range, outcomes);
+            state.getCheckpointWriter().relocateApplied(range, outcomes);
             excludeOwnWrites(startPosition);
             if (outcomes.size() < positions.length) {
                 relocateApplied(range);

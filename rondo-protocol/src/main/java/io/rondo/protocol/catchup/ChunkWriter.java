@@ -73,9 +73,9 @@ final class ChunkWriter {
         if (file == null) {
             storeOutcomes();
         }
-        state.copyRows(changes.deletions());
+        state.getCopyWriter().copyRows(changes.deletions());
         if (file == null && Write.countBytes(changes.puts()) < settings.chunkBytes() / 2) {
-            state.copyRows(changes.puts());
+            state.getCopyWriter().copyRows(changes.puts());
             onStored.run();
         } else {
             appendRows(changes.puts(), chunk.isLast(), onStored);
@@ -110,7 +110,7 @@ final class ChunkWriter {
 
     /** A client of this node may still wait for the results, which the other replicas have evicted. */
     private void storeApplied(AppliedOutcomes applied) {
-        state.copyApplied(range, applied);
+        state.getCopyWriter().copyApplied(range, applied);
         applied.unreplicated().forEach(outbox::deliverLocally);
         for (Outcome outcome : applied.toMessages()) {
             if (outcome.id().getNodeId() == self.getNodeId()
@@ -170,9 +170,9 @@ final class ChunkWriter {
         });
         Runnable onFlushed = guard(() -> {
             file = null;
-            state.ingestRows(range, fullFile, onDurable);
+            state.getCopyWriter().ingestRows(range, fullFile, onDurable);
         });
-        fullFile.finish(guard(() -> state.flushEarlierWrites(range, onFlushed)));
+        fullFile.finish(guard(() -> state.getCopyWriter().flushEarlierWrites(range, onFlushed)));
     }
 
     private Runnable guard(Runnable step) {

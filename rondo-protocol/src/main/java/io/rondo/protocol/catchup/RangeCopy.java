@@ -120,7 +120,7 @@ final class RangeCopy {
 
     private void start(CatchUpChunk firstChunk) {
         if (!firstChunk.isSnapshot()) {
-            state.startCopy(range);
+            state.getCopyWriter().startCopy(range);
             if (cursor != null) {
                 observer.countEvent(Event.SNAPSHOT_RESUMED);
             }
@@ -128,7 +128,7 @@ final class RangeCopy {
         }
         discardProgress();
         boolean canCompare = firstChunk.status() != null;
-        state.startSnapshot(range, canCompare);
+        state.getCopyWriter().startSnapshot(range, canCompare);
         cursor = canCompare ? new RowCursor(settings, ring, rowStore, random, state, range) : null;
         resumeMicros = firstChunk.watermark().getLowestMicros();
     }

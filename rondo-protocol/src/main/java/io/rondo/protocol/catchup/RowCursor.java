@@ -63,7 +63,7 @@ final class RowCursor {
 
     /** Deletes damaged rows, so that they are copied. If the read finds further damage, the caller has to load again. */
     void loadRows(Runnable onFinished) {
-        state.deleteDamagedRows(nextKey, endKey);
+        state.getCopyWriter().deleteDamagedRows(nextKey, endKey);
         Span span = new Span(nextKey, endKey, false, Span.UNLIMITED, settings.chunkBytes());
         rowStore.read(List.of(span), pages -> {
             if (pages != null) {

@@ -113,7 +113,7 @@ public final class RowRepair {
     /** Gives up the damaged rows of a range that this engine does not hold, or that has no other replica left. */
     public void deleteDamagedRows(int rangeIndex) {
         Ranges ranges = ring.getRanges();
-        state.deleteDamagedRows(ranges.getStartKey(rangeIndex), ranges.getEndKey(rangeIndex));
+        state.getCopyWriter().deleteDamagedRows(ranges.getStartKey(rangeIndex), ranges.getEndKey(rangeIndex));
     }
 
     public void onRequest(Address sender, RangeState range, RepairRequest request) {
@@ -247,7 +247,7 @@ public final class RowRepair {
             laterWrites.forEach(write -> write.applyTo(rows));
             List<Write> writes = new ArrayList<>(List.of(new Write.DeleteInterval(interval.key(), end)));
             rows.subMap(interval.key(), end).forEach((key, value) -> writes.add(new Write.Put(key, value)));
-            state.replaceRows(range.getIndex(), writes);
+            state.getCopyWriter().replaceRows(range.getIndex(), writes);
             observer.onEvent(Event.ROWS_REPAIRED, writes.size() - 1);
             state.getDamage().intersect(end, interval.end()).toDeletions().forEach(queue::addFirst);
         }

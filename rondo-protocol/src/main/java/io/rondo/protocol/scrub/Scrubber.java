@@ -195,7 +195,7 @@ public final class Scrubber {
     private void advanceCursor(byte[] nextKey) {
         state.setScrubCursor(new ScrubCursor(nextKey, state.getScrubCursor().lastPassEndMicros()));
         if (++chunkCount % CHUNKS_PER_SAVED_CURSOR == 0) {
-            state.saveScrubCursor();
+            state.getCheckpointWriter().saveScrubCursor();
         }
     }
 

@@ -5,10 +5,8 @@ import static io.rondo.protocol.Invariants.checkState;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.Clock;
-import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.Observer;
-import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.AppliedOutcomes;
 import io.rondo.protocol.message.Commit;
@@ -18,10 +16,8 @@ import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.KeyIntervals;
-import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
-import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Scheduler;
@@ -45,7 +41,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replica state of one engine, and every transition of it. Votes, promises, acceptances, fences, completeness and
+ * The replica state of one engine, and its transitions. Votes, promises, acceptances, fences, completeness and
  * applied outcomes are journaled. Decisions that others made are not: they can be learned again.
  */
 public final class ReplicaState {
@@ -63,6 +59,8 @@ public final class ReplicaState {
     private final RowStore rowStore;
     private final ReplicaIndexes indexes;
     private final JournalRecords records;
+    private final CopyWriter copyWriter;
+    private final CheckpointWriter checkpointWriter;
 
     public ReplicaState(
             Identity self,
@@ -85,11 +83,21 @@ public final class ReplicaState {
         this.rowStore = rowStore;
         this.indexes = new ReplicaIndexes(ring.getRanges());
         this.records = new JournalRecords(settings, journal, rowStore, observer, indexes);
+        this.copyWriter = new CopyWriter(this, indexes, records, journal, rowStore);
+        this.checkpointWriter = new CheckpointWriter(indexes, records, observer);
     }
 
     public void replayJournal() {
         records.replay();
         getRanges().forEach(RangeClock::recordInheritedTimestamp);
+    }
+
+    public CopyWriter getCopyWriter() {
+        return copyWriter;
+    }
+
+    public CheckpointWriter getCheckpointWriter() {
+        return checkpointWriter;
     }
 
     public CachePrefetcher createPrefetcher() {
@@ -554,92 +562,6 @@ public final class ReplicaState {
                 .toList();
     }
 
-    // Catch-up
-
-    public void startCopy(RangeState range) {
-        range.isNew = false;
-        range.copyCount++;
-    }
-
-    /** Marks the rows as incomplete, and erases them unless {@code keepsRows}. A new range has no write for which a file must wait. */
-    public void startSnapshot(RangeState range, boolean keepsRows) {
-        boolean isEmpty = range.isNew && !range.hasRows;
-        startCopy(range);
-        if (!isEmpty) {
-            range.hasRows = false;
-            indexes.earlierWritePositions[range.index] = records.appendRange(range);
-            if (!keepsRows) {
-                records.appendErasure(range);
-            }
-        }
-    }
-
-    /** Waits until no replay can repeat a write to {@code range} from before its snapshot, which would change the rows of ingested files. */
-    public void flushEarlierWrites(RangeState range, Runnable onFlushed) {
-        long position = indexes.earlierWritePositions[range.index];
-        if (position == 0) {
-            onFlushed.run();
-        } else {
-            rowStore.flush(position, records.appendRange(range), onFlushed);
-            journal.requestSync();
-        }
-    }
-
-    /** Adds rows of a snapshot, after the record that says that the range is incomplete without them. */
-    public void ingestRows(RangeState range, RowFile file, Runnable onDurable) {
-        file.ingest(records.appendRange(range), version -> {
-            records.appendIngestion(version);
-            onDurable.run();
-        });
-        journal.requestSync();
-    }
-
-    /** Writes parts that the source of a copy has applied, whatever this replica had. The unreplicated outcomes are journaled first. */
-    public void copyApplied(RangeState range, AppliedOutcomes applied) {
-        for (StoreOutcome whole : applied.unreplicated()) {
-            TxnState txn = witnessHeld(whole.id(), whole.tokens());
-            // Without a state the transaction is below the watermark, which passes only replicated outcomes.
-            if (txn != null) {
-                learnOutcome(txn, whole);
-            }
-        }
-        for (TokenOutcome part : applied.parts()) {
-            indexes.markApplied(range, part, records.appendApplied(part, null));
-            reportIfReplicationAssumed(part.id(), findTxn(part.id()));
-        }
-    }
-
-    /** Writes rows of a snapshot through the journal. */
-    public void copyRows(List<? extends Write> rows) {
-        if (!rows.isEmpty()) {
-            records.appendRows(List.copyOf(rows));
-        }
-    }
-
-    /** Changes rows of a range outside any transaction. A later file must wait for their flush. */
-    public void replaceRows(int rangeIndex, List<Write> writes) {
-        indexes.earlierWritePositions[rangeIndex] = records.appendRows(writes);
-    }
-
-    /** Gives up the damaged rows in an interval of one range. */
-    public void deleteDamagedRows(byte[] startKey, byte[] endKey) {
-        KeyIntervals damage = getDamage().intersect(startKey, endKey);
-        if (!damage.isEmpty()) {
-            replaceRows(indexes.ranges.getRange(Keys.getToken(startKey)), List.copyOf(damage.toDeletions()));
-        }
-    }
-
-    // Checkpoints
-
-    /** Returns the position of the checkpoint's first record. */
-    public long startCheckpoint() {
-        return records.appendBoundary();
-    }
-
-    public void saveRange(RangeState range) {
-        records.appendRange(range);
-    }
-
     public ScrubCursor getScrubCursor() {
         return indexes.scrubCursor;
     }
@@ -648,41 +570,7 @@ public final class ReplicaState {
         indexes.scrubCursor = cursor;
     }
 
-    public void saveScrubCursor() {
-        records.appendScrubCursor();
-    }
-
-    public void saveRecoveryBounds() {
-        records.appendRecoveryBounds();
-    }
-
-    /** Journals again all but the applied outcome of each entry that needs a record below {@code position}. */
-    public void relocateTransactions(RangeState range, long position) {
-        for (TokenEntry entry : range.getEntries()) {
-            if (entry.txn.firstPosition < position) {
-                entry.txn.firstPosition = NO_POSITION;
-                entry.txn.isDefinitionJournaled = false;
-                records.appendTransaction(entry.txn);
-                observer.countEvent(Event.RECORD_RELOCATED);
-            }
-        }
-        indexes.updateOldestPosition(range);
-    }
-
-    /** Journals again those of {@code outcomes}, read from this journal, that are still unevicted. */
-    public void relocateApplied(RangeState range, List<TokenOutcome> outcomes) {
-        for (TokenOutcome part : outcomes) {
-            AppliedTxn txn = range.findApplied(part.id(), part.token());
-            if (txn != null) {
-                long position = records.appendRelocated(part, txn.hasVote());
-                range.applied.put(new AppliedTxn(
-                        txn.id(), txn.token(), txn.micros(), position, txn.hasVote() ? position : NO_POSITION));
-            }
-        }
-        indexes.updateOldestPosition(range);
-    }
-
-    private void reportIfReplicationAssumed(TxnId id, @Nullable TxnState txn) {
+    void reportIfReplicationAssumed(TxnId id, @Nullable TxnState txn) {
         if (txn == null || txn.getStatus() == TxnStatus.REPLICATED) {
             observer.onReplicationAssumed(id);
         }

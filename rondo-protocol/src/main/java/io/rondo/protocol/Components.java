@@ -1,0 +1,289 @@
+package io.rondo.protocol;
+
+import io.rondo.protocol.admission.AdmissionController;
+import io.rondo.protocol.admission.Capacity;
+import io.rondo.protocol.api.CommandDecoder;
+import io.rondo.protocol.backup.BackupSource;
+import io.rondo.protocol.backup.VoteHold;
+import io.rondo.protocol.barrier.BarrierRounds;
+import io.rondo.protocol.barrier.Checkpointer;
+import io.rondo.protocol.barrier.Completion;
+import io.rondo.protocol.catchup.CatchUp;
+import io.rondo.protocol.catchup.CatchUpSource;
+import io.rondo.protocol.catchup.RowRepair;
+import io.rondo.protocol.coordinator.Batcher;
+import io.rondo.protocol.coordinator.Coordinator;
+import io.rondo.protocol.execution.Executor;
+import io.rondo.protocol.execution.OutcomeReplicator;
+import io.rondo.protocol.execution.RowSource;
+import io.rondo.protocol.host.Host;
+import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.Observer;
+import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.host.StreamingBudget;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.read.ReadBatcher;
+import io.rondo.protocol.read.Reader;
+import io.rondo.protocol.recovery.FrontierFetcher;
+import io.rondo.protocol.recovery.OutcomeSearch;
+import io.rondo.protocol.recovery.Recoverer;
+import io.rondo.protocol.recovery.Resolver;
+import io.rondo.protocol.recovery.TakeoverPolicy;
+import io.rondo.protocol.replica.Acceptor;
+import io.rondo.protocol.replica.DecisionRelay;
+import io.rondo.protocol.replica.DecisionSource;
+import io.rondo.protocol.replica.DependencyWaits;
+import io.rondo.protocol.replica.Learner;
+import io.rondo.protocol.replica.MemoryGuard;
+import io.rondo.protocol.replica.RestartHandshake;
+import io.rondo.protocol.replica.StallDetector;
+import io.rondo.protocol.replica.VoteDeferral;
+import io.rondo.protocol.replica.Watermarks;
+import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.ring.Topology;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.CachedClock;
+import io.rondo.protocol.runtime.FailureDetector;
+import io.rondo.protocol.runtime.FlowControl;
+import io.rondo.protocol.runtime.HealthCheck;
+import io.rondo.protocol.runtime.HealthReports;
+import io.rondo.protocol.runtime.Identity;
+import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Peers;
+import io.rondo.protocol.runtime.Retransmitter;
+import io.rondo.protocol.runtime.RoundTrips;
+import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.scrub.Scrubber;
+import io.rondo.protocol.state.CachePrefetcher;
+import io.rondo.protocol.state.ReplicaState;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/** Creates and connects the parts of an {@link Engine}. Only the {@link Dispatcher} sees all of them. */
+final class Components {
+    final Dispatcher dispatcher = new Dispatcher(this);
+    final Identity self;
+    final Observer observer;
+    final CachedClock clock;
+    final Ring ring;
+    final Scheduler scheduler;
+    final Peers peers;
+    final Outbox outbox;
+    final Capacity capacity;
+    final AdmissionController admission;
+    final HealthReports healthReports;
+    final HealthCheck healthCheck;
+    final DecisionRelay relay;
+    final ReplicaState state;
+    final RestartHandshake handshake;
+    final Watermarks watermarks;
+    final DecisionSource decisions;
+    final Acceptor acceptor;
+    final VoteDeferral voteDeferral;
+    final Learner learner;
+    final RowSource rowSource;
+    final OutcomeReplicator replicator;
+    final Executor executor;
+    final Resolver resolver;
+    final FrontierFetcher frontierFetcher;
+    final OutcomeSearch outcomeSearch;
+    final Coordinator coordinator;
+    final Batcher batcher;
+    final Reader reader;
+    final ReadBatcher readBatcher;
+    final BarrierRounds barriers;
+    final Completion completion;
+    final CatchUpSource catchUpSource;
+    final CatchUp catchUp;
+    final RowRepair rowRepair;
+    final BackupSource backupSource;
+    final VoteHold voteHold;
+    final Maintenance maintenance;
+    final Scrubber scrubber;
+    final MemoryGuard memoryGuard;
+    final CachePrefetcher prefetcher;
+
+    Components(Host host, Settings settings, Topology topology) {
+        observer = host.observer();
+        Journal journal = host.journal();
+        RowStore rowStore = host.rowStore();
+        RandomGenerator random = host.random();
+        CommandDecoder commandDecoder = host.commandDecoder();
+        LongSupplier schemaFence = host.schemaFence();
+        self = new Identity(new Address(host.nodeId(), host.loopIndex()), host.incarnation(), host.loopCount());
+        clock = new CachedClock(host.clock());
+        ring = new Ring(topology);
+        scheduler = new Scheduler(clock);
+        peers = new Peers(self.getAddress(), settings, scheduler, host.network(), ring::isMember);
+        FailureDetector failureDetector = new FailureDetector(self, settings, scheduler, peers);
+        RoundTrips roundTrips = new RoundTrips(self, settings, scheduler, peers, failureDetector);
+        FlowControl flowControl = new FlowControl(self, scheduler, peers);
+        outbox = new Outbox(host, self, settings, ring, scheduler, peers, dispatcher::dispatch);
+        healthReports = new HealthReports(self, settings, ring, scheduler, peers, failureDetector, outbox);
+        healthCheck = new HealthCheck(settings, peers, failureDetector, healthReports, outbox);
+        relay = new DecisionRelay(self, ring, healthReports, outbox, observer);
+        Retransmitter retransmitter = new Retransmitter(settings, scheduler, flowControl, outbox, observer);
+        StreamingBudget streamingBudget = host.streamingBudget();
+
+        state = new ReplicaState(self, settings, ring, scheduler, outbox, observer, clock, journal, rowStore);
+        prefetcher = state.createPrefetcher();
+        voteHold = new VoteHold(ring, scheduler, outbox, state, dispatcher::dispatchParked);
+        watermarks = new Watermarks(self, settings, ring, scheduler, failureDetector, outbox, observer, state);
+        handshake = new RestartHandshake(
+                self, ring, scheduler, failureDetector, roundTrips, retransmitter, outbox, observer, state, watermarks);
+        decisions = new DecisionSource(ring, outbox, state);
+        replicator = new OutcomeReplicator(ring, scheduler, roundTrips, retransmitter, outbox, observer);
+        TakeoverPolicy takeover = new TakeoverPolicy(self, settings, ring, scheduler, failureDetector, roundTrips);
+        Recoverer recoverer = new Recoverer(
+                self, settings, ring, scheduler, roundTrips, retransmitter, flowControl, outbox, observer, random);
+        resolver = new Resolver(
+                self,
+                settings,
+                ring,
+                scheduler,
+                failureDetector,
+                roundTrips,
+                retransmitter,
+                takeover,
+                outbox,
+                observer,
+                recoverer,
+                state,
+                replicator,
+                this::executeForCoordinator);
+        frontierFetcher = new FrontierFetcher(ring, scheduler, roundTrips, state, decisions, watermarks, resolver);
+        DependencyWaits waits =
+                new DependencyWaits(settings, ring, scheduler, roundTrips, retransmitter, state, frontierFetcher);
+        StallDetector stalls = new StallDetector(settings, ring, scheduler, roundTrips, state, waits);
+        voteDeferral = new VoteDeferral(settings.limits(), ring, scheduler, observer, state, waits, stalls);
+        memoryGuard = new MemoryGuard(self, settings, ring, scheduler, journal, rowStore, state);
+        capacity = new Capacity(
+                settings.limits(), ring, scheduler, failureDetector, flowControl, memoryGuard, stalls, voteHold);
+        admission = new AdmissionController(self, settings, scheduler, failureDetector, outbox, observer, capacity);
+        acceptor = new Acceptor(
+                self, settings, ring, outbox, observer, schemaFence, state, handshake, decisions, stalls, memoryGuard);
+        rowSource = new RowSource(self, settings, ring, scheduler, outbox, commandDecoder, state, waits, decisions);
+        reader = new Reader(
+                self,
+                settings,
+                ring,
+                scheduler,
+                failureDetector,
+                roundTrips,
+                retransmitter,
+                outbox,
+                observer,
+                capacity,
+                admission,
+                state,
+                handshake,
+                waits,
+                watermarks);
+        rowRepair = new RowRepair(
+                self,
+                settings,
+                ring,
+                scheduler,
+                failureDetector,
+                roundTrips,
+                outbox,
+                observer,
+                rowStore,
+                state,
+                watermarks,
+                waits);
+        scrubber = new Scrubber(self, settings, ring, scheduler, outbox, observer, state, rowRepair);
+        learner = new Learner(self, ring, outbox, observer, state, waits, effect -> {
+            rowSource.onApplied(effect);
+            rowRepair.onApplied(effect);
+            scrubber.onApplied(effect);
+        });
+        executor = new Executor(
+                self,
+                settings,
+                ring,
+                scheduler,
+                failureDetector,
+                roundTrips,
+                retransmitter,
+                outbox,
+                observer,
+                commandDecoder,
+                state,
+                rowSource,
+                replicator);
+        outcomeSearch = new OutcomeSearch(settings, ring, scheduler, outbox, state, decisions, executor::dropCommands);
+        coordinator = new Coordinator(
+                self,
+                settings,
+                ring,
+                scheduler,
+                failureDetector,
+                roundTrips,
+                retransmitter,
+                outbox,
+                observer,
+                state,
+                handshake,
+                capacity,
+                executor,
+                resolver);
+        batcher = new Batcher(
+                settings, ring, scheduler, roundTrips, observer, schemaFence, capacity, admission, coordinator);
+        completion = new Completion(self, ring, observer, state, learner, watermarks, resolver);
+        readBatcher = new ReadBatcher(admission, scheduler, observer, state, reader);
+        barriers = new BarrierRounds(
+                self,
+                settings,
+                ring,
+                scheduler,
+                failureDetector,
+                roundTrips,
+                outbox,
+                observer,
+                random,
+                state,
+                handshake,
+                watermarks,
+                completion);
+        catchUpSource = new CatchUpSource(self, settings, ring, scheduler, outbox, streamingBudget, state);
+        catchUp = new CatchUp(
+                self,
+                settings,
+                ring,
+                scheduler,
+                failureDetector,
+                roundTrips,
+                retransmitter,
+                outbox,
+                observer,
+                rowStore,
+                random,
+                streamingBudget,
+                state,
+                learner,
+                watermarks);
+
+        backupSource = new BackupSource(settings, ring, scheduler, state);
+        Checkpointer checkpointer = new Checkpointer(self, settings, outbox, observer, journal, state, catchUpSource);
+        maintenance = new Maintenance(
+                settings,
+                scheduler,
+                state,
+                barriers,
+                completion,
+                watermarks,
+                catchUp,
+                rowRepair,
+                checkpointer,
+                memoryGuard);
+    }
+
+    private void executeForCoordinator(Commit commit) {
+        if (ring.predatesLoss(commit.id(), commit.tokens())) {
+            outcomeSearch.start(commit);
+        } else {
+            executor.execute(commit);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+package io.rondo.protocol;
+
+import io.rondo.protocol.backup.VoteHold;
+import io.rondo.protocol.execution.Program;
+import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.ApplyDelta;
+import io.rondo.protocol.message.Backoff;
+import io.rondo.protocol.message.Barrier;
+import io.rondo.protocol.message.BarrierReply;
+import io.rondo.protocol.message.BarrierResult;
+import io.rondo.protocol.message.CatchUpChunk;
+import io.rondo.protocol.message.CatchUpRefusal;
+import io.rondo.protocol.message.CatchUpRequest;
+import io.rondo.protocol.message.CommandRows;
+import io.rondo.protocol.message.Commit;
+import io.rondo.protocol.message.DelegatedRead;
+import io.rondo.protocol.message.Eviction;
+import io.rondo.protocol.message.Fetch;
+import io.rondo.protocol.message.ForwardedRead;
+import io.rondo.protocol.message.ForwardedResult;
+import io.rondo.protocol.message.HealthReport;
+import io.rondo.protocol.message.Invalidate;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.NewerEpoch;
+import io.rondo.protocol.message.NoOutcome;
+import io.rondo.protocol.message.NoticeStored;
+import io.rondo.protocol.message.Outcome;
+import io.rondo.protocol.message.OutcomeQuery;
+import io.rondo.protocol.message.OutcomeStored;
+import io.rondo.protocol.message.Ping;
+import io.rondo.protocol.message.Pong;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Probe;
+import io.rondo.protocol.message.ProbeReply;
+import io.rondo.protocol.message.Progress;
+import io.rondo.protocol.message.Promise;
+import io.rondo.protocol.message.ReadCommandRows;
+import io.rondo.protocol.message.ReadRefusal;
+import io.rondo.protocol.message.ReadRows;
+import io.rondo.protocol.message.Recover;
+import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.RepairReply;
+import io.rondo.protocol.message.RepairRequest;
+import io.rondo.protocol.message.RestartNotice;
+import io.rondo.protocol.message.Rows;
+import io.rondo.protocol.message.RowsTooLarge;
+import io.rondo.protocol.message.Scrub;
+import io.rondo.protocol.message.ScrubReply;
+import io.rondo.protocol.message.Vote;
+import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Definition;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Passes each message to the components that handle it, or parks it until they may. */
+final class Dispatcher {
+    private static final int MAX_PARKED_MESSAGES = 16_384;
+
+    /** A message that names an epoch which this engine does not know yet, or that waits for a {@link VoteHold}. */
+    private record Parked(Address sender, Message message) {}
+
+    private final Components components;
+    private final ArrayDeque<Parked> parked = new ArrayDeque<>();
+
+    Dispatcher(Components components) {
+        this.components = components;
+    }
+
+    /** The callback of a storage read may have left a step unfinished. */
+    void runStep(Address sender, Message message) {
+        components.scheduler.finishStep();
+        dispatch(sender, message);
+        components.scheduler.finishStep();
+    }
+
+    private void parkMessage(Address sender, Message message) {
+        if (parked.size() == MAX_PARKED_MESSAGES) {
+            parked.remove();
+        }
+        parked.add(new Parked(sender, message));
+    }
+
+    void dispatchParked() {
+        List<Parked> waiting = List.copyOf(parked);
+        parked.clear();
+        waiting.forEach(element -> runStep(element.sender(), element.message()));
+    }
+
+    void dispatch(Address sender, Message message) {
+        if (message.epoch() > components.ring.getEpoch()) {
+            components.outbox.requestEpoch(sender.nodeId(), message.epoch());
+            parkMessage(sender, message);
+            return;
+        }
+        if (components.voteHold.isActive() && (message instanceof PreAccept || message instanceof Accept)) {
+            parkMessage(sender, message);
+            return;
+        }
+        switch (message) {
+            case Message.Reply reply -> dispatchReply(sender, reply);
+            case Probe probe -> components.reader.onProbe(sender, probe);
+            case Message.ForTransaction forTransaction -> dispatchToTransaction(sender, forTransaction);
+            case DelegatedRead delegated -> components.reader.onDelegatedRead(sender, delegated);
+            case ForwardedRead forwarded -> components.reader.onForwardedRead(sender, forwarded);
+            case Fetch fetch -> onFetch(sender, fetch);
+            case Ping ping -> {
+                components.healthReports.sendReportIfDue(sender);
+                components.outbox.runAfterPendingSync(() -> answerPing(sender, ping));
+            }
+            case Message.ForRange forRange -> dispatchToRange(sender, forRange);
+        }
+    }
+
+    private void dispatchToTransaction(Address sender, Message.ForTransaction message) {
+        switch (message) {
+            case PreAccept preAccept -> onPreAccept(sender, preAccept);
+            case ApplyDelta delta -> onApplyDelta(sender, delta);
+            case Outcome outcome -> onOutcome(sender, outcome);
+            case Commit commit -> {
+                components.learner.onCommit(commit);
+                announceDecision(sender, commit);
+                components.executor.onCommit(commit);
+            }
+            case Invalidate invalidate -> {
+                components.learner.onInvalidate(invalidate);
+                announceDecision(sender, invalidate);
+            }
+            case Accept accept -> components.acceptor.onAccept(sender, accept);
+            case Recover recover -> components.acceptor.onRecover(sender, recover);
+            case ReadRows readRows -> components.rowSource.onReadRows(sender, readRows, Program.ALL_COMMANDS);
+            case ReadCommandRows read -> components.rowSource.onReadRows(sender, read.request(), read.commandIndex());
+            case OutcomeQuery query -> components.outcomeSearch.onQuery(sender, query);
+        }
+    }
+
+    private void onPreAccept(Address sender, PreAccept request) {
+        if (request.tokens().length == 1
+                || !components.voteDeferral.tryDefer(request.definition(), () -> dispatch(sender, request))) {
+            components.acceptor.onPreAccept(sender, request);
+            components.rowSource.onPreAccept(sender, request);
+        }
+    }
+
+    private void dispatchToRange(Address sender, Message.ForRange message) {
+        RangeState range = components.state.findRange(message.range());
+        if (range == null) {
+            components.outbox.send(
+                    sender,
+                    message instanceof CatchUpRequest request
+                            ? new CatchUpRefusal(request.sessionId())
+                            : new NewerEpoch(components.ring.getEpoch()));
+            return;
+        }
+        switch (message) {
+            case Barrier barrier -> components.barriers.onBarrier(sender, range, barrier);
+            case BarrierResult result -> components.barriers.onResult(range, result);
+            case Progress progress -> components.watermarks.onProgress(sender, range, progress);
+            case Eviction eviction -> components.watermarks.onEviction(range, eviction);
+            case RepairRequest request -> components.rowRepair.onRequest(sender, range, request);
+            case Scrub scrub -> components.scrubber.onScrub(sender, range, scrub);
+            case RestartNotice notice -> {
+                components.peers.onRestart(notice.notice());
+                components.handshake.onNotice(sender, range, notice.notice());
+                components.watermarks.reportTo(sender.nodeId(), range, false);
+            }
+            case CatchUpRequest request -> {
+                components.watermarks.retainHistory(request.range());
+                components.catchUpSource.onRequest(sender, request);
+            }
+        }
+    }
+
+    private void dispatchReply(Address sender, Message.Reply message) {
+        switch (message) {
+            case ProbeReply reply -> components.reader.onProbeReply(sender, reply);
+            case Vote vote -> components.coordinator.onVote(sender, vote);
+            case Accepted accepted -> {
+                components.coordinator.onAccepted(sender, accepted);
+                components.resolver.onAccepted(sender, accepted);
+            }
+            case Rows rows -> components.executor.onRows(rows, Program.ALL_COMMANDS);
+            case CommandRows reply -> components.executor.onRows(reply.rows(), reply.commandIndex());
+            case RowsTooLarge reply -> components.executor.onRowsTooLarge(reply.id());
+            case OutcomeStored stored -> components.replicator.onStored(sender, stored);
+            case NoOutcome reply -> components.outcomeSearch.onNoOutcome(sender, reply);
+            case Promise promise -> components.resolver.onPromise(sender, promise);
+            case Refusal refusal -> onRefusal(sender, refusal);
+            case ForwardedResult result -> components.reader.onForwardedResult(result);
+            case ReadRefusal refusal -> components.reader.onRefusal(sender, refusal);
+            case BarrierReply reply -> components.barriers.onReply(sender, reply);
+            case NoticeStored stored -> components.handshake.onNoticeStored(sender, stored);
+            case ScrubReply reply -> components.scrubber.onReply(sender, reply);
+            case RepairReply reply -> components.rowRepair.onReply(reply);
+            case CatchUpChunk chunk -> components.catchUp.onChunk(chunk);
+            case CatchUpRefusal refusal -> components.catchUp.onRefusal(refusal);
+            case Pong pong -> {
+                components.peers.onPong(sender.nodeId(), pong);
+                components.healthReports.sendReportIfDue(sender);
+            }
+            case HealthReport report -> components.healthReports.onReport(sender.nodeId(), report);
+            case Backoff backoff -> components.peers.onBackoff(sender.nodeId(), backoff);
+            case NewerEpoch newer -> components.outbox.requestEpoch(sender.nodeId(), newer.topologyEpoch());
+        }
+    }
+
+    private void answerPing(Address sender, Ping ping) {
+        components.admission.sendBackoffIfShedding(sender);
+        components.outbox.send(sender, new Pong(ping.sentMicros()));
+    }
+
+    /** Without the definition, this replica has the outcome already, or treats the message as lost. */
+    private void onApplyDelta(Address sender, ApplyDelta delta) {
+        TxnState txn = components.state.findTxn(delta.id());
+        Definition definition = txn == null ? null : txn.getDefinition();
+        if (definition != null) {
+            onOutcome(sender, delta.decode(definition));
+        }
+    }
+
+    private void onOutcome(Address sender, Outcome outcome) {
+        components.learner.onOutcome(sender, outcome);
+        components.executor.cancel(outcome.id());
+        announceDecision(sender, outcome);
+    }
+
+    private void announceDecision(Address sender, Message.ForTransaction decision) {
+        components.relay.relayDecision(sender, decision);
+        components.coordinator.onDecision(decision);
+        components.resolver.onDecision(decision);
+    }
+
+    /** The watermark goes along if what the sender lacks may have been evicted. */
+    private void onFetch(Address sender, Fetch fetch) {
+        RangeState range = components.state.findRangeOfToken(fetch.token());
+        if (range != null) {
+            components.decisions.onFetch(sender, range, fetch);
+            components.frontierFetcher.onFetch(sender, fetch);
+            if (fetch.reachesBelow(range.getWatermarkMicros(fetch.token()))) {
+                components.watermarks.reportTo(sender.nodeId(), range, false);
+            }
+        }
+    }
+
+    private void onRefusal(Address sender, Refusal refusal) {
+        if (refusal.reason() instanceof Refusal.StaleEpoch reason) {
+            components.outbox.requestEpoch(sender.nodeId(), reason.epoch());
+        }
+        if (refusal.ballot().isZero()) {
+            components.coordinator.onRefusal(sender, refusal);
+            components.executor.onRefusal(sender, refusal);
+        }
+        components.resolver.onRefusal(refusal);
+    }
+}

@@ -1,0 +1,102 @@
+package io.rondo.protocol.state;
+
+import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.RowFile;
+import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.message.AppliedOutcomes;
+import io.rondo.protocol.message.StoreOutcome;
+import io.rondo.protocol.row.KeyIntervals;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.TokenOutcome;
+import java.util.List;
+
+/** The transitions that take rows and outcomes from another replica, for a catch-up or a repair. */
+public final class CopyWriter {
+    private final ReplicaState state;
+    private final ReplicaIndexes indexes;
+    private final JournalRecords records;
+    private final Journal journal;
+    private final RowStore rowStore;
+
+    CopyWriter(ReplicaState state, ReplicaIndexes indexes, JournalRecords records, Journal journal, RowStore rowStore) {
+        this.state = state;
+        this.indexes = indexes;
+        this.records = records;
+        this.journal = journal;
+        this.rowStore = rowStore;
+    }
+
+    public void startCopy(RangeState range) {
+        range.isNew = false;
+        range.copyCount++;
+    }
+
+    /** Marks the rows as incomplete, and erases them unless {@code keepsRows}. A new range has no write for which a file must wait. */
+    public void startSnapshot(RangeState range, boolean keepsRows) {
+        boolean isEmpty = range.isNew && !range.hasRows;
+        startCopy(range);
+        if (!isEmpty) {
+            range.hasRows = false;
+            indexes.earlierWritePositions[range.index] = records.appendRange(range);
+            if (!keepsRows) {
+                records.appendErasure(range);
+            }
+        }
+    }
+
+    /** Waits until no replay can repeat a write to {@code range} from before its snapshot, which would change the rows of ingested files. */
+    public void flushEarlierWrites(RangeState range, Runnable onFlushed) {
+        long position = indexes.earlierWritePositions[range.index];
+        if (position == 0) {
+            onFlushed.run();
+        } else {
+            rowStore.flush(position, records.appendRange(range), onFlushed);
+            journal.requestSync();
+        }
+    }
+
+    /** Adds rows of a snapshot, after the record that says that the range is incomplete without them. */
+    public void ingestRows(RangeState range, RowFile file, Runnable onDurable) {
+        file.ingest(records.appendRange(range), version -> {
+            records.appendIngestion(version);
+            onDurable.run();
+        });
+        journal.requestSync();
+    }
+
+    /** Writes parts that the source of a copy has applied, whatever this replica had. The unreplicated outcomes are journaled first. */
+    public void copyApplied(RangeState range, AppliedOutcomes applied) {
+        for (StoreOutcome whole : applied.unreplicated()) {
+            TxnState txn = state.witnessHeld(whole.id(), whole.tokens());
+            // Without a state the transaction is below the watermark, which passes only replicated outcomes.
+            if (txn != null) {
+                state.learnOutcome(txn, whole);
+            }
+        }
+        for (TokenOutcome part : applied.parts()) {
+            indexes.markApplied(range, part, records.appendApplied(part, null));
+            state.reportIfReplicationAssumed(part.id(), state.findTxn(part.id()));
+        }
+    }
+
+    /** Writes rows of a snapshot through the journal. */
+    public void copyRows(List<? extends Write> rows) {
+        if (!rows.isEmpty()) {
+            records.appendRows(List.copyOf(rows));
+        }
+    }
+
+    /** Changes rows of a range outside any transaction. A later file must wait for their flush. */
+    public void replaceRows(int rangeIndex, List<Write> writes) {
+        indexes.earlierWritePositions[rangeIndex] = records.appendRows(writes);
+    }
+
+    /** Gives up the damaged rows in an interval of one range. */
+    public void deleteDamagedRows(byte[] startKey, byte[] endKey) {
+        KeyIntervals damage = state.getDamage().intersect(startKey, endKey);
+        if (!damage.isEmpty()) {
+            replaceRows(indexes.ranges.getRange(Keys.getToken(startKey)), List.copyOf(damage.toDeletions()));
+        }
+    }
+}
