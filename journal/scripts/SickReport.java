@@ -25,7 +25,7 @@ public class SickReport {
             double normalMillis = 0;
             for (String line : Files.readAllLines(Path.of(arguments[0])).stream().sorted().toList()) {
                 String[] fields = line.split(" ");
-                long start = Math.round(Double.parseDouble(fields[0]));
+                long start = (long) Double.parseDouble(fields[0]);
                 long end = start + Long.parseLong(fields[2]);
                 if (start > previousEnd) {
                     normalMillis = summarize(seconds.subMap(Math.max(previousEnd, start - NORMAL_SECONDS) - 1, start - 1))

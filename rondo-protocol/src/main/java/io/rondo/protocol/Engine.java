@@ -184,6 +184,11 @@ public final class Engine implements Database {
                         .anyMatch(range -> !range.isCurrent() && components.handshake.isVoter(range)));
     }
 
+    /** While the node sheds its clients, the writes that have not been proposed fail as unavailable. */
+    public void setShedding(boolean isShedding) {
+        components.capacity.setShedding(isShedding);
+    }
+
     /** The number of transactions in memory. */
     public int getTransactionCount() {
         return components.state.getTxnCount();

@@ -140,7 +140,9 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         loopMetrics = Stream.generate(() -> new LoopMetrics(config.slowRequestMicros()))
                 .limit(identity.loopCount())
                 .toList();
-        database = new RoutingDatabase(loopMetrics);
+        database = new RoutingDatabase(
+                loopMetrics,
+                config.engineSettings().apply(identity.loopCount()).limits().maxWaitMicros());
         connector = new Connector(tls == null ? null : tls.peerClient(), faults);
         ControlTransport controlTransport = new ControlTransport(controlLoop, connector, this::receiveControlMessage);
         membership = loadMembership(

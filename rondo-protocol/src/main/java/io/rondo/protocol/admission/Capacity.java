@@ -7,6 +7,7 @@ import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.replica.MemoryGuard;
 import io.rondo.protocol.replica.StallDetector;
+import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.FailureDetector;
@@ -40,6 +41,7 @@ public final class Capacity {
     private long meanGrowthBytes;
 
     private long resumedMicros = Long.MIN_VALUE / 2;
+    private boolean isShedding;
 
     public Capacity(
             Limits limits,
@@ -73,7 +75,9 @@ public final class Capacity {
     /** {@code needsWindow} is false if the transaction replaces one that has finished, and so adds nothing to the peers' queues. */
     public @Nullable Bottleneck findWriteBottleneck(Command command, int commandBytes, boolean needsWindow) {
         long[] tokens = command.getTokens();
-        if (memoryGuard.isJournalBacklogged()) {
+        if (isShedding(tokens[0])) {
+            return new Bottleneck(Failure.UNAVAILABLE, null, 0, true);
+        } else if (memoryGuard.isJournalBacklogged()) {
             return new Bottleneck(Failure.DISK_BACKLOG, null, 0, true);
         }
         for (long token : tokens) {
@@ -126,6 +130,15 @@ public final class Capacity {
     /** Records by how many bytes the writes of a command exceeded its own size. */
     public void recordGrowth(long growthBytes) {
         meanGrowthBytes += (Math.max(0, growthBytes) - meanGrowthBytes) / GROWTH_SAMPLE_COUNT;
+    }
+
+    public void setShedding(boolean shedsClients) {
+        isShedding = shedsClients;
+    }
+
+    /** Whether writes on {@code token} belong on another node. A slow coordinator would block the token for all others. */
+    public boolean isShedding(long token) {
+        return isShedding && token != Ranges.METADATA_TOKEN;
     }
 
     /** Records a pause if the current poll, which was due at {@code dueMicros}, is late. */

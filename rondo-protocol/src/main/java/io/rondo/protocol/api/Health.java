@@ -10,5 +10,7 @@ public enum Health {
     /** Its round trips take far longer than those of a majority, because of its network or its processor. */
     SLOW,
     /** No other replica responds. */
-    ISOLATED
+    ISOLATED,
+    /** It has not run for a while. Only the host finds that. */
+    PAUSED
 }

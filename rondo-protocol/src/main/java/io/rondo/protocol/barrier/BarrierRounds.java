@@ -9,6 +9,7 @@ import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.message.BarrierScope;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.Watermarks;
+import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
@@ -33,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class BarrierRounds {
     private static final long NOT_DUE = Long.MAX_VALUE;
     private static final int BUSY_TXN_COUNT = 64;
-
-    /** The last of three replicas starts its barrier within this time. */
-    private static final int MAX_DEFERRED_INTERVALS = 9;
 
     /** Every range counts as busy from {@code maxStateBytes} divided by this. */
     private static final int BUSY_MEMORY_DIVISOR = 16;
@@ -135,7 +133,7 @@ public final class BarrierRounds {
         }
         if (schedule.dueMicros == NOT_DUE) {
             schedule.dueMicros = nowMicros + chooseDelayMicros(range, isUndrained);
-        } else if (nowMicros >= schedule.dueMicros && !defersToRelay(range, nowMicros - schedule.dueMicros)) {
+        } else if (nowMicros >= schedule.dueMicros) {
             schedule.dueMicros = NOT_DUE;
             if (handshake.isVoter(range)) {
                 startRound(range, schedule);
@@ -240,28 +238,27 @@ public final class BarrierRounds {
                 : null;
     }
 
-    /** Only the barriers of the relaying replica reach both ends of a broken link. The watermark would pass an end that misses one. */
-    private boolean defersToRelay(RangeState range, long overdueMicros) {
-        return overdueMicros < MAX_DEFERRED_INTERVALS * settings.barrierIntervalMicros()
-                && !schedules[range.getIndex()].needsList
-                && ring.getShards(range.getIndex()).voters().stream().anyMatch(failureDetector::isRelayed);
-    }
-
     /** One replica of each range goes first. The others start only if its barrier does not arrive. */
     private long chooseDelayMicros(RangeState range, boolean isUndrained) {
         Shards shards = ring.getShards(range.getIndex());
-        int rank = Math.floorMod(
-                shards.voters().indexOf(self.getNodeId()) + range.getIndex(),
-                shards.voters().size());
+        // Only a relay's barriers reach both ends of a broken link, and must do so before the watermark passes one.
+        boolean isRelay = failureDetector.isRelay(shards);
+        int rank = isRelay ? 0 : getRank(range, shards.voters());
         boolean isBusy = range.getTxnCount() >= BUSY_TXN_COUNT
                 || state.getStateBytes() >= settings.maxStateBytes() / BUSY_MEMORY_DIVISOR
                 || !range.findUnfinished(range.getFenceMicros()).isEmpty();
-        double intervals = isUndrained ? 0.1 : isBusy ? 1 : 3;
+        double intervals = isUndrained ? 0.1 : isBusy || isRelay ? 1 : 3;
         double jitter = random.nextDouble(0.5);
         double staggeredMicros = intervals * settings.barrierIntervalMicros() * (0.75 * (1 + rank) + jitter);
         // A round must have time to finish. The rank does not multiply that, since an idle engine's timeouts can be
         // outdated.
         return (long) Math.max(staggeredMicros, 4 * (1 + jitter) * roundTrips.getTimeoutMicros(shards));
+    }
+
+    private int getRank(RangeState range, NodeSet voters) {
+        return voters.stream().anyMatch(failureDetector::isRelayed)
+                ? voters.size()
+                : Math.floorMod(voters.indexOf(self.getNodeId()) + range.getIndex(), voters.size());
     }
 
     private void startRound(RangeState range, Schedule schedule) {

@@ -149,7 +149,9 @@ final class CommandQueue implements Proposal.Listener {
     private void flush() {
         // Callbacks may submit to this queue. They must not schedule a flush for a queue that this one removes.
         long nowMicros = batcher.scheduler.getNowMicros();
-        while (!waiting.isEmpty() && nowMicros >= batcher.admission.getDeadlineMicros(waiting.element())) {
+        while (!waiting.isEmpty()
+                && (nowMicros >= batcher.admission.getDeadlineMicros(waiting.element())
+                        || batcher.capacity.isShedding(token))) {
             Request request = waiting.remove();
             releaseClaims(request);
             // The transactions in flight are the reason, unless something else has kept those from finishing.

@@ -1,6 +1,8 @@
 package io.rondo.protocol.runtime;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.message.HealthReport;
+import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.txn.TxnId;
 import java.util.List;
@@ -69,6 +71,14 @@ public final class FailureDetector {
         return isSuspected(nodeId) && scheduler.getNowMicros() < peers.getPeer(nodeId).relayedUntilMicros;
     }
 
+    /** Whether two voters report to this engine that they do not reach each other. */
+    public boolean isRelay(Shards shards) {
+        NodeSet voters = shards.voters();
+        return voters.stream()
+                .anyMatch(first -> voters.stream()
+                        .anyMatch(second -> reportsSilence(first, second) && reportsSilence(second, first)));
+    }
+
     /** The suspected nodes that have been silent for more than {@code minSilenceMicros}. */
     List<Integer> listSilentNodes(long minSilenceMicros) {
         return peers.streamPeers()
@@ -89,6 +99,12 @@ public final class FailureDetector {
             mask |= isSilent(shards.voters().get(index), minSilenceMicros) ? 0 : 1 << index;
         }
         return mask;
+    }
+
+    private boolean reportsSilence(int nodeId, int silentNodeId) {
+        Peer peer = peers.findPeer(nodeId);
+        HealthReport report = peer == null ? null : peer.findReport(scheduler.getNowMicros());
+        return report != null && report.silentNodeIds().contains(silentNodeId);
     }
 
     private boolean isSilent(int nodeId, long minSilenceMicros) {

@@ -50,7 +50,11 @@ public final class HealthCheck {
                 || streamReports().anyMatch(report -> needsMeasurement(report, lastMicros))) {
             reports.getOtherReplicas().stream().forEach(failureDetector::probeNode);
         }
-        return new HealthAssessment(health, isCatchingUp, getPeerLoad());
+        return new HealthAssessment(
+                health,
+                isCatchingUp,
+                streamReports().count() == reports.getOtherReplicas().size(),
+                getPeerLoad());
     }
 
     private Health compareWithReplicas() {

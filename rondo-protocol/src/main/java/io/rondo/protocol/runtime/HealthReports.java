@@ -87,7 +87,7 @@ public final class HealthReports {
     /** The last report of {@code nodeId}, or null if that has expired. */
     public @Nullable HealthReport findReport(int nodeId) {
         Peer peer = peers.findPeer(nodeId);
-        return peer != null && scheduler.getNowMicros() < peer.reportExpiryMicros ? peer.report : null;
+        return peer == null ? null : peer.findReport(scheduler.getNowMicros());
     }
 
     void setLoad(ClientLoad newLoad) {

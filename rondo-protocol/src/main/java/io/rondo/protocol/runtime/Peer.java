@@ -37,4 +37,9 @@ final class Peer {
         this.window = window;
         this.roundTrip = roundTrip;
     }
+
+    @Nullable
+    HealthReport findReport(long nowMicros) {
+        return nowMicros < reportExpiryMicros ? report : null;
+    }
 }

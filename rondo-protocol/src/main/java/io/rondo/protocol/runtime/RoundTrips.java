@@ -58,9 +58,12 @@ public final class RoundTrips {
     /** Whether {@code nodeId} answers much later than both a majority of {@code shards} and its distance explain. */
     public boolean isLagging(int nodeId, Shards shards) {
         Peer peer = peers.findPeer(nodeId);
-        return peer != null
-                && peer.roundTrip.getMeanMicros() > OUTLIER_FACTOR * peer.roundTrip.getBaseMicros()
-                && hasMajorityWithin(shards, peer.roundTrip.getTimeoutMicros() / OUTLIER_FACTOR);
+        if (peer == null) {
+            return false;
+        }
+        return (peer.roundTrip.getMeanMicros() > OUTLIER_FACTOR * peer.roundTrip.getBaseMicros()
+                        && hasMajorityWithin(shards, peer.roundTrip.getTimeoutMicros() / OUTLIER_FACTOR))
+                || hasMajorityWithin(shards, getOverdueMicros(peer) / OUTLIER_FACTOR);
     }
 
     /** The lowest recent round trip to any other voter of {@code shards}, or 0 if none is measured. */
@@ -150,7 +153,13 @@ public final class RoundTrips {
         Peer peer = peers.getPeer(nodeId);
         return peer.window.isFull(scheduler.getNowMicros(), shards.getBit(self.getNodeId()) != 0)
                 ? Long.MAX_VALUE - 2
-                : peer.roundTrip.getExpectedMicros();
+                : Math.max(peer.roundTrip.getExpectedMicros(), getOverdueMicros(peer));
+    }
+
+    /** The age of a ping that has timed out, or 0. A resumed peer responds to its backlog long before a sample shows that. */
+    private long getOverdueMicros(Peer peer) {
+        long ageMicros = peer.window.getPingAgeMicros(scheduler.getNowMicros());
+        return ageMicros > peer.roundTrip.getTimeoutMicros() ? ageMicros : 0;
     }
 
     /** Whether a majority has a timeout of at most {@code limitMicros}. One late reply does not exclude a voter. */
@@ -161,7 +170,11 @@ public final class RoundTrips {
         int mask = failureDetector.getResponsiveMask(shards, maxTimeoutMicros / 2);
         for (int index = 0; index < shards.voters().size(); index++) {
             int nodeId = shards.voters().get(index);
-            if (nodeId != self.getNodeId() && peers.getPeer(nodeId).roundTrip.getTimeoutMicros() > limitMicros) {
+            if (nodeId != self.getNodeId()
+                    && Math.max(
+                                    peers.getPeer(nodeId).roundTrip.getTimeoutMicros(),
+                                    getOverdueMicros(peers.getPeer(nodeId)))
+                            > limitMicros) {
                 mask &= ~(1 << index);
             }
         }

@@ -24,7 +24,7 @@ final class ClientSlowStart {
     private long elapsedMicros = DURATION_MICROS;
     private long needlessMicros;
     private double limit = INITIAL_LIMIT;
-    private boolean hasBusyPeers;
+    private boolean hasHeavyLoad;
 
     void restart() {
         elapsedMicros = 0;
@@ -39,7 +39,7 @@ final class ClientSlowStart {
 
     /** A fraction is the probability of admitting one more request. */
     double getLimit() {
-        return hasBusyPeers && isActive() ? limit : Double.POSITIVE_INFINITY;
+        return hasHeavyLoad && isActive() ? limit : Double.POSITIVE_INFINITY;
     }
 
     /** @param hasRefused whether the limit has refused a request since the previous sample */
@@ -50,9 +50,9 @@ final class ClientSlowStart {
         ClientLoad load = sample.load();
         ClientLoad peerLoad = sample.peerLoad();
         elapsedMicros += sample.elapsedMicros();
-        hasBusyPeers = sample.hasBusyPeers();
+        hasHeavyLoad = sample.hasHeavyLoad();
         boolean hasWholeShare = !hasRefused && 2 * load.requestsPerSecond() >= peerLoad.requestsPerSecond();
-        needlessMicros = hasBusyPeers && !hasWholeShare
+        needlessMicros = hasHeavyLoad && !hasWholeShare
                 ? 0
                 : needlessMicros + Math.min(sample.elapsedMicros(), MAX_NEEDLESS_MICROS / 4);
         // Only requests warm the code and the caches, so a growing share is admitted however slow it is.

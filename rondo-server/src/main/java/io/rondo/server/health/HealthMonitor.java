@@ -19,9 +19,6 @@ public final class HealthMonitor {
     private static final long IDLE_INTERVAL_MICROS = 250_000;
     private static final long ACTIVE_INTERVAL_MICROS = 50_000;
 
-    /** A sample that is this late shows a pause, after which the node has to catch up. */
-    private static final long MIN_PAUSE_MICROS = 1_500_000;
-
     private static final long MAX_START_DELAY_MICROS = 15_000_000;
 
     /** A restarted replica finds out that it lags from its peers' next barriers. */
@@ -29,6 +26,7 @@ public final class HealthMonitor {
 
     private static final long DRAIN_TIMEOUT_MICROS = 500_000;
 
+    private final EngineGroup engines;
     private final HealthSampler sampler;
     private final ClientInitializer clients;
     private final Runnable onReopen;
@@ -36,6 +34,9 @@ public final class HealthMonitor {
     private final CompletableFuture<Boolean> readiness = new CompletableFuture<>();
     private final long startMicros = EventLoop.getMonotonicMicros();
     private volatile Health health = Health.GOOD;
+
+    /** The event loops resume before the next sample, and the requests in their sockets have expired or were hedged. */
+    private volatile long healthExpiryMicros = Long.MAX_VALUE;
 
     // Confined to the thread.
     private final SheddingPolicy shedding = new SheddingPolicy();
@@ -52,6 +53,7 @@ public final class HealthMonitor {
             ClientInitializer clients,
             Runnable onReopen) {
         this.sampler = new HealthSampler(engines, metrics, membership);
+        this.engines = engines;
         this.clients = clients;
         this.onReopen = onReopen;
     }
@@ -69,11 +71,12 @@ public final class HealthMonitor {
 
     /** Why the node sheds its clients, or null if it serves them. Thread-safe. */
     public @Nullable String findImpairment() {
-        return switch (health) {
+        return switch (EventLoop.getMonotonicMicros() < healthExpiryMicros ? health : Health.PAUSED) {
             case GOOD, UNKNOWN -> null;
             case SLOW_DISK -> "its disk is much slower than those of the other replicas";
             case SLOW -> "its network or processor is much slower than those of the other replicas";
             case ISOLATED -> "it reaches no majority of any range";
+            case PAUSED -> "it has just resumed from a pause";
         };
     }
 
@@ -89,7 +92,7 @@ public final class HealthMonitor {
 
     private void applySample(HealthSample sample) {
         LOGGER.trace("{}, limit {}", sample, slowStart.getLimit());
-        if (!readiness.isDone() || health != Health.GOOD || sample.elapsedMicros() >= MIN_PAUSE_MICROS) {
+        if (!readiness.isDone() || health != Health.GOOD) {
             slowStart.restart();
         }
         long previousRefusalCount = refusalCount;
@@ -128,12 +131,18 @@ public final class HealthMonitor {
                 clients.abortBlockedConnections();
             }
         }
-        if (shedding.getHealth() != health) {
-            health = shedding.getHealth();
+        Health previousHealth = health;
+        health = shedding.getHealth();
+        healthExpiryMicros = sample.hasBusyPeers()
+                ? EventLoop.getMonotonicMicros() + ACTIVE_INTERVAL_MICROS + HealthSample.MIN_PAUSE_MICROS
+                : Long.MAX_VALUE;
+        if (health != previousHealth) {
+            boolean isShedding = health != Health.GOOD;
+            engines.runOnEach(engine -> engine.setShedding(isShedding));
             if (health == Health.GOOD) {
                 LOGGER.info("Serving clients again");
             } else {
-                LOGGER.warn("This node sheds its clients, because {}", findImpairment());
+                LOGGER.warn("This node sheds its clients, because {}: {}", findImpairment(), sample);
             }
         }
     }

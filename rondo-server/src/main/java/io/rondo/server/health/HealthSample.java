@@ -16,15 +16,32 @@ record HealthSample(
         long delayMicros,
         Health health,
         boolean isCatchingUp,
+        boolean hasAllReports,
         boolean hasBlockedLoop,
+        int loopCount,
         double loopUtilization,
         ClientLoad load,
         ClientLoad peerLoad) {
-    /** Even a cold or starved node serves a lower rate promptly. */
+    /** At a lower rate, a node keeps its clients although it is late or behind. */
     private static final long MIN_BUSY_REQUESTS_PER_SECOND = 1000;
+
+    /** About half of what an event loop serves before its code is compiled. */
+    private static final long MIN_HEAVY_REQUESTS_PER_LOOP_SECOND = 2500;
+
+    static final long MIN_PAUSE_MICROS = 1_000_000;
+    private static final double MAX_PAUSED_UTILIZATION = 0.2;
+
+    boolean followsPause() {
+        return delayMicros >= MIN_PAUSE_MICROS && loopUtilization < MAX_PAUSED_UTILIZATION;
+    }
 
     boolean isBusy() {
         return load.requestsPerSecond() >= MIN_BUSY_REQUESTS_PER_SECOND || hasBusyPeers();
+    }
+
+    /** Whether the load of the other replicas is too much for a cold node. Below it, refusals would only fail the clients that have no other node. */
+    boolean hasHeavyLoad() {
+        return peerLoad.requestsPerSecond() >= loopCount * MIN_HEAVY_REQUESTS_PER_LOOP_SECOND;
     }
 
     /** Whether a majority of each of the node's ranges serves many requests without it. */

@@ -66,7 +66,7 @@ final class HealthSampler {
         queries = new ArrayList<>(Collections.nCopies(
                 metrics.size(),
                 CompletableFuture.completedFuture(
-                        new HealthAssessment(Health.UNKNOWN, false, ClientLoad.NOT_SERVING))));
+                        new HealthAssessment(Health.UNKNOWN, false, false, ClientLoad.NOT_SERVING))));
     }
 
     /** Sleeps for {@code intervalMicros}, and then blocks until every loop has responded, or some have and the others are late. */
@@ -88,7 +88,9 @@ final class HealthSampler {
                 delayMicros,
                 combineHealth(assessments),
                 assessments.stream().anyMatch(HealthAssessment::isCatchingUp),
+                assessments.stream().allMatch(HealthAssessment::hasAllReports),
                 !queries.stream().allMatch(CompletableFuture::isDone),
+                metrics.size(),
                 cpuNanos.perSecond / 1e9 / metrics.size(),
                 getLoad(isServing),
                 getMedianPeerLoad(assessments));

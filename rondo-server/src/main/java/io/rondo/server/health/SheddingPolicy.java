@@ -10,6 +10,9 @@ final class SheddingPolicy {
     /** A healthy disk stalls for some hundred milliseconds now and then. */
     private static final long DISK_CONFIRMATION_MICROS = 750_000;
 
+    /** How long a node that has returned waits for the reports of the other replicas, which follow their backlog. */
+    private static final long REPORT_WAIT_MICROS = 1_000_000;
+
     private static final long MIN_RECOVERY_MICROS = 500_000;
     private static final long MAX_RECOVERY_MICROS = 8_000_000;
     private static final long RELAPSE_WINDOW_MICROS = 30_000_000;
@@ -59,7 +62,11 @@ final class SheddingPolicy {
             impairedMicros = Math.min(2 * CONFIRMATION_MICROS, impairedMicros + elapsedMicros);
             healthyMicros = Math.max(0, healthyMicros - MIN_RECOVERY_MICROS);
         }
-        if (confirmed == Health.GOOD) {
+        if (confirmed == Health.GOOD && sample.followsPause() && hadBusyPeers) {
+            confirmed = Health.PAUSED;
+            healthyMicros = 0;
+            recoveryMicros = MIN_RECOVERY_MICROS;
+        } else if (confirmed == Health.GOOD) {
             servingMicros += sample.elapsedMicros();
             shedIfConfirmed(observed);
         } else if (observed != Health.GOOD) {
@@ -94,10 +101,13 @@ final class SheddingPolicy {
     }
 
     private long getRequiredRecoveryMicros(HealthSample sample) {
-        if (confirmed == Health.ISOLATED ? !hadBusyPeers : !sample.peerLoad().isServing()) {
+        boolean hasReturned = confirmed == Health.ISOLATED || confirmed == Health.PAUSED;
+        if (hasReturned && !hadBusyPeers) {
             return 0;
+        } else if (!sample.peerLoad().isServing()) {
+            return hasReturned && !sample.hasAllReports() ? REPORT_WAIT_MICROS : 0;
         }
-        return sample.isCatchingUp() && sample.hasBusyPeers() ? MAX_RECOVERY_MICROS : recoveryMicros;
+        return sample.isCatchingUp() && sample.hasHeavyLoad() ? MAX_RECOVERY_MICROS : recoveryMicros;
     }
 
     private Health classifySample(HealthSample sample) {

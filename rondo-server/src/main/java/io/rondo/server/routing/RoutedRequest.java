@@ -26,6 +26,7 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
     private @Nullable EventLoop callbackLoop;
     private @Nullable LoopMetrics metrics;
     private @Nullable ResultsInTransit resultsInTransit;
+    private long latestStartMicros;
     private long resultBytes;
     private @Nullable T result;
     private @Nullable Failure failure;
@@ -43,7 +44,9 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
         return token;
     }
 
-    final void sendTo(EventLoop engineLoop, LoopMetrics engineMetrics, ResultsInTransit nodeResults) {
+    final void sendTo(
+            EventLoop engineLoop, LoopMetrics engineMetrics, ResultsInTransit nodeResults, long maxWaitMicros) {
+        latestStartMicros = startMicros + maxWaitMicros;
         resultsInTransit = nodeResults;
         metrics = engineMetrics;
         callbackLoop = Objects.requireNonNullElse(EventLoop.findCurrent(), engineLoop);
@@ -68,6 +71,8 @@ abstract class RoutedRequest<T> implements Runnable, Callback<T> {
             deliverResult(response);
         } else if (failure != null) {
             deliverFailure(failure);
+        } else if (EventLoop.getMonotonicMicros() >= latestStartMicros) {
+            requireNonNull(metrics).failRequest(this, Failure.EVENT_LOOP_BACKLOG);
         } else {
             start();
         }

@@ -21,14 +21,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RoutingDatabase implements Database {
     private final List<LoopMetrics> metrics;
+    private final long maxWaitMicros;
     private final HomeTokenSelector homeTokenSelector = new HomeTokenSelector();
     private final ContentionGroups contentionGroups = new ContentionGroups();
     private final ResultsInTransit resultsInTransit =
             new ResultsInTransit(Runtime.getRuntime().maxMemory() / 16);
     private volatile @Nullable EngineGroup engines;
 
-    /** @param metrics one element for each loop */
-    public RoutingDatabase(List<LoopMetrics> metrics) {
+    /**
+     * @param metrics one element for each loop
+     * @param maxWaitMicros how long a request may wait for the loop of its engine
+     */
+    public RoutingDatabase(List<LoopMetrics> metrics, long maxWaitMicros) {
+        this.maxWaitMicros = maxWaitMicros;
         this.metrics = metrics;
     }
 
@@ -71,7 +76,7 @@ public final class RoutingDatabase implements Database {
             request.refuse(Failure.UNAVAILABLE);
         } else {
             int loopIndex = group.getLoopIndex(request.getToken());
-            request.sendTo(group.getLoop(loopIndex), metrics.get(loopIndex), resultsInTransit);
+            request.sendTo(group.getLoop(loopIndex), metrics.get(loopIndex), resultsInTransit, maxWaitMicros);
         }
     }
 

@@ -38,6 +38,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -295,6 +297,20 @@ class NativeProtocolTest {
             assertError(driver.receive().message, ErrorCode.UNPREPARED, "no prepared statement");
             assertThat(driver.isClosedByServer()).isTrue();
             assertThat(delayed).isEmpty();
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void connectionOfABlockedLoopEndsFromAnotherThread() throws Exception {
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        node.loop.execute(released::join);
+        try {
+            node.initializer.setAllowsConnections(false);
+            node.initializer.abortBlockedConnections();
+            assertThat(client.isClosedByServer()).isTrue();
+        } finally {
+            released.complete(true);
         }
     }
 

@@ -45,7 +45,7 @@ class ClientSlowStartTest {
 
     @Test
     void nothingIsRefusedWhileTheOtherReplicasHaveFewRequests() {
-        offeredPerSecond = 900;
+        offeredPerSecond = 4000;
         runLoad(COLD_LATENCY_MICROS, 1);
         assertThat(slowStart.getLimit()).isInfinite();
 
@@ -64,7 +64,7 @@ class ClientSlowStartTest {
             ClientLoad load = new ClientLoad(admittedPerSecond, latencyMicros, 0, true);
             ClientLoad peerLoad = new ClientLoad(offeredPerSecond, PEER_LATENCY_MICROS, 0, true);
             slowStart.addSample(
-                    new HealthSample(INTERVAL_MICROS, 0, Health.GOOD, false, false, 0.5, load, peerLoad),
+                    new HealthSample(INTERVAL_MICROS, 0, Health.GOOD, false, true, false, 2, 0.5, load, peerLoad),
                     admittedPerSecond < offeredPerSecond);
         }
         return admittedPerSecond;

@@ -18,6 +18,7 @@ class SheddingPolicyTest {
     private ClientLoad peerLoad = load;
     private double loopUtilization = 0.25;
     private long delayMicros;
+    private boolean isCatchingUp;
     private boolean hasBlockedLoop;
 
     @Test
@@ -38,7 +39,7 @@ class SheddingPolicyTest {
             assertThat(addSamples(SLOW_DISK, 700)).isEqualTo(GOOD);
             addSamples(GOOD, 1400);
         }
-        policy.addSample(new HealthSample(5_000_000, 5_000_000, SLOW, false, false, 0, load, peerLoad));
+        policy.addSample(new HealthSample(900_000, 900_000, SLOW, false, true, false, 2, 0, load, peerLoad));
         assertThat(policy.getHealth()).isEqualTo(GOOD);
     }
 
@@ -102,6 +103,26 @@ class SheddingPolicyTest {
     }
 
     @Test
+    void resumedNodeShedsUntilItHasCaughtUpOrIsNeeded() {
+        HealthSample resumed =
+                new HealthSample(5_000_000, 5_000_000, GOOD, false, true, false, 2, 0, load, ClientLoad.NOT_SERVING);
+        policy.addSample(resumed);
+        assertThat(policy.getHealth()).as("in an idle cluster").isEqualTo(GOOD);
+
+        addSamples(GOOD, 100);
+        policy.addSample(resumed);
+        isCatchingUp = true;
+        assertThat(addSamples(GOOD, 3000)).isEqualTo(Health.PAUSED);
+        isCatchingUp = false;
+        assertThat(addSamples(GOOD, INTERVAL_MILLIS)).isEqualTo(GOOD);
+
+        policy.addSample(resumed);
+        isCatchingUp = true;
+        peerLoad = ClientLoad.NOT_SERVING;
+        assertThat(addSamples(GOOD, INTERVAL_MILLIS)).isEqualTo(GOOD);
+    }
+
+    @Test
     void eachRelapseDoublesTheRecoveryTime() {
         for (int recoveryMillis : new int[] {500, 1000, 2000, 4000, 8000, 8000}) {
             addSamples(SLOW, 400);
@@ -119,8 +140,10 @@ class SheddingPolicyTest {
                     1000 * INTERVAL_MILLIS,
                     delayMicros,
                     health,
-                    false,
+                    isCatchingUp,
+                    true,
                     hasBlockedLoop,
+                    2,
                     loopUtilization,
                     load,
                     peerLoad));

@@ -14,6 +14,15 @@ import org.junit.jupiter.api.Test;
 class RoutedRequestTest {
     @Test
     void exceptionOnResultEndsRequestWithTimeout() throws InterruptedException {
+        assertFailure(Long.MAX_VALUE / 2, Failure.TIMEOUT);
+    }
+
+    @Test
+    void requestThatHasExpiredInTheQueueDoesNotStart() throws InterruptedException {
+        assertFailure(0, Failure.EVENT_LOOP_BACKLOG);
+    }
+
+    private static void assertFailure(long maxWaitMicros, Failure expected) throws InterruptedException {
         CompletableFuture<Failure> reportedFailure = new CompletableFuture<>();
         Callback<String> callback = new Callback<>() {
             @Override
@@ -34,9 +43,9 @@ class RoutedRequestTest {
                 void start() {
                     onSuccess("result");
                 }
-            }.sendTo(loop, new LoopMetrics(Long.MAX_VALUE), new ResultsInTransit(1));
+            }.sendTo(loop, new LoopMetrics(Long.MAX_VALUE), new ResultsInTransit(1), maxWaitMicros);
 
-            assertThat(reportedFailure).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(Failure.TIMEOUT);
+            assertThat(reportedFailure).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(expected);
         } finally {
             loop.stop();
         }

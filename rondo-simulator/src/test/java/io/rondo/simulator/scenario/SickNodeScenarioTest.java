@@ -17,6 +17,7 @@ import io.rondo.protocol.api.ClientLoad;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Health;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.ring.Ranges;
 import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.cluster.SimulatedNetwork;
 import io.rondo.simulator.workload.Operation;
@@ -170,6 +171,31 @@ class SickNodeScenarioTest {
                 .isEqualTo(new Operation.Answer.Failed(Failure.UNAVAILABLE));
         assertThat(scenario.getNowMicros() - startMicros).isLessThan(MILLISECOND);
         scenario.finish();
+    }
+
+    @Test
+    void sheddingRefusesTheQueuedWritesAndFinishesTheOthers() {
+        delayPackets(sentBy(3), MILLISECOND);
+        List<Operation> writes = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            writes.add(scenario.append(3, TOKEN_A));
+            scenario.runFor(MILLISECOND / 10);
+        }
+
+        scenario.getEngine(3).setShedding(true);
+
+        assertThat(scenario.awaitAnswer(writes.removeLast()))
+                .isEqualTo(new Operation.Answer.Failed(Failure.UNAVAILABLE));
+        writes.forEach(scenario::awaitSuccess);
+        scenario.getEngine(3).setShedding(false);
+        scenario.finish();
+    }
+
+    @Test
+    void sheddingSparesTheMetadataPartition() {
+        scenario.getEngine(3).setShedding(true);
+        assertThat(scenario.awaitAnswer(scenario.append(3, Ranges.METADATA_TOKEN)))
+                .isNotInstanceOf(Operation.Answer.Failed.class);
     }
 
     private void delayPackets(Predicate<Packet> selector, long delayMicros) {
