@@ -76,7 +76,7 @@ final class Recovery {
     /** Whether a majority that this ballot needs may still answer its last request. A new ballot would discard that. */
     boolean isAwaitingAnswers(boolean hasSeenNoRecord) {
         // The next ballot may need fewer shards, if a range was forced.
-        if (scheduler.getNowMicros() - sentMicros >= settings.requestTimeoutMicros() / 3) {
+        if (scheduler.getNowMicros() - sentMicros >= settings.getMaxTimeoutMicros()) {
             return false;
         }
         long processedCount = Stream.of(shards)

@@ -17,15 +17,15 @@ final class ContentionGroups {
     private final @Nullable Member[] members = new Member[SLOT_COUNT];
 
     /** Merges {@code tokens} into one group, for {@link #LIFETIME_MICROS}. */
-    void recordContention(long[] tokens, long nowMicros) {
-        long homeToken = getHomeToken(tokens, nowMicros);
+    void recordContention(long[] tokens, long defaultToken, long nowMicros) {
+        long homeToken = getHomeToken(tokens, defaultToken, nowMicros);
         for (long token : tokens) {
             members[getSlotIndex(token)] = new Member(token, homeToken, nowMicros + LIFETIME_MICROS);
         }
     }
 
-    /** The lowest home token of the groups of {@code tokens}, or the first of {@code tokens} if none is in a group. */
-    long getHomeToken(long[] tokens, long nowMicros) {
+    /** The lowest home token of the groups of {@code tokens}, or {@code defaultToken} if none is in a group. */
+    long getHomeToken(long[] tokens, long defaultToken, long nowMicros) {
         Member lowest = null;
         for (long token : tokens) {
             Member member = members[getSlotIndex(token)];
@@ -36,7 +36,7 @@ final class ContentionGroups {
                 lowest = member;
             }
         }
-        return lowest == null ? tokens[0] : lowest.homeToken();
+        return lowest == null ? defaultToken : lowest.homeToken();
     }
 
     private static int getSlotIndex(long token) {

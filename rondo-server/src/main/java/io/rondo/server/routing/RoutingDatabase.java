@@ -44,18 +44,19 @@ public final class RoutingDatabase implements Database {
 
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
-        Command reordered = homeTokenSelector.reorder(command);
-        long[] tokens = reordered.getTokens();
-        long homeToken =
-                tokens.length == 1 ? tokens[0] : contentionGroups.getHomeToken(tokens, EventLoop.getMonotonicMicros());
+        long[] tokens = command.getTokens();
+        long homeToken = tokens.length == 1
+                ? tokens[0]
+                : contentionGroups.getHomeToken(
+                        tokens, homeTokenSelector.selectToken(tokens), EventLoop.getMonotonicMicros());
         route(new RoutedRequest<>(RequestKind.WRITE, homeToken, callback) {
             @Override
             void start() {
                 Engine engine = getEngine(getToken());
                 if (tokens.length > 1 && engine.isContended(tokens)) {
-                    contentionGroups.recordContention(tokens, EventLoop.getMonotonicMicros());
+                    contentionGroups.recordContention(tokens, getToken(), EventLoop.getMonotonicMicros());
                 }
-                engine.submit(reordered, this);
+                engine.submit(command, this);
             }
         });
     }

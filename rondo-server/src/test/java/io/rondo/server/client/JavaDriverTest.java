@@ -309,7 +309,9 @@ class JavaDriverTest {
         assertThatThrownBy(() -> session.execute(write)).isInstanceOf(WriteTimeoutException.class);
 
         cluster.interceptor = (_, callback) -> callback.onFailure(Failure.REPLICAS_BUSY);
-        assertThatThrownBy(() -> session.execute(write)).isInstanceOf(OverloadedException.class);
+        assertThatThrownBy(() -> session.execute(write))
+                .isInstanceOf(OverloadedException.class)
+                .hasMessageContaining("(replicas_busy)");
         cluster.interceptor = (_, callback) -> callback.onFailure(Failure.UNAVAILABLE);
         assertThatThrownBy(() -> session.execute(write)).isInstanceOf(UnavailableException.class);
     }

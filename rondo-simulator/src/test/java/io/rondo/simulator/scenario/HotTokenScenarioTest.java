@@ -6,6 +6,7 @@ import static io.rondo.simulator.scenario.Packets.sentBy;
 import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +22,7 @@ import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +74,25 @@ class HotTokenScenarioTest {
                         .orElseThrow())
                 .isBetween(16, 100);
         scenario.finish();
+    }
+
+    @Test
+    void unrelatedTradeNeitherWaitsForNorJoinsTheBatchesOfAHotToken() {
+        Interception preAccepts = scenario.observe(ofType(PreAccept.class));
+        List<Operation> purchases = IntStream.range(0, 1_500)
+                .mapToObj(index -> scenario.append(1, TOKEN_B + index, TOKEN_A))
+                .toList();
+
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A2, TOKEN_B - 1));
+
+        assertThat(purchases).filteredOn(Operation::isAnswered).hasSizeLessThan(200);
+        purchases.forEach(scenario::awaitSuccess);
+        assertThat(preAccepts.getPayloads())
+                .extracting(payload -> ((PreAccept) payload).tokens())
+                .filteredOn(tokens -> tokens[0] == TOKEN_A2)
+                .isNotEmpty()
+                .allMatch(tokens -> tokens.length == 2);
+        assertThat(scenario.getEventCount(Event.COMMAND_BATCHED)).isGreaterThan(1_490);
     }
 
     @Test
