@@ -198,6 +198,7 @@ final class Dispatcher {
             case CatchUpRefusal refusal -> components.catchUp.onRefusal(refusal);
             case Pong pong -> {
                 components.peers.onPong(sender.nodeId(), pong);
+                components.admission.onPong();
                 components.healthReports.sendReportIfDue(sender);
             }
             case HealthReport report -> components.healthReports.onReport(sender.nodeId(), report);

@@ -49,6 +49,12 @@ public final class AdmissionController {
         WaitQueue(Bottleneck bottleneck) {
             this.bottleneck = bottleneck;
         }
+
+        void setWindowReserved(boolean isReserved) {
+            if (bottleneck.reason() == Failure.REPLICAS_BUSY) {
+                capacity.setWindowReserved(requireNonNull(bottleneck.shards()), isReserved);
+            }
+        }
     }
 
     private final Identity self;
@@ -113,7 +119,16 @@ public final class AdmissionController {
         }
         observer.countEvent(Event.REQUEST_HELD);
         queue.entries.add(new Entry(waiter, entryCount++));
+        queue.setWindowReserved(true);
         schedulePoll();
+    }
+
+    /** Examines the queues after the inputs of this iteration, since the pong may have opened a window. */
+    public void onPong() {
+        if (!queues.isEmpty()) {
+            pollTimer.cancel();
+            pollTimer = scheduler.schedule(0, this::pollQueues);
+        }
     }
 
     /** The time at which {@code waiter} is refused unless it has started. */
@@ -182,6 +197,7 @@ public final class AdmissionController {
 
     private void advanceQueue(WaitQueue queue) {
         while (!queue.isResuming && !queue.entries.isEmpty()) {
+            queue.setWindowReserved(false);
             Waiter waiter = queue.entries.element().waiter();
             Bottleneck bottleneck = waiter.findBottleneck();
             if (isExpired(waiter, queue.bottleneck)) {
@@ -200,6 +216,7 @@ public final class AdmissionController {
                 });
                 return;
             } else if (bottleneck.equals(queue.bottleneck)) {
+                queue.setWindowReserved(true);
                 capacity.startClearing(bottleneck);
                 return;
             } else {

@@ -15,6 +15,8 @@ import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the cost of a request with what the engine and its peers have left. No query has an effect. */
@@ -35,6 +37,7 @@ public final class Capacity {
     private final VoteHold voteHold;
     private final LongSet reportedBlockedTokens = new LongOpenHashSet();
     private final LongSet reportedFullRanges = new LongOpenHashSet();
+    private final Set<Shards> reservedWindows = new HashSet<>();
     private long largeBytesInFlight;
 
     /** The bytes by which recent outcomes exceeded their commands. A short update of a large row writes all of it. */
@@ -63,7 +66,7 @@ public final class Capacity {
     }
 
     public @Nullable Bottleneck findReadBottleneck(long token, Shards shards) {
-        boolean isCongested = flowControl.isCongested(shards, token);
+        boolean isCongested = isWindowTaken(shards, token);
         // A read blocks nothing, so it starts despite a mere suspicion.
         if (!hasLiveMajority(shards)
                 && (isCongested || failureDetector.isMajorityLost(shards, scheduler.getNowMicros()))) {
@@ -112,7 +115,7 @@ public final class Capacity {
             return Bottleneck.ofToken(Failure.PARTITION_BLOCKED, token);
         } else if (stalls.countPendingBelowFence(token) >= limits.maxChainLength()) {
             return Bottleneck.ofToken(Failure.CONTENTION, token);
-        } else if (needsWindow && flowControl.isCongested(shards, token)) {
+        } else if (needsWindow && isWindowTaken(shards, token)) {
             return Bottleneck.ofShards(Failure.REPLICAS_BUSY, shards);
         }
         return hasUnreadBacklog(shards) ? Bottleneck.ofShards(Failure.PAUSED, shards) : null;
@@ -167,6 +170,22 @@ public final class Capacity {
 
     void addLargeBytes(long byteCount) {
         largeBytesInFlight += byteCount;
+    }
+
+    /** Keeps the window of {@code shards} for the requests that wait for it, or new ones would take it whenever it opens. */
+    void setWindowReserved(Shards shards, boolean isReserved) {
+        if (isReserved) {
+            reservedWindows.add(shards);
+        } else {
+            reservedWindows.remove(shards);
+        }
+    }
+
+    /** The metadata partition is exempt, because adding nodes needs it. */
+    private boolean isWindowTaken(Shards shards, long token) {
+        return token != Ranges.METADATA_TOKEN
+                && ((!reservedWindows.isEmpty() && reservedWindows.contains(shards))
+                        || flowControl.isCongested(shards));
     }
 
     private boolean hasLiveMajority(Shards shards) {

@@ -1,6 +1,5 @@
 package io.rondo.protocol.runtime;
 
-import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Shards;
 
 /** Tells from the {@link RequestWindow} of each peer which requests may still be queued there. See journal/overload.md. */
@@ -30,11 +29,6 @@ public final class FlowControl {
             }
         }
         return !shards.hasMajority(mask);
-    }
-
-    /** The same for a request on {@code token}. The metadata partition is exempt, because adding nodes needs it. */
-    public boolean isCongested(Shards shards, long token) {
-        return token != Ranges.METADATA_TOKEN && isCongested(shards);
     }
 
     /**

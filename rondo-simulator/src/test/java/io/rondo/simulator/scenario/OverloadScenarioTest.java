@@ -254,6 +254,30 @@ class OverloadScenarioTest {
         burst.forEach(scenario::awaitSuccess);
     }
 
+    /** The first writes adapt the timeouts to the slow syncs, so that no peer is suspected. */
+    @Test
+    void newRequestsDoNotOvertakeThoseThatWaitForAWindow() {
+        IntStream.of(2, 3).forEach(nodeId -> scenario.getMachine(nodeId).setExtraSyncMicros(40 * MILLISECOND));
+        for (int index = 1; index <= 500; index++) {
+            scenario.append(1, TOKEN_A - index);
+            scenario.runFor(MILLISECOND);
+        }
+        long heldCount = scenario.getEventCount(Event.REQUEST_HELD);
+        Interception preAccepts = scenario.observe(ofType(PreAccept.class).and(Packets.sentTo(2)));
+        List<Operation> writes = new ArrayList<>();
+        for (int index = 0; index < 4_000; index++) {
+            writes.add(scenario.append(1, TOKEN_A + index));
+            scenario.runFor(30);
+        }
+        writes.forEach(scenario::awaitSuccess);
+
+        assertThat(scenario.getEventCount(Event.REQUEST_HELD) - heldCount).isGreaterThan(1_000);
+        assertThat(preAccepts.getPayloads().stream()
+                        .map(payload -> ((PreAccept) payload).tokens()[0])
+                        .distinct())
+                .isSorted();
+    }
+
     /** Sends five writes on new tokens to each of the nodes 1 and 2, in every millisecond of the interval. */
     private void offerExcessWrites(int startMillis, int endMillis) {
         for (int index = 10 * startMillis; index < 10 * endMillis; index++) {
