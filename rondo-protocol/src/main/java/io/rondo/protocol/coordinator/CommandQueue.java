@@ -30,6 +30,9 @@ final class CommandQueue implements Proposal.Listener {
     /** Fewer multi-token commands than this gain more from one large batch than from two that overlap. */
     private static final int MIN_PIPELINED_COMMANDS = 128;
 
+    /** After a multi-token batch of this size or less, the next one does not wait for further commands. */
+    private static final int MAX_UNAWAITED_COMMANDS = 8;
+
     private record Proposed(List<Request> batch, long startMicros) {}
 
     private final Batcher batcher;
@@ -74,10 +77,16 @@ final class CommandQueue implements Proposal.Listener {
         List<byte[]> results = outcome.results();
         batcher.capacity.recordGrowth(getMeanGrowthBytes(batch, outcome));
         lastWaitMicros = waitMicros;
-        if (isMultiToken && isWaitLong() && waitMicros >= batcher.getLongWaitMicros(outcome.tokens()[0])) {
-            batcher.conflicts.extendClaims(outcome.tokens());
+        if (isMultiToken) {
+            batcher.conflicts.onExecuted(outcome.tokens(), waitMicros);
         }
-        finishTransaction(batch, true);
+        if (isMultiToken && batch.size() > MAX_UNAWAITED_COMMANDS && waiting.size() < MIN_PIPELINED_COMMANDS / 2) {
+            // The next batch would wait for other coordinators anyway, and meanwhile these clients can join it.
+            batcher.scheduler.schedule(
+                    Math.min(waitMicros, batcher.settings.minRetryMicros()) / 2, () -> finishTransaction(batch, true));
+        } else {
+            finishTransaction(batch, true);
+        }
         for (int index = 0; index < results.size(); index++) {
             Request request = batch.get(index);
             if (!request.isAnswered) {

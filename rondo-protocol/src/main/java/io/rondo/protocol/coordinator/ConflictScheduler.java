@@ -97,11 +97,19 @@ final class ConflictScheduler {
         }
     }
 
-    /** Batches the commands on {@code tokens} for a request timeout, because a long chain runs through other coordinators. */
-    void extendClaims(long[] tokens) {
+    /** Keeps batching the commands on {@code tokens} if the chain probably continues through other coordinators. */
+    void onExecuted(long[] tokens, long waitMicros) {
+        if (waitMicros >= limits.longWaitMicros() && waitMicros >= batcher.getLongWaitMicros(tokens[0])) {
+            extendClaims(tokens, batcher.settings.requestTimeoutMicros());
+        } else if (isDense()) {
+            extendClaims(tokens, 2 * batcher.settings.minRetryMicros());
+        }
+    }
+
+    private void extendClaims(long[] tokens, long durationMicros) {
         extendedClaimCount++;
         addBatchClaims(tokens, 1);
-        scheduler.schedule(batcher.settings.requestTimeoutMicros(), () -> {
+        scheduler.schedule(durationMicros, () -> {
             extendedClaimCount--;
             addBatchClaims(tokens, -1);
         });
