@@ -18,9 +18,14 @@ import org.HdrHistogram.SingleWriterRecorder;
  *
  * <p>A request's latency and error count if it was due in the measured interval, however late it completes. It counts
  * toward throughput if it succeeded within that interval.
+ *
+ * <p>The warm-up runs the same code, on totals that are discarded. A branch that is first taken when the measurement starts would make the
+ * JVM discard the generator's compiled code at that moment.
  */
 final class Measurements {
     private static final int SIGNIFICANT_DIGITS = 3;
+    private static final int MEASURED_PHASE = 1;
+    private static final long INITIAL_MAX_MICROS = 1_000_000;
 
     private static final class TypeTotals {
         final Histogram latencyMicros = newHistogram();
@@ -30,53 +35,52 @@ final class Measurements {
     }
 
     private final Schedule schedule;
-    private final StallDetector stallDetector;
-    private final Map<OperationType, TypeTotals> totalsByType = new HashMap<>();
+
+    // The arrays have one element for each result of Schedule.getPhaseIndex.
+    private final StallDetector[] stallDetectors;
+    private final Map<OperationType, TypeTotals[]> totalsByType = new HashMap<>();
     private final Map<String, Long> errorCounts = new HashMap<>();
-    private final Histogram sendLagMicros = newHistogram();
+    private final Histogram[] sendLagMicros = {newHistogram(), newHistogram()};
+
     private final SingleWriterRecorder recentSuccessfulMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
     private final SingleWriterRecorder recentConditionalMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
     private final SingleWriterRecorder recentFailedMicros = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
 
     Measurements(Schedule schedule, StallDetector stallDetector) {
         this.schedule = schedule;
-        this.stallDetector = stallDetector;
+        stallDetectors = new StallDetector[] {new StallDetector(schedule.startNanos()), stallDetector};
     }
 
     void recordSendLag(long dueNanos, long nowNanos) {
-        if (schedule.isMeasured(dueNanos)) {
-            sendLagMicros.recordValue(toMicros(nowNanos - dueNanos));
-        }
+        sendLagMicros[schedule.getPhaseIndex(dueNanos)].recordValue(toMicros(nowNanos - dueNanos));
     }
 
     void recordSuccess(OperationType type, long dueNanos, long nowNanos, boolean applied) {
-        TypeTotals totals = recordLatency(type, dueNanos, nowNanos);
+        int phaseIndex = schedule.getPhaseIndex(nowNanos);
+        TypeTotals totals = recordLatency(type, dueNanos, nowNanos)[phaseIndex];
         recentSuccessfulMicros.recordValue(toMicros(nowNanos - dueNanos));
-        if (schedule.isMeasured(nowNanos)) {
-            totals.successCount++;
-            totals.appliedCount += applied ? 1 : 0;
-            stallDetector.recordSuccess(nowNanos);
-        }
+        totals.successCount++;
+        totals.appliedCount += applied ? 1 : 0;
+        stallDetectors[phaseIndex].recordSuccess(nowNanos);
     }
 
     void recordError(OperationType type, long dueNanos, long nowNanos, String kind) {
-        TypeTotals totals = recordLatency(type, dueNanos, nowNanos);
+        int phaseIndex = schedule.getPhaseIndex(dueNanos);
+        recordLatency(type, dueNanos, nowNanos)[phaseIndex].errorCount++;
         recentFailedMicros.recordValue(toMicros(nowNanos - dueNanos));
-        if (schedule.isMeasured(dueNanos)) {
-            totals.errorCount++;
+        if (phaseIndex == MEASURED_PHASE) {
             errorCounts.merge(kind, 1L, Long::sum);
         }
     }
 
-    private TypeTotals recordLatency(OperationType type, long dueNanos, long nowNanos) {
+    private TypeTotals[] recordLatency(OperationType type, long dueNanos, long nowNanos) {
         long micros = toMicros(nowNanos - dueNanos);
         if (type.access() == OperationType.Access.CONDITIONAL_WRITE) {
             recentConditionalMicros.recordValue(micros);
         }
-        TypeTotals totals = totalsByType.computeIfAbsent(type, _ -> new TypeTotals());
-        if (schedule.isMeasured(dueNanos)) {
-            totals.latencyMicros.recordValue(micros);
-        }
+        TypeTotals[] totals =
+                totalsByType.computeIfAbsent(type, _ -> new TypeTotals[] {new TypeTotals(), new TypeTotals()});
+        totals[schedule.getPhaseIndex(dueNanos)].latencyMicros.recordValue(micros);
         return totals;
     }
 
@@ -96,8 +100,8 @@ final class Measurements {
     static List<BenchReport.OperationSummary> summarizeTypes(List<Measurements> workers, double seconds) {
         Map<OperationType, TypeTotals> merged =
                 new TreeMap<>(Comparator.comparing(OperationType::access).thenComparing(OperationType::name));
-        workers.forEach(worker -> worker.totalsByType.forEach(
-                (type, totals) -> addTotals(merged.computeIfAbsent(type, _ -> new TypeTotals()), totals)));
+        workers.forEach(worker -> worker.totalsByType.forEach((type, totals) ->
+                addTotals(merged.computeIfAbsent(type, _ -> new TypeTotals()), totals[MEASURED_PHASE])));
         List<BenchReport.OperationSummary> summaries = new ArrayList<>();
         merged.forEach((type, totals) -> summaries.add(
                 summarize(type.name(), totals, type.access() == OperationType.Access.CONDITIONAL_WRITE, seconds)));
@@ -106,7 +110,8 @@ final class Measurements {
 
     static BenchReport.OperationSummary summarizeTotal(List<Measurements> workers, double seconds) {
         TypeTotals merged = new TypeTotals();
-        workers.forEach(worker -> worker.totalsByType.values().forEach(totals -> addTotals(merged, totals)));
+        workers.forEach(
+                worker -> worker.totalsByType.values().forEach(totals -> addTotals(merged, totals[MEASURED_PHASE])));
         return summarize("total", merged, false, seconds);
     }
 
@@ -118,7 +123,7 @@ final class Measurements {
 
     static BenchReport.Latency summarizeSendLag(List<Measurements> workers) {
         Histogram merged = newHistogram();
-        workers.forEach(worker -> merged.add(worker.sendLagMicros));
+        workers.forEach(worker -> merged.add(worker.sendLagMicros[MEASURED_PHASE]));
         return BenchReport.Latency.fromMicros(merged);
     }
 
@@ -141,7 +146,9 @@ final class Measurements {
     }
 
     private static Histogram newHistogram() {
-        return new Histogram(SIGNIFICANT_DIGITS);
+        Histogram histogram = new Histogram(INITIAL_MAX_MICROS, SIGNIFICANT_DIGITS);
+        histogram.setAutoResize(true);
+        return histogram;
     }
 
     private static long toMicros(long nanos) {

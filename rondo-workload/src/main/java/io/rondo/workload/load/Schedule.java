@@ -21,7 +21,8 @@ record Schedule(long startNanos, long measurementStartNanos, long endNanos) {
                 : Math.max(MIN_RATE_SHARE, (double) (timeNanos - startNanos) / rampNanos);
     }
 
-    boolean isMeasured(long timeNanos) {
-        return timeNanos >= measurementStartNanos && timeNanos < endNanos;
+    /** Returns 1 within the measured interval, and otherwise 0. It has no branch for the JIT compiler to speculate on. */
+    int getPhaseIndex(long timeNanos) {
+        return (int) (~((timeNanos - measurementStartNanos) | (endNanos - 1 - timeNanos)) >>> (Long.SIZE - 1));
     }
 }
