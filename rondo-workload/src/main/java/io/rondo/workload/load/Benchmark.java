@@ -66,7 +66,11 @@ public final class Benchmark {
                 pacer.start();
             }
 
-            recordTimeline(schedule, schedule.startNanos(), schedule.measurementStartNanos());
+            long rehearsalNanos = schedule.startNanos() + loadOptions.warmUp().toSeconds() / 2 * SECOND_NANOS;
+            recordTimeline(schedule, schedule.startNanos(), rehearsalNanos);
+            // The first sample under load delays requests, so it must not be the one that starts the measurement.
+            var _ = takeSample(http, nodes);
+            recordTimeline(schedule, rehearsalNanos, schedule.measurementStartNanos());
             Sample before = takeSample(http, nodes);
             List<BenchReport.Second> timeline =
                     recordTimeline(schedule, schedule.measurementStartNanos(), schedule.endNanos());
