@@ -66,11 +66,7 @@ public final class Benchmark {
                 pacer.start();
             }
 
-            long rehearsalNanos = schedule.startNanos() + loadOptions.warmUp().toSeconds() / 2 * SECOND_NANOS;
-            recordTimeline(schedule, schedule.startNanos(), rehearsalNanos);
-            // The first sample under load delays requests, so it must not be the one that starts the measurement.
-            var _ = takeSample(http, nodes);
-            recordTimeline(schedule, rehearsalNanos, schedule.measurementStartNanos());
+            recordTimeline(schedule, schedule.startNanos(), schedule.measurementStartNanos());
             Sample before = takeSample(http, nodes);
             List<BenchReport.Second> timeline =
                     recordTimeline(schedule, schedule.measurementStartNanos(), schedule.endNanos());
