@@ -66,6 +66,21 @@ then replaces its handlers. It needs no query plan, timer or result set for each
 
 The cost for each socket write remains: an open loop at 75,000 ops/s took 15 µs, and 768 connections with TLS about 30. More than three nodes were not measured.
 
+## Stalls that the generator causes
+
+Each open-loop run of `bin/benchmark` had one stall of about 110 ms, and the first guess was a node's collector. On nodes of 2 cores, the driver saw 220 ms in the first measured second, with a send lag of 160 ms,
+while [no iteration or commit](around-the-engine.md#the-tail) of a node took 25 ms. Six seconds had not warmed up the generator. With 20 to 24 s, at 50,000 ops/s, the longest requests were, in ms:
+
+| | First second | About 30 s after connecting |
+|---|---|---|
+| Unchanged | 32; 45; 51 | 61; 30; 59 |
+| The warm-up runs the same branches as the measurement | 41; 19; 54 | 152; 56; 54 |
+| No heartbeats, and `--server-pids` instead of the metrics | 38; 22; 23 | 17; 13; 14 |
+| Both | 10; 10; 9 | 22; 13; 16 |
+
+The driver sends its first heartbeat after 30 s. That probably makes the generator recompile its codecs, but was not profiled. The experiment `rates` now has no heartbeats, and warms up for 20 s.
+Reading the metrics still costs the first second about 15 ms, on a side that is unknown. One more reading during the warm-up did not help (31; 24; 18 against 24; 29), and was reverted.
+
 ## Checking plain writes
 
 Concurrent plain writes have no order that a client can know.
