@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class DriverView implements ClusterView {
     private static final String DATACENTER = "dc1";
 
-    /** Gossip finds a node up before it serves clients, and a driver tries to connect once for each event. */
+    /** Gossip finds a node up before it serves clients, and release 0.4.0 does not renew its status once it does. */
     private static final List<Long> UP_EVENT_DELAYS_SECONDS = List.of(1L, 4L, 10L);
 
     /** Gossip needs far less to reach every live node, and the Java driver has 1 s left when it starts to wait. */

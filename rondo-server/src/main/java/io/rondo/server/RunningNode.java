@@ -369,9 +369,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                 startedEngines.join(), loopMetrics, membership, service.getInitializer(), service::inviteDrivers);
         var _ = termination.whenComplete((_, _) -> monitor.stop());
         requireNonNull(driverView).setHealthMonitor(monitor);
-        if (!awaitUnlessTerminated(monitor.start(termination::completeExceptionally))) {
-            return;
-        }
+        monitor.start(termination::completeExceptionally);
         service.start(address, config.sweepIntervalMicros());
         phase = Phase.SERVING;
         LOGGER.info("Serving CQL on {}:{}", address.getHostString(), address.getPort());

@@ -7,7 +7,6 @@ import io.rondo.server.loop.EventLoop;
 import io.rondo.server.metrics.LoopMetrics;
 import io.rondo.server.routing.EngineGroup;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,11 +18,6 @@ public final class HealthMonitor {
     private static final long IDLE_INTERVAL_MICROS = 250_000;
     private static final long ACTIVE_INTERVAL_MICROS = 50_000;
 
-    private static final long MAX_START_DELAY_MICROS = 15_000_000;
-
-    /** A restarted replica finds out that it lags from its peers' next barriers. */
-    private static final long READINESS_CONFIRMATION_MICROS = 500_000;
-
     private static final long DRAIN_TIMEOUT_MICROS = 500_000;
 
     private final EngineGroup engines;
@@ -31,8 +25,6 @@ public final class HealthMonitor {
     private final ClientInitializer clients;
     private final Runnable onReopen;
     private final Thread thread = Thread.ofPlatform().name("health").daemon().unstarted(this::runChecks);
-    private final CompletableFuture<Boolean> readiness = new CompletableFuture<>();
-    private final long startMicros = EventLoop.getMonotonicMicros();
     private volatile Health health = Health.GOOD;
 
     /** The event loops resume before the next sample, and the requests in their sockets have expired or were hedged. */
@@ -41,7 +33,6 @@ public final class HealthMonitor {
     // Confined to the thread.
     private final SheddingPolicy shedding = new SheddingPolicy();
     private final ClientSlowStart slowStart = new ClientSlowStart();
-    private long readyMicros;
     private long refusalCount;
     private long closingMicros;
 
@@ -58,11 +49,10 @@ public final class HealthMonitor {
         this.onReopen = onReopen;
     }
 
-    /** The future completes when the node should open its client port: at once, unless other replicas are serving many requests. */
-    public CompletableFuture<?> start(Consumer<Throwable> failureHandler) {
+    public void start(Consumer<Throwable> failureHandler) {
+        slowStart.restart();
         thread.setUncaughtExceptionHandler((_, cause) -> failureHandler.accept(cause));
         thread.start();
-        return readiness;
     }
 
     public void stop() {
@@ -83,8 +73,7 @@ public final class HealthMonitor {
     private void runChecks() {
         long intervalMicros = 0;
         while (!thread.isInterrupted()) {
-            HealthSample sample = sampler.takeSample(
-                    intervalMicros, readiness.isDone() && health == Health.GOOD && !slowStart.isActive());
+            HealthSample sample = sampler.takeSample(intervalMicros, health == Health.GOOD && !slowStart.isActive());
             applySample(sample);
             intervalMicros = shedding.isInDoubt() || sample.isBusy() ? ACTIVE_INTERVAL_MICROS : IDLE_INTERVAL_MICROS;
         }
@@ -92,28 +81,14 @@ public final class HealthMonitor {
 
     private void applySample(HealthSample sample) {
         LOGGER.trace("{}, limit {}", sample, slowStart.getLimit());
-        if (!readiness.isDone() || health != Health.GOOD) {
+        if (health != Health.GOOD) {
             slowStart.restart();
         }
         long previousRefusalCount = refusalCount;
         refusalCount = clients.getAdmission().getRefusalCount();
         slowStart.addSample(sample, refusalCount > previousRefusalCount);
         clients.getAdmission().setLimit(slowStart.getLimit());
-        if (readiness.isDone()) {
-            updateShedding(sample);
-        } else {
-            updateReadiness(sample);
-        }
-    }
-
-    private void updateReadiness(HealthSample sample) {
-        boolean isReady = sample.health() == Health.GOOD && !sample.isCatchingUp();
-        readyMicros = isReady ? readyMicros + sample.elapsedMicros() : 0;
-        if (!sample.hasBusyPeers()
-                || readyMicros >= READINESS_CONFIRMATION_MICROS
-                || EventLoop.getMonotonicMicros() - startMicros >= MAX_START_DELAY_MICROS) {
-            readiness.complete(true);
-        }
+        updateShedding(sample);
     }
 
     private void updateShedding(HealthSample sample) {

@@ -23,11 +23,17 @@ final class SheddingPolicy {
     /** With this many times the requests of another replica, the node's own clients may be the cause, and may have no other node. */
     private static final int MAX_REQUEST_RATIO = 2;
 
+    /** The compiler delays the threads of a node that starts under load for this long. {@link ClientSlowStart} covers that. */
+    private static final long WARM_UP_MICROS = 30_000_000;
+
+    private static final long START_MICROS = 2_000_000;
     private static final long DELAY_MARGIN_MICROS = 5000;
 
     private Health confirmed = Health.GOOD;
     private boolean closesConnections;
     private boolean hadBusyPeers;
+    private boolean hasStartedUnderLoad;
+    private long uptimeMicros;
 
     /** The time in which the node was impaired, less half of that in which it was not. */
     private long impairedMicros;
@@ -51,6 +57,8 @@ final class SheddingPolicy {
     }
 
     void addSample(HealthSample sample) {
+        uptimeMicros += sample.elapsedMicros();
+        hasStartedUnderLoad |= uptimeMicros < START_MICROS && sample.hasBusyPeers();
         Health observed = classifySample(sample);
         hadBusyPeers = sample.peerLoad().isServing() ? sample.hasBusyPeers() : hadBusyPeers;
         // A single late sample confirms nothing.
@@ -112,8 +120,9 @@ final class SheddingPolicy {
 
     private Health classifySample(HealthSample sample) {
         boolean isLate = isLate(sample);
+        boolean isCold = hasStartedUnderLoad && uptimeMicros < WARM_UP_MICROS;
         // Late threads explain long round trips. They are common on a shared machine, and matter only under load.
-        boolean isSlow = isLate ? sample.hasBusyPeers() : sample.health() == Health.SLOW;
+        boolean isSlow = isLate ? sample.hasBusyPeers() && !isCold : sample.health() == Health.SLOW;
         if (isSlow && !isExplainedByLoad(sample)) {
             return Health.SLOW;
         }

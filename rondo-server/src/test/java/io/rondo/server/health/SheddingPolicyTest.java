@@ -8,18 +8,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.ClientLoad;
 import io.rondo.protocol.api.Health;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SheddingPolicyTest {
     private static final int INTERVAL_MILLIS = 50;
 
-    private final SheddingPolicy policy = new SheddingPolicy();
+    private SheddingPolicy policy = new SheddingPolicy();
     private ClientLoad load = new ClientLoad(10_000, 1000, 200, true);
     private ClientLoad peerLoad = load;
     private double loopUtilization = 0.25;
     private long delayMicros;
     private boolean isCatchingUp;
     private boolean hasBlockedLoop;
+
+    @BeforeEach
+    void startInIdleCluster() {
+        policy.addSample(new HealthSample(2_000_000, 0, GOOD, false, true, false, 2, 0, load, ClientLoad.NOT_SERVING));
+    }
+
+    @Test
+    void nodeThatStartsUnderLoadMayBeLateUntilItIsWarm() {
+        policy = new SheddingPolicy();
+        delayMicros = 20_000;
+        assertThat(addSamples(GOOD, 29_000)).isEqualTo(GOOD);
+        assertThat(addSamples(GOOD, 2000)).isEqualTo(SLOW);
+    }
 
     @Test
     void slowNodeRefusesFirstAndThenClosesItsConnections() {
