@@ -43,7 +43,7 @@ final class Request extends MeteredExecution {
     private final Environment environment;
 
     private final RequestFrame frame;
-    private final @Nullable String keyspace;
+    private final Session.Snapshot arrival;
     private final Consumer<Request> dispatcher;
     private Database database;
     private Ranges ranges;
@@ -53,18 +53,22 @@ final class Request extends MeteredExecution {
     private ReadBudget.@Nullable Reservation readReservation;
     private long schemaVersion = Command.ANY_SCHEMA_VERSION;
     private Set<Table> tables = Set.of();
-    private long preparedVersion;
     private int restartCount;
     private boolean mayHaveWritten;
     private boolean isAnswered;
 
     /** @param dispatcher plans and runs the request, again each time its schema turns out to be stale */
-    Request(Environment environment, Session session, RequestFrame frame, Consumer<Request> dispatcher) {
+    Request(
+            Environment environment,
+            Session session,
+            Session.Snapshot arrival,
+            RequestFrame frame,
+            Consumer<Request> dispatcher) {
         super(environment.lowPriority(), session);
         this.environment = environment;
         this.frame = frame;
         this.dispatcher = dispatcher;
-        keyspace = session.getKeyspace();
+        this.arrival = arrival;
 
         database = environment.database();
         ranges = environment.cluster().getRanges();
@@ -77,15 +81,12 @@ final class Request extends MeteredExecution {
     /** The session's keyspace when the request arrived. */
     @Nullable
     String getKeyspace() {
-        return keyspace;
+        return arrival.keyspace();
     }
 
     /** {@link Session#getPreparedVersion} when the request arrived. */
     long getPreparedVersion(PreparedStatement prepared) {
-        if (restartCount == 0) {
-            preparedVersion = getSession().getPreparedVersion(prepared);
-        }
-        return preparedVersion;
+        return getSession().getPreparedVersion(prepared, arrival);
     }
 
     /** Whether the size of the frame alone makes the request expensive. */

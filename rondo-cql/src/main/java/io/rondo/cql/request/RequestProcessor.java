@@ -122,8 +122,8 @@ public final class RequestProcessor {
     }
 
     /** Starts the request in {@code frame}. The session's responder gets exactly one response. */
-    public void process(Session session, RequestFrame frame) {
-        Request request = new Request(environment, session, frame, dispatcher);
+    public void process(Session session, Session.Snapshot arrival, RequestFrame frame) {
+        Request request = new Request(environment, session, arrival, frame, dispatcher);
         try {
             AccessControl accessControl = environment.accessControl();
             if (accessControl != null && !session.isLoggedIn()) {
@@ -330,7 +330,7 @@ public final class RequestProcessor {
             byte[] id = entry.id();
             if (id != null) {
                 PreparedStatement statement = getPreparedStatement(id);
-                long preparedVersion = request.getSession().getPreparedVersion(statement);
+                long preparedVersion = request.getPreparedVersion(statement);
                 planners.add(schema ->
                         checkCurrent(request, id, preparedVersion, preparedStatements.replan(statement, schema)));
             } else {

@@ -22,14 +22,19 @@ public final class Session {
         void runAfterResponses(Runnable task);
     }
 
+    /** The state in which a request arrives. The request may wait, and a later {@code USE} or {@code PREPARE} must not apply to it. */
+    public record Snapshot(@Nullable String keyspace, long preparationCount) {}
+
+    private record Preparation(long index, long schemaVersion) {}
+
     private static final int MAX_PREPARED_VERSION_COUNT = 4096;
 
     private final Responder responder;
-    private final Map<PreparedStatement.Key, Long> preparedVersions = new ConcurrentHashMap<>();
+    private final Map<PreparedStatement.Key, Preparation> preparations = new ConcurrentHashMap<>();
     private final LowPriorityScheduler.Flow dataFlow = new LowPriorityScheduler.Flow();
     private final LowPriorityScheduler.Flow metadataFlow = new LowPriorityScheduler.Flow();
     private final CostPredictor costPredictor = new CostPredictor();
-    private volatile @Nullable String keyspace;
+    private volatile Snapshot snapshot = new Snapshot(null, 0);
     private volatile @Nullable Identity identity;
     private volatile boolean isClosed;
 
@@ -63,17 +68,27 @@ public final class Session {
         this.identity = identity;
     }
 
-    /** The version of the schema under which this connection last prepared {@code statement}, or -1. */
-    long getPreparedVersion(PreparedStatement statement) {
-        return preparedVersions.isEmpty() ? -1 : preparedVersions.getOrDefault(statement.getKey(), -1L);
+    public Snapshot getSnapshot() {
+        return snapshot;
     }
 
-    void recordPreparation(PreparedStatement statement) {
-        if (statement.getPlanned().mayHaveChangedResultColumns() || statement.hasRetypedColumn()) {
-            if (preparedVersions.size() >= MAX_PREPARED_VERSION_COUNT) {
-                preparedVersions.clear();
+    /** The version of the schema under which this connection last prepared {@code statement}, or -1 unless that precedes {@code arrival}. */
+    long getPreparedVersion(PreparedStatement statement, Snapshot arrival) {
+        Preparation preparation = preparations.isEmpty() ? null : preparations.get(statement.getKey());
+        return preparation != null && preparation.index() < arrival.preparationCount()
+                ? preparation.schemaVersion()
+                : -1;
+    }
+
+    synchronized void recordPreparation(PreparedStatement statement) {
+        long schemaVersion = statement.getPlanned().getSchemaVersion();
+        if ((statement.getPlanned().mayHaveChangedResultColumns() || statement.hasRetypedColumn())
+                && getPreparedVersion(statement, snapshot) != schemaVersion) {
+            if (preparations.size() >= MAX_PREPARED_VERSION_COUNT) {
+                preparations.clear();
             }
-            preparedVersions.put(statement.getKey(), statement.getPlanned().getSchemaVersion());
+            preparations.put(statement.getKey(), new Preparation(snapshot.preparationCount(), schemaVersion));
+            snapshot = new Snapshot(snapshot.keyspace(), snapshot.preparationCount() + 1);
         }
     }
 
@@ -90,12 +105,7 @@ public final class Session {
         return responder;
     }
 
-    @Nullable
-    String getKeyspace() {
-        return keyspace;
-    }
-
-    void setKeyspace(String keyspace) {
-        this.keyspace = keyspace;
+    synchronized void setKeyspace(String keyspace) {
+        snapshot = new Snapshot(keyspace, snapshot.preparationCount());
     }
 }

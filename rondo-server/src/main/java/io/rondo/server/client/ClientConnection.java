@@ -57,6 +57,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     private final class WaitingFrame implements RequestIntake.Waiter {
         private final int streamId;
         private final byte[] bytes;
+        private final Session.Snapshot arrival = session.getSnapshot();
 
         WaitingFrame(int streamId, byte[] bytes) {
             this.streamId = streamId;
@@ -68,7 +69,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             pendingRequests.remove(streamId);
             try {
                 if (channel.isActive()) {
-                    processFrame(streamId, Unpooled.wrappedBuffer(bytes));
+                    processFrame(streamId, Unpooled.wrappedBuffer(bytes), arrival);
                 }
             } catch (RuntimeException e) {
                 // This closes the connection. In a task of the loop, the exception would stop the node.
@@ -161,14 +162,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         if (intake.tryStart()
                 || pendingRequests.getCount() < MAX_EXEMPT_REQUEST_COUNT
                 || bytes.readableBytes() > PendingRequests.MAX_UNCOUNTED_FRAME_BYTES) {
-            processFrame(streamId, bytes);
+            processFrame(streamId, bytes, session.getSnapshot());
         } else {
             pendingRequests.add(streamId, bytes.readableBytes());
             intake.addRequest(new WaitingFrame(streamId, ByteBufUtil.getBytes(bytes)), bytes.readableBytes());
         }
     }
 
-    private void processFrame(int streamId, ByteBuf bytes) {
+    private void processFrame(int streamId, ByteBuf bytes, Session.Snapshot arrival) {
         try {
             RequestFrame frame = Frames.decode(bytes, handshake.usesCompression(), getMaxBodyLength());
             Message response = handshake.answer(frame.message());
@@ -178,7 +179,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
             if (response == null) {
                 pendingRequests.add(streamId, frame.byteCount());
                 if (drain == null) {
-                    processor.process(session, frame);
+                    processor.process(session, arrival, frame);
                 } else {
                     drain.refuseRequest(frame);
                 }
