@@ -5,8 +5,8 @@ import java.util.function.LongSupplier;
 
 /** A node's threads for expensive work. They end when idle. Thread-safe. */
 public final class LowPriorityService {
-    /** A read holds memory of the row store and has a timeout, so it keeps a quarter of a core. Later jobs pause for the rest. */
-    private static final long MAX_READER_PAUSE_NANOS = 2 * LowPriorityThread.SLICE_NANOS;
+    /** Reads of the row store and logins have timeouts, so they keep a quarter of a core. Later jobs pause for the rest. */
+    private static final long MAX_TASK_PAUSE_NANOS = 2 * LowPriorityThread.SLICE_NANOS;
 
     private static final int MAX_DATA_BACKOFF = 6;
     /** Drivers must be able to connect at peak load. */
@@ -26,9 +26,8 @@ public final class LowPriorityService {
         metadataThrottle = new CpuThrottle(loopCount, nanoClock, stallClock, MAX_METADATA_BACKOFF);
         dataScheduler = new LowPriorityScheduler("expensive-data-", loopCount, dataThrottle, nanoClock);
         metadataScheduler = new LowPriorityScheduler("expensive-metadata-", loopCount, metadataThrottle, nanoClock);
-        readerThreads =
-                LowPriorityThread.createPool("expensive-read-", loopCount, dataThrottle, MAX_READER_PAUSE_NANOS);
-        hashThread = LowPriorityThread.createPool("login-", 1, metadataThrottle, Long.MAX_VALUE);
+        readerThreads = LowPriorityThread.createPool("expensive-read-", loopCount, dataThrottle, MAX_TASK_PAUSE_NANOS);
+        hashThread = LowPriorityThread.createPool("login-", 1, metadataThrottle, MAX_TASK_PAUSE_NANOS);
     }
 
     /** For reads and writes of rows. */
