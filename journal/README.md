@@ -67,3 +67,5 @@ versions are measured against it.
 - [Sick nodes and greedy clients](sick-nodes.md)
 - [Open proposals](open-proposals.md)
 - [Outcomes as deltas](outcome-deltas.md)
+- [Expensive requests](expensive-requests.md)
+- [Trades, drops, batches and large values](other-workloads.md)

@@ -51,6 +51,7 @@ void defineCases() {
     addQuery("scans", 20, 0, "SELECT count(*) FROM greedy.points WHERE token(k) > ?", () -> Long.MIN_VALUE);
     addQuery("schema", 500, 0, "SELECT * FROM system_schema.columns LIMIT ?", () -> 100_000);
     addQuery("export", 20, 0, "SELECT * FROM greedy.points WHERE token(k) > ?", () -> Long.MIN_VALUE);
+    addQuery("one-page", 1, 0, "SELECT * FROM greedy.points WHERE token(k) > ? LIMIT 5000", () -> Long.MIN_VALUE);
     addQuery("aggregates", 50, 0, "SELECT count(*), max(v) FROM greedy.rows WHERE k = ?", () -> -2);
     addQuery("filtering", 50, 0, "SELECT * FROM greedy.rows WHERE k = -2 AND v = ? ALLOW FILTERING", () -> "absent");
     addQuery("large-in", 50, 0, "SELECT * FROM greedy.points WHERE k IN ?", () -> drawKeys(500, 100_000));
