@@ -105,7 +105,9 @@ final class DirectCodec {
         if (!(message instanceof com.datastax.oss.protocol.internal.response.Error error)) {
             return new IllegalStateException("Expected a result or an error, but got " + message);
         }
-        return error.code == ErrorCode.UNPREPARED || error.code == ErrorCode.UNAVAILABLE
+        return error.code == ErrorCode.UNPREPARED
+                        || error.code == ErrorCode.IS_BOOTSTRAPPING
+                        || error.code == ErrorCode.UNAVAILABLE
                 ? new NotExecutedException(error.message)
                 : Conversions.toThrowable(node, error, context);
     }
