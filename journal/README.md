@@ -9,6 +9,7 @@ versions are measured against it.
 - [Backup and restore](backup.md)
 - [Comparing with Cassandra](cassandra-comparison.md)
 - [Catch-up, repair and the scrub with large ranges](catch-up.md)
+- [Copies at 15 GB a node](large-copies.md)
 - [Hedging in the client](client-hedging.md)
 - [The client pipeline](client-pipeline.md)
 - [Statements on bytes](statements-on-bytes.md)

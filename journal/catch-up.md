@@ -11,7 +11,7 @@ Release 0.4.0 had run with at most 17 GB on a node. Five failures stood in the w
 - The scrub left a range whenever the watermark moved.
 
 Figures are from `bin/benchmark-catch-up`, **one run each**: three nodes on one shared machine, 32 MiB of history, 5,000 operations a second, and all data in the page cache.
-Byte counts are reliable. Times are only indications.
+Byte counts are reliable. Times are only indications. [Copies at 15 GB a node](large-copies.md) repeats these cases on separate machines.
 
 ## Damaged rows
 

@@ -83,6 +83,23 @@ changes, and no range is copied just for this. Planning 990 nodes takes 0.4 s in
 The cost first covered only multiples of 2 and 3, and made 7 loops worse than before (8 ranges against 6 at 330 nodes). Wrong guess: four misrouted ranges in the token test looked like
 a stale token. The Java driver confuses lists of nodes with equal hash codes, and the test's nodes used their IDs as those.
 
+## Two peers or eight
+
+`patches/eight-peers.patch` deals the ranges of every four nodes of a zone as a Latin square. On 12 nodes each then has eight peers; on 300 the balancing of loops raises that to 23.
+`scripts/compare-placement` ran both on each of four machines, in alternating order, with all 12 nodes and the generator on 4 cores (`RATE=15000 WARM_UP=110`).
+
+| Measure | Two peers | Eight peers |
+|---|---|---|
+| Peak, thousand ops/s | 68, 84, 64, 49 | 71, 50, 40, 48 |
+| CPU for each operation, µs | 46, 35, 48, 62 | 43, 62, 74, 66 |
+| CAS p99 with a node killed, ms | 62, 101, 205, 256 | 221, 152, 162, 236 |
+| Rebuild of 235 MB, with the node's start, s | 10, 8, 9, 12 | 8, 9, 10, 13 |
+| Chance that a second failure among 300 nodes loses a majority (computed) | 0.7%, for 41 ranges | 2.7%, for 10 |
+
+Two peers stay. The runs are noisy, and one more pair, with a CPU for each node on a busy machine, had the opposite peaks: 170 and 239. Shared cores also hide what eight peers are for, the lower load
+on each survivor. But the fleet must carry its peak with a zone down, which puts 1.5x on every node in either placement. And a rebuild is limited by its receiver, so more sources do not shorten
+the time in which a second failure is four times as likely to hurt. A run on 12 machines was not made.
+
 ## Stalls at the start of the joint phase
 
 A join of 3 nodes to 3 under load had no errors, but the hottest tokens stalled for 300 to 490 ms on a busy machine. A simulation without
