@@ -38,6 +38,7 @@ final class CpuThrottle {
     private double backoff = 1;
     private double pausePerCost;
     private long resumeNanos;
+    private int pendingCallCount;
 
     /**
      * Creates a throttle without a pause.
@@ -74,6 +75,21 @@ final class CpuThrottle {
         long extensionNanos = Math.min((long) (costNanos * pausePerCost), MAX_PAUSE_NANOS - pauseNanos);
         resumeNanos = nowNanos + pauseNanos + extensionNanos;
         return extensionNanos;
+    }
+
+    /** Changes the number of this node's jobs that await a result of the database. */
+    synchronized void addPendingCalls(int count) {
+        pendingCallCount += count;
+    }
+
+    /**
+     * Counts CPU time of a read or a hash, and returns a pause for its thread alone. Without a pending call, no job of this node has caused it.
+     * A pause of this node's jobs would not slow such tasks, and so would never end.
+     */
+    synchronized long addTaskCost(long costNanos) {
+        long jobCostNanos = pendingCallCount > 0 ? costNanos : 0;
+        addCost(jobCostNanos);
+        return (long) ((costNanos - jobCostNanos) * pausePerCost * coreCount);
     }
 
     private void updateShare(long windowNanos) {

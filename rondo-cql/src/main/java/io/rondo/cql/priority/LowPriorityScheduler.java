@@ -57,7 +57,7 @@ public final class LowPriorityScheduler {
     LowPriorityScheduler(String threadNamePrefix, int threadCount, CpuThrottle throttle, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         this.throttle = throttle;
-        threads = LowPriorityThread.createPool(threadNamePrefix, threadCount, throttle, Long.MAX_VALUE);
+        threads = LowPriorityThread.createPool(threadNamePrefix, threadCount, throttle, false);
     }
 
     /** The jobs that are queued or running. */
@@ -143,6 +143,7 @@ public final class LowPriorityScheduler {
         private boolean isScheduled;
 
         private long provisionalPauseNanos;
+        private boolean hasPendingCall;
 
         private Job(Flow flow, Duration startTimeout) {
             this.flow = flow;
@@ -152,6 +153,7 @@ public final class LowPriorityScheduler {
         @Override
         public void execute(Runnable step) {
             synchronized (LowPriorityScheduler.this) {
+                setPendingCall(false);
                 steps.add(step);
                 if (isScheduled) {
                     return;
@@ -174,6 +176,7 @@ public final class LowPriorityScheduler {
          */
         public void expectCost(long costNanos) {
             synchronized (LowPriorityScheduler.this) {
+                setPendingCall(true);
                 provisionalPauseNanos += throttle.addCost(Math.min(costNanos, MAX_EXPECTED_NANOS));
             }
         }
@@ -181,12 +184,20 @@ public final class LowPriorityScheduler {
         /** Counts CPU time that this job takes on other threads. */
         public void addCost(long costNanos) {
             synchronized (LowPriorityScheduler.this) {
+                setPendingCall(false);
                 flow.serviceNanos += costNanos;
                 throttle.addCost(costNanos);
                 if (provisionalPauseNanos > 0) {
                     throttle.shortenPause(provisionalPauseNanos);
                     provisionalPauseNanos = 0;
                 }
+            }
+        }
+
+        private void setPendingCall(boolean isPending) {
+            if (isPending != hasPendingCall) {
+                hasPendingCall = isPending;
+                throttle.addPendingCalls(isPending ? 1 : -1);
             }
         }
 

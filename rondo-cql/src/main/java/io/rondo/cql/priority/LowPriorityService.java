@@ -5,9 +5,6 @@ import java.util.function.LongSupplier;
 
 /** A node's threads for expensive work. They end when idle. Thread-safe. */
 public final class LowPriorityService {
-    /** Reads of the row store and logins have timeouts, so they keep a quarter of a core. Later jobs pause for the rest. */
-    private static final long MAX_TASK_PAUSE_NANOS = 2 * LowPriorityThread.SLICE_NANOS;
-
     private static final int MAX_DATA_BACKOFF = 6;
     /** Drivers must be able to connect at peak load. */
     private static final int MAX_METADATA_BACKOFF = 2;
@@ -26,8 +23,8 @@ public final class LowPriorityService {
         metadataThrottle = new CpuThrottle(loopCount, nanoClock, stallClock, MAX_METADATA_BACKOFF);
         dataScheduler = new LowPriorityScheduler("expensive-data-", loopCount, dataThrottle, nanoClock);
         metadataScheduler = new LowPriorityScheduler("expensive-metadata-", loopCount, metadataThrottle, nanoClock);
-        readerThreads = LowPriorityThread.createPool("expensive-read-", loopCount, dataThrottle, MAX_TASK_PAUSE_NANOS);
-        hashThread = LowPriorityThread.createPool("login-", 1, metadataThrottle, MAX_TASK_PAUSE_NANOS);
+        readerThreads = LowPriorityThread.createPool("expensive-read-", loopCount, dataThrottle, true);
+        hashThread = LowPriorityThread.createPool("login-", 1, metadataThrottle, true);
     }
 
     /** For reads and writes of rows. */

@@ -16,24 +16,28 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class LowPriorityThread extends FastThreadLocalThread {
     static final long SLICE_NANOS = 200_000;
+    /** Reads of the row store and logins have timeouts, so they keep a quarter of a core. Later jobs pause for the rest. */
+    private static final long MAX_TASK_PAUSE_NANOS = 2 * SLICE_NANOS;
+
     private static final long KEEP_ALIVE_SECONDS = 60;
     private static final int CALLS_PER_CLOCK_READ = 4;
 
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final CpuThrottle throttle;
-    private final long maxPauseNanos;
+    private final boolean hasBoundedPause;
     private long sliceStartNanos;
     private long chargedCpuNanos;
+    private long ownPauseNanos;
     private int callCount;
 
-    private LowPriorityThread(Runnable task, String name, CpuThrottle throttle, long maxPauseNanos) {
+    private LowPriorityThread(Runnable task, String name, CpuThrottle throttle, boolean hasBoundedPause) {
         super(task, name);
         this.throttle = throttle;
-        this.maxPauseNanos = maxPauseNanos;
+        this.hasBoundedPause = hasBoundedPause;
         setDaemon(true);
     }
 
-    static Executor createPool(String namePrefix, int threadCount, CpuThrottle throttle, long maxPauseNanos) {
+    static Executor createPool(String namePrefix, int threadCount, CpuThrottle throttle, boolean hasBoundedPause) {
         AtomicInteger threadIndex = new AtomicInteger();
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
@@ -42,7 +46,7 @@ public final class LowPriorityThread extends FastThreadLocalThread {
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 task -> new LowPriorityThread(
-                        task, namePrefix + threadIndex.getAndIncrement(), throttle, maxPauseNanos));
+                        task, namePrefix + threadIndex.getAndIncrement(), throttle, hasBoundedPause));
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }
@@ -66,13 +70,18 @@ public final class LowPriorityThread extends FastThreadLocalThread {
 
     /** Blocks while the throttle pauses. */
     void startSlice() {
-        throttle.awaitEndOfPause(maxPauseNanos);
+        LockSupport.parkNanos(ownPauseNanos);
+        throttle.awaitEndOfPause(hasBoundedPause ? MAX_TASK_PAUSE_NANOS - ownPauseNanos : Long.MAX_VALUE);
         sliceStartNanos = System.nanoTime();
     }
 
     void finishSlice() {
         long cpuNanos = threads.getCurrentThreadCpuTime();
-        throttle.addCost(cpuNanos - chargedCpuNanos);
+        if (hasBoundedPause) {
+            ownPauseNanos = Math.min(throttle.addTaskCost(cpuNanos - chargedCpuNanos), MAX_TASK_PAUSE_NANOS);
+        } else {
+            throttle.addCost(cpuNanos - chargedCpuNanos);
+        }
         chargedCpuNanos = cpuNanos;
     }
 

@@ -2,6 +2,7 @@ package io.rondo.cql.priority;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +27,19 @@ class CpuThrottleTest {
         long extensionNanos = throttle.addCost(60 * SECOND_NANOS);
         assertThat(throttle.getRemainingPauseNanos()).isEqualTo(SECOND_NANOS);
         throttle.shortenPause(extensionNanos);
+        assertThat(throttle.getRemainingPauseNanos()).isEqualTo(1000);
+    }
+
+    @Test
+    void readPausesTheJobsOnlyWhileOneAwaitsTheDatabase() {
+        CpuThrottle throttle = createThrottle(1, 400);
+        LowPriorityScheduler.Job job = new LowPriorityScheduler("test-", 1, throttle, () -> nowNanos)
+                .tryCreateJob(new LowPriorityScheduler.Flow(), Duration.ZERO);
+
+        job.expectCost(0);
+        assertThat(throttle.addTaskCost(1000)).isZero();
+        job.addCost(0);
+        assertThat(throttle.addTaskCost(500)).isEqualTo(500);
         assertThat(throttle.getRemainingPauseNanos()).isEqualTo(1000);
     }
 
