@@ -57,7 +57,7 @@ public final class Peers {
         peer.roundTrip.addSample(pong.sentMicros(), nowMicros);
         peer.lastAnsweredPingMicros = Math.max(peer.lastAnsweredPingMicros, pong.sentMicros());
         // A peer that responds is sampled often, so that a timeout inflated by a fault recovers within a second.
-        advanceNextPing(peer, pong.sentMicros());
+        advanceNextPing(peer);
         startPingTimer(peer, nowMicros);
     }
 
@@ -94,7 +94,7 @@ public final class Peers {
     /** The same with the shortest interval, so that a lost ping does not cost an inflated timeout. */
     void pingUrgently(int nodeId) {
         Peer peer = getPeer(nodeId);
-        advanceNextPing(peer, peer.lastPingMicros);
+        advanceNextPing(peer);
         pingIfDue(nodeId);
     }
 
@@ -122,8 +122,9 @@ public final class Peers {
         return peer;
     }
 
-    private void advanceNextPing(Peer peer, long previousPingMicros) {
-        long dueMicros = previousPingMicros + PING_INTERVAL_IN_TIMEOUTS * settings.minRetryMicros();
+    /** The interval starts at the last ping sent. From the ping answered, every late or duplicate pong would cause a new ping. */
+    private void advanceNextPing(Peer peer) {
+        long dueMicros = peer.lastPingMicros + PING_INTERVAL_IN_TIMEOUTS * settings.minRetryMicros();
         if (dueMicros < peer.nextPingMicros) {
             peer.nextPingMicros = dueMicros;
             peer.pingTimer.cancel();

@@ -5,8 +5,10 @@ import static io.rondo.simulator.scenario.Packets.sentBy;
 import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.message.Barrier;
+import io.rondo.protocol.message.Ping;
 import io.rondo.protocol.message.Pong;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.simulator.workload.Operation;
@@ -48,6 +50,29 @@ class RetransmissionScenarioTest {
         }
 
         scenario.awaitSuccess(write);
+        scenario.finish();
+    }
+
+    @Test
+    void duplicatedLatePongsDoNotMultiplyPings() {
+        scenario.getNetwork().addRule((packet, delivery) -> {
+            if (sentBy(3).and(ofType(Pong.class)).test(packet)) {
+                scenario.getNetwork().delay(31 * MILLISECOND, delivery);
+                scenario.getNetwork().delay(47 * MILLISECOND, delivery);
+            } else {
+                delivery.run();
+            }
+        });
+        Interception pings = scenario.observe(sentBy(1).and(sentTo(3)).and(ofType(Ping.class)));
+
+        for (int index = 0; index < 20; index++) {
+            scenario.append(1, TOKEN_A);
+            scenario.runFor(20 * MILLISECOND);
+        }
+
+        assertThat(pings.getPayloads().size())
+                .as("pings in 400 ms, at a minimum interval of 4 ms")
+                .isBetween(1, 110);
         scenario.finish();
     }
 }
