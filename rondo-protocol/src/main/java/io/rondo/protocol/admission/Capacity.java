@@ -36,7 +36,7 @@ public final class Capacity {
     private final StallDetector stalls;
     private final VoteHold voteHold;
     private final LongSet reportedBlockedTokens = new LongOpenHashSet();
-    private final LongSet reportedFullRanges = new LongOpenHashSet();
+    private final FullRanges reportedFullRanges;
     private final Set<Shards> reservedWindows = new HashSet<>();
     private long largeBytesInFlight;
 
@@ -63,6 +63,7 @@ public final class Capacity {
         this.memoryGuard = memoryGuard;
         this.stalls = stalls;
         this.voteHold = voteHold;
+        this.reportedFullRanges = new FullRanges(scheduler, ring.getRanges().getCount());
     }
 
     public @Nullable Bottleneck findReadBottleneck(long token, Shards shards) {
@@ -124,9 +125,9 @@ public final class Capacity {
     /** Keeps further commands from a token on which replicas have refused a transaction, for as long as they ask. */
     public void recordRefusal(Refusal refusal) {
         if (refusal.reason() instanceof Refusal.Blocked reason) {
-            addTemporarily(reportedBlockedTokens, refusal.token(), reason.retryDelayMicros());
+            recordBlockedToken(refusal.token(), reason.retryDelayMicros());
         } else if (refusal.reason() instanceof Refusal.Full reason) {
-            addTemporarily(reportedFullRanges, ring.getRange(refusal.token()), reason.retryDelayMicros());
+            reportedFullRanges.recordRefusal(ring.getRange(refusal.token()), reason.retryDelayMicros());
         }
     }
 
@@ -201,9 +202,9 @@ public final class Capacity {
                 && !shards.hasMajority(flowControl.getProcessedMask(shards, resumedMicros));
     }
 
-    private void addTemporarily(LongSet keys, long key, long durationMicros) {
-        if (keys.add(key)) {
-            scheduler.schedule(durationMicros, () -> keys.remove(key));
+    private void recordBlockedToken(long token, long durationMicros) {
+        if (reportedBlockedTokens.add(token)) {
+            scheduler.schedule(durationMicros, () -> reportedBlockedTokens.remove(token));
         }
     }
 }

@@ -7,10 +7,12 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,13 +26,7 @@ class MemoryLimitScenarioTest {
     @CsvSource({"1, 10", "1, 2000", "3, 2000", "4, 10", "4, 2000"})
     void stateStaysBoundedAndOtherRangesServe(int coordinatorId, int valueBytes) {
         Statement put = new Statement(Statement.Kind.PUT, TOKEN_A, 2, valueBytes);
-        scenario.crash(3);
-        scenario.awaitSuccess(scenario.submit(1, put));
-        scenario.runFor(3 * SECOND);
-        scenario.block(Packets.ofType(CatchUpRequest.class));
-        scenario.restart(3);
-        scenario.runFor(SECOND);
-        scenario.crash(2);
+        stallRange(put);
 
         int overloadedCount = 0;
         for (int index = 0; index < 600; index++) {
@@ -52,5 +48,39 @@ class MemoryLimitScenarioTest {
         scenario.awaitSuccess(scenario.read(coordinatorId, TOKEN_A));
         scenario.awaitSuccess(scenario.append(coordinatorId, TOKEN_B));
         scenario.finish();
+    }
+
+    /** Each refused attempt leaves an invalid transaction, and at a constant rate those can keep the replicas full. */
+    @Test
+    void coordinatorBacksOffFromAFullRange() {
+        Statement put = new Statement(Statement.Kind.PUT, TOKEN_A, 2, 2_000);
+        stallRange(put);
+        submitRepeatedly(put, 10 * SECOND);
+        long earlierCount = scenario.getEventCount(Event.PROPOSAL_ABANDONED);
+
+        submitRepeatedly(put, 8 * SECOND);
+
+        assertThat(scenario.getEventCount(Event.PROPOSAL_ABANDONED) - earlierCount)
+                .as("refused attempts in 80 barrier intervals")
+                .isBetween(1L, 11L);
+        scenario.finish();
+    }
+
+    private void submitRepeatedly(Statement put, long durationMicros) {
+        long endMicros = scenario.getNowMicros() + durationMicros;
+        while (scenario.getNowMicros() < endMicros) {
+            scenario.submit(4, put);
+            scenario.runFor(20 * MILLISECOND);
+        }
+    }
+
+    private void stallRange(Statement put) {
+        scenario.crash(3);
+        scenario.awaitSuccess(scenario.submit(1, put));
+        scenario.runFor(3 * SECOND);
+        scenario.block(Packets.ofType(CatchUpRequest.class));
+        scenario.restart(3);
+        scenario.runFor(SECOND);
+        scenario.crash(2);
     }
 }
