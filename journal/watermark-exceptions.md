@@ -50,4 +50,4 @@ version compared the two transactions' timestamps, and one clock 300 ms ahead th
 | Abort a committed transaction that waits | A replica that is now unreachable may have executed it. |
 | Keep a multi-token transaction revocable until its rows arrive | This would close the last 100 ms. But the slow path must then announce "this timestamp or invalid" in a new message, dependency sets lose their pruning, and any recovery commits it anyway. Not built. |
 
-Tokens with a transaction every few milliseconds still pass the block on within the 100 ms.
+Tokens with a transaction every few milliseconds still pass the block on within the 100 ms. [Deferred votes](admission.md#blocked-tokens) later closed most of that.
