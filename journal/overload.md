@@ -136,16 +136,22 @@ Waits with large dependency sets take turns in resolving them. These last three 
 
 Not built: a limit on a token's pending transactions. Each refusal costs two more rounds, and with more coordinators than slots some would starve.
 
-## Two feedback loops that long campaigns found
+## What long campaigns found
 
 **Pings** (`--ring-changes --cql`, seed 1692 at `f55ef69b`). A pong scheduled the next ping one minimum interval after the ping that it answered. Every
 late pong so caused a ping at once, and a network that delayed and duplicated packets multiplied them. The interval now starts at the last ping sent.
 In the scenario, one peer got 1,191 pings in 400 ms, and now gets at most 110.
 
-**Refused attempts** (seed 16888, a limit of 30,000 bytes, one of seven nodes down). Nearly every write was refused for two minutes. The first guess, a watermark
+**Refused attempts** (seed 16888 at `8ba9cedc`, a limit of 30,000 bytes, one of seven nodes down). Nearly every write was refused for two minutes. The first guess, a watermark
 that stands still, was wrong: all advanced, 3 s behind the clock. Coordinators that are no replicas tried each full range once in a barrier interval (0.4 s).
 Each attempt left an invalid transaction for those 3 s, and a barrier spread it to the replicas that had ignored it. These alone filled the memory.
-The coordinator now doubles its delay up to eight intervals. A constant long delay was not built: every short excess would cost all of it.
+The coordinator now doubles its delay up to eight intervals, which also ends that run when it is enabled only after 3,000 refusals.
+A constant long delay was not built: every short excess would cost all of it.
+
+**Barriers without effect** (seed 59531 at `8ba9cedc`, seed 29134 at `0fd536a0`). With timestamps far ahead of its clock, a replica placed its barrier above the highest
+timestamp at its own previous barrier. That was often below the watermark, so several barriers in a row evicted nothing, the range counted as stalled, and writes were
+refused. Such a barrier now goes above the current highest timestamp. Noting the timestamp when the barrier is scheduled passed both seeds too, but moves the fence
+into the future with the very first barrier, which `laggingReplicaKeepsWhatMayCommitAboveTheWatermark` excludes.
 
 ## Left
 

@@ -271,6 +271,10 @@ public final class BarrierRounds {
                 ? schedule.previousHighestMicros + 1
                 : clusterMicros - Math.max(intervalMicros / 4, 4 * roundTrips.getTimeoutMicros(shards));
         micros = Math.max(micros, Math.max(range.getFenceMicros(), schedule.highestFenceMicros));
+        // A barrier at the watermark would evict nothing, and the range would soon count as stalled.
+        if (micros <= range.getWatermark().micros() && range.getHighestMicros() > clusterMicros + intervalMicros) {
+            micros = Math.max(micros, range.getHighestMicros() + 1);
+        }
         schedule.previousHighestMicros = range.getHighestMicros();
         AppliedDigest digest = schedule.needsList ? null : createDigest(range, shards, micros);
         schedule.needsList = false;

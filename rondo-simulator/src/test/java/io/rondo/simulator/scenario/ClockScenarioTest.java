@@ -15,6 +15,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Accept;
+import io.rondo.protocol.message.BarrierResult;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.simulator.workload.Operation;
 import java.util.stream.IntStream;
@@ -150,6 +151,23 @@ class ClockScenarioTest {
 
         assertThat(scenario.awaitAnswer(write)).isEqualTo(new Operation.Answer.Failed(Failure.TIMEOUT));
         assertThat(accepts.hasPackets()).isTrue();
+        scenario.finish();
+    }
+
+    @Test
+    void barrierAdvancesAWatermarkThatIsFarAheadOfTheClock() {
+        scenario.runFor(2 * SECOND);
+        scenario.getMachine(4).setClockOffsetMicros(3_600 * SECOND);
+        scenario.awaitSuccess(scenario.append(4, TOKEN_A));
+        scenario.runFor(3 * SECOND);
+        assertThat(scenario.getEngine(1).getStateBytes()).isZero();
+        scenario.awaitSuccess(scenario.append(4, TOKEN_A));
+        Interception results = scenario.observe(Packets.ofType(BarrierResult.class));
+
+        scenario.runUntil(results::hasPackets);
+        scenario.runFor(20 * MILLISECOND);
+
+        assertThat(scenario.getEngine(1).getStateBytes()).isZero();
         scenario.finish();
     }
 }
