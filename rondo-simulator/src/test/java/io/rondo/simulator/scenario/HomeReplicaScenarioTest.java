@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.DelegatedRead;
+import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Probe;
 import io.rondo.protocol.message.Rows;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,9 +43,10 @@ class HomeReplicaScenarioTest {
 
     @Test
     void homeThatMissedAWriteWaitsForIt() {
-        scenario.block(sentTo(HOME));
+        Interception writes = scenario.block(sentTo(HOME).and(ofType(Message.ForTransaction.class)));
         scenario.awaitSuccess(scenario.append(OTHER, TOKEN_A));
-        scenario.healNetwork();
+        scenario.runFor(MILLISECOND);
+        writes.remove();
         Interception delegations = scenario.observe(ofType(DelegatedRead.class));
 
         assertThat(scenario.readVersion(OTHER, TOKEN_A)).isEqualTo(2);
