@@ -23,9 +23,9 @@ Set B and one run, unless stated.
 | Peak, thousand ops/s | 28; 31; 31 | 61; on A 52 and 51 | 33 | 47 | 77 |
 | Disk reads an operation | 1.0 | 0.5 | 0.9 | 0.5 | |
 | Written at peak: journal records, total | 3.2x, 11.3x | 2.0x, 5.7x; on A 2.1x, 7.5x | 3.1x, 13.4x | 2.2x, 7.3x | |
-| CAS p50 / p99 at 20,000 ops/s (ms) | 30 / 122 | see below | 37 / 121 | 21 / 59 | 11 / 36 |
-| Resident beyond the heap and the budget (MiB) | 520 to 600 | 370 to 390 | 310 to 320 | 280 | |
-| Largest size of the files, over the live rows | | on A 21.2 GB, 1.3x | | 2.5 GB, 1.3x | |
+| CAS p50 / p99 at 20,000 ops/s (ms) | 30 / 122 | on A 20 / 71 | 37 / 121 | 21 / 59 | 11 / 36 |
+| Resident beyond the heap and the budget (MiB) | 520 to 600 | 370 to 400 | 310 to 320 | 280 | |
+| Largest size of the files, over the live rows | | on A 22.2 GB, 1.3x | | 2.5 GB, 1.3x | |
 | Restart without load (s) | 6.2 to 7.2 | 4.3 with the cache of `bin/train`; on A 5.6 to 6.6 without | | 4.2 to 4.3 without | |
 | Restart at 20,000 ops/s, with that cache (s) | | 14.5 | | 19.4; 18.8 | |
 
@@ -33,7 +33,14 @@ Set B and one run, unless stated.
 - Set A had been written for longest, so its 7.5x is nearest to the steady state, and **above the goal of 7x**. Live rows include an estimated 38 bytes for each outcome.
 - The last row is the time until the CQL port opened. The node listened for its peers after 1.8 s, and then waited to catch up.
 - A cold cache halves the peak for the first half minute.
-- After the upgrade, the first scan of 20 rows on each node took 26 to 30 s at 1.5 GB, because it built [the index](table-scans.md). The medians of 50 were then 44, 38 and 39 ms.
+- After the upgrade, the first scan of 20 rows on each node took 26 to 30 s at 1.5 GB, because it built [the index](table-scans.md). The medians of 50 were then 44, 38 and 39 ms. On A, at 15 GB, they were 54, 46 and 45 ms.
+
+**Thirty minutes at 20,000 ops/s**, on A, had no error and no wrong answer. CAS p99 was 71 ms and p99.9 133 ms. That is 1.96 times the p99 in memory, which is of two minutes on B, so the margin to the goal of 2x is below the noise.
+The disks wrote **10x**: 2.2x of journal records, 1.6x for their rounding to blocks, and 6.2x of tables and file system metadata.
+
+**Expiry did not level off at 15 GB.** `scripts/ScanAndExpiry.java HOST churn 20000 1200` ran on B, whose files then had 18.2 GB. The lowest size in each two minutes rose steadily to 21.5 GB, while 4.9 GB were written.
+After 18 minutes a compaction filled one node's disk of 24 GB, and the node stopped. The generator had fallen behind from minute 14. [At 1.5 GB](reclamation.md), before these changes, use had levelled off at twice the live data; that was not repeated.
+The likely causes are that the sweep waits until an eighth of the rows are garbage, which took 7 minutes, and that its deletions free nothing until compactions have carried them down. They were not told apart.
 
 ## What follows for 200 GB
 
