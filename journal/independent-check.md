@@ -1,9 +1,47 @@
 # The independent check
 
+## The fifth check of 0.5.0
+
+A fifth model that wrote none of the code read these changes from `82dea0a5` to `374ea1d6`: the direct reader and the row cache, expensive requests, the intake, shedding, the event loops, placement,
+the fourth check's fixes, the hold on TTLs after a suspension, and the engine after `a7690657`, except the split of `Engine` and `ReplicaState`. It ran no cluster of real nodes and no simulator seeds.
+It wrote the fixes below, and nobody else has reviewed those.
+
+| Defect | Fix | Test |
+|---|---|---|
+| **A write went to the wrong keyspace.** A request read the session's keyspace when it left `RequestIntake`. In overload the newest goes first, so a later `USE` overtook it. | A request carries the `Session.Snapshot` of its arrival. | `WaitingRequestTest`, through a socket |
+| **A client got rows for which it had outdated columns.** After an `ALTER`, a new `PREPARE` overtook an `EXECUTE` that waited in the intake or at low priority, which then counted as current. | The same. | The same |
+| **Expensive requests, writes too, got no answer while the node served large reads for other coordinators.** Reader threads skip most of a pause, but their CPU time extended it faster than it elapsed. By the code, continuous logins did the same to handshakes and `PREPARE`. | That time pauses the jobs only while one of them awaits the database, and otherwise only its own thread. | `LowPriorityServiceTest` |
+
+The tests failed before the fixes, except that of logins, which was written afterwards. With four busy readers and 15,000 cheap requests per loop and second, the loop of `scripts/RemoteReadStarvation.java` ran
+0 steps in 5 s, and over 100,000 with the fix. A timeout for the pause was rejected on paper: it allows one step a second. The runs of [expensive requests](expensive-requests.md) precede this fix.
+
+No defect was found in the row store:
+
+| Check | Result |
+|---|---|
+| `ConcurrentRowsTest`, three seeds with 400,000 steps on each of two loops: direct reads beside real flushes, ingestions, range deletions and 492 compactions, with rows of up to 60 KB | Every read equalled the model. It fails without the check of range tombstones, and without the refresh after an ingestion. |
+| `scripts/CompareTableReader.java` on one node's test data of each of 0.1.0 to 0.4.0 | All 1,081 keys equalled RocksDB's, with no fallback. |
+| Damaged blocks, the lifetime of files and buffers, the moves of `CacheArena` | By reading only. |
+
+Without the wall clock's condition in `mayStartTtl`, `suspendedNodesStartNoTtlUntilTheyHaveCaughtUp` fails with a time that is an hour behind.
+
+By reading, shedding cannot keep a majority out of service: a node sheds as slow only while a majority of each of its ranges reports that it serves, and two that start together both return at the next report.
+All nodes can refuse briefly as paused, if each one's health sample is over a second late.
+
+| Changed test | Verdict |
+|---|---|
+| `ArchitectureTest` lets `ApplyDelta` claim replication | Justified: it encodes an `Apply`. |
+| `SheddingPolicyTest` starts in an idle cluster | As strict; the new case of a start under load has its own test. |
+| `TestCluster` has one low-priority thread and a stopped scheduler clock | The assertions are the same, but no test there covers pauses or concurrent jobs. |
+| `HomeTokenSelectorTest`, `ContentionGroupsTest`, `RoundTripsTest`, `MemoryLimitScenarioTest` | They follow new signatures or share a setup. |
+| `NativeProtocolTest`, `EventLoopTest`, `RingTokensTest`, `TokenTableTest`, `ClockScenarioTest`, `RowStoreModelTest`, `Campaign` | Stricter. |
+| Those in the fourth check's table | The same verdicts. |
+| Planted bugs | None was deleted. They follow moved or rewritten code, and were not run here. |
+
 ## The fourth check of 0.5.0
 
 A fourth model that wrote none of the code read these changes from `82dea0a5` to `a7690657`: open proposals, outcome deltas, `TokenTable`, the third check's three fixes, delegated reads, `DecisionRelay`,
-`VoteDeferral`, the shortened barrier lists, confirmed and settled time, admission and retransmission. On real clusters it ran only the scenarios `clock` and `skew-restart`, once each at `9fd0bc52`; both passed. It wrote the fixes below, and nobody else has reviewed those.
+`VoteDeferral`, the shortened barrier lists, confirmed and settled time, admission and retransmission. On real clusters it ran only the scenarios `clock` and `skew-restart`, once each at `9fd0bc52`; both passed. It wrote the fixes below, which the fifth check read.
 
 | Defect | Fix | Test |
 |---|---|---|
