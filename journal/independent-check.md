@@ -2,7 +2,7 @@
 
 ## The fifth check of 0.5.0
 
-A fifth model that wrote none of the code read these changes from `82dea0a5` to `374ea1d6`: the direct reader and the row cache, expensive requests, the intake, shedding, the event loops, placement,
+A fifth model that wrote none of the code read these changes from `82dea0a5` to `70d65ac0`: the direct reader and the row cache, expensive requests, the intake, shedding, the event loops, placement,
 the fourth check's fixes, the hold on TTLs after a suspension, and the engine after `a7690657`, except the split of `Engine` and `ReplicaState`. It ran no cluster of real nodes and no simulator seeds.
 It wrote the fixes below, and nobody else has reviewed those.
 
@@ -34,7 +34,7 @@ All nodes can refuse briefly as paused, if each one's health sample is over a se
 | `SheddingPolicyTest` starts in an idle cluster | As strict; the new case of a start under load has its own test. |
 | `TestCluster` has one low-priority thread and a stopped scheduler clock | The assertions are the same, but no test there covers pauses or concurrent jobs. |
 | `HomeTokenSelectorTest`, `ContentionGroupsTest`, `RoundTripsTest`, `MemoryLimitScenarioTest` | They follow new signatures or share a setup. |
-| `NativeProtocolTest`, `EventLoopTest`, `RingTokensTest`, `TokenTableTest`, `ClockScenarioTest`, `RowStoreModelTest`, `Campaign` | Stricter. |
+| `NativeProtocolTest`, `EventLoopTest`, `RingTokensTest`, `TokenTableTest`, `ClockScenarioTest`, `HomeReplicaScenarioTest`, `RowStoreModelTest`, `Campaign` | Stricter. |
 | Those in the fourth check's table | The same verdicts. |
 | Planted bugs | None was deleted. They follow moved or rewritten code, and were not run here. |
 
