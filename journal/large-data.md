@@ -31,7 +31,7 @@ Set B and one run, unless stated.
 
 - **The peak doubled, and the goal of three times is missed.** That would be more than these machines do in memory. The nodes were bound by their CPUs, at a sixth of their disks' reads.
 - Set A had been written for longest, so its 7.5x is nearest to the steady state, and **above the goal of 7x**. Live rows include an estimated 38 bytes for each outcome.
-- The last row is the time until the CQL port opened. The node listened for its peers after 1.8 s, and then waited to catch up.
+- The last row is the time until the CQL port opened. The node listened for its peers after 1.8 s, and then waited to catch up. At `cc020190`, which does not wait, one restart on A took **8.1 s** without the JVM cache, against a goal of 5 s.
 - A cold cache halves the peak for the first half minute.
 - After the upgrade, the first scan of 20 rows on each node took 26 to 30 s at 1.5 GB, because it built [the index](table-scans.md). The medians of 50 were then 44, 38 and 39 ms. On A, at 15 GB, they were 54, 46 and 45 ms.
 
