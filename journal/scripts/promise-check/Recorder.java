@@ -110,6 +110,7 @@ final class Recorder {
         long startMicros = getMicros();
         Map<Integer, List<Row>> rows = session.execute(SimpleStatement.newInstance("SELECT * FROM c.registers").setNode(node).setTimeout(SETUP_TIMEOUT))
                 .all().stream().collect(Collectors.groupingBy(row -> row.getInt("id")));
+        System.out.printf("Scan through %s took %.1f s%n", node.getEndPoint(), (getMicros() - startMicros) / 1e6);
         for (int key = 0; key < Workload.REGISTER_COUNT; key++) {
             recordRows(workload.createRegisterRead(key), false, node, startMicros, rows.getOrDefault(key, List.of()));
         }
