@@ -1,5 +1,47 @@
 # The independent check
 
+## The sixth check of 0.5.0
+
+A sixth model that wrote none of the code recorded and checked real clusters with its own programs, `scripts/promise-check`. No answer was wrong.
+
+The recorder is the stock Java driver 4.19.4, with default settings except for a reconnection delay of at most 1 s. The load is open-loop, and half of it names its coordinator. A quarter of the keys drawn are among
+a few hot ones. Values have 110 to 509 bytes. Some writes go to two nodes, race with their status query, or are resent after all faults. At the end, all rows without a TTL are read through every node.
+
+| Promise | Check |
+|---|---|
+| P1, P2, P4; plain and conditional writes on one row | Linearizability of registers with unique values; one winner; a failed condition was false; each payload is that of its writer; an untouched column keeps its value |
+| Atomic, strictly serializable trades and snapshots; deleted rows never return | No cycle of version and real-time dependencies among batches, transactions, wallet CASes, `SELECT … IN` and slices; every balance and slice equals the replay |
+| P3; a request applies once | All results and statuses of an ID agree; every ID resolves; nothing aborted is seen; each read of a hot balance lies within its bounds |
+| Definite errors | A write takes effect only after an attempt that was not refused; no `Invalid` or `ServerError` |
+| TTLs | Expiry within 0.5 s, not counting an outage of all nodes; no return after it |
+| P5; empty disks; moving ranges | No answer from a coordinator without a majority, and the checks above. Errors are tabulated for each fault, with no threshold. |
+
+`Mutations.java` made 18 changes to a valid history, and each violated the expected rule. The schedule `rollback`, which really loses acknowledged writes, gave 11,550 violations of nine rules.
+
+Each run was made once, on 8 cores and ext4, with two event loops a node and checkpoints every 16 MiB. With 16 or 32 MiB of storage memory, nodes had about 300 MB of rows, and half of that under
+the power losses. In each of those runs a node delegated at least 19,000 reads and made at least 70 checkpoints. Each final scan counts as one attempt for every row: 600,000 of them in a run on three nodes and 300 MB. No sample of the scrub showed a difference.
+
+| Commit | Schedule | Faults | Storage memory | Requests/s | Attempts | Violations |
+|---|---|---|---|---|---|---|
+| `08031fa0` | `crashes` | SIGKILL of one, two and all nodes; pauses; a crash beside a slow disk; a wipe, and a reboot of all during the rejoin | 16 MiB | 10,000 | 3,051,072 | 0 |
+| `08031fa0` | `crashes` | The same, with a tenth of the rows and 256 ranges | default | 20,000 | 5,192,893 | 0 |
+| `08031fa0` | `network` | Partitions, a broken link, disks delayed by up to 3 s, skew of 300 ms to a year, delay, loss | 16 MiB | 10,000 | 2,272,508 | 0 |
+| `08031fa0` | `ring` | Two joins with a pause, a restart and a broken link; a partition; SIGKILL of two and all nodes; 256 ranges | 16 MiB | 6,000 | 1,976,509 | 0 |
+| 0.4.0 to `08031fa0` | `upgrade` | Loss, a pause, skew, a partition, and SIGKILL of one and all nodes between the versions | 32 MiB | 8,000 | 1,828,565 | 0 |
+| `1a491733` | `network` | As above | 16 MiB | 10,000 | 2,341,465 | 0 |
+| `1a491733` | `start-nodes` | Four power losses of one virtual machine with all three replicas; two also deleted the disk markers; 1,024 ranges | 16 MiB | 10,000 | 2,713,593 | 0 |
+
+Those power losses drop unsynced writes from the page cache, but keep `O_DIRECT` writes and tear no block, so they do not test the journal's `O_DSYNC`. Also not checked: corrupt and old disks, schema changes,
+decommissions, paging and scans under load, backup, TLS, `rondo-client`, and the scenarios with 5,000 clients or 30 joins.
+
+Findings:
+
+1. **Concurrent scans of an uncached table timed out on an idle cluster.** After both runs of `ring`, one of them a rehearsal, five scans of 200,000 rows took two minutes, with 120 and 133 failures. Release 0.4.0 took 5.6 s, without the faults before.
+   The table index lists up to 64 tokens however small their segment is, and `GroupScan` reads each from the disk. Reading such a segment whole took 7.2 s, with no failure and no violation in 1,981,833 attempts;
+   that build also had a change to deferred votes. Open: the fix and its test are `patches/scan-small-segments.patch`.
+2. **A reboot of all nodes during a wiped node's rejoin needs `admin confirm-disk`**, as [documented](../docs/operations.md#old-disks), although the replacement is running. The rehearsal of `crashes` served nothing until then, and the schedule now has that step.
+3. **Cold nodes fail requests without a fault**: up to 6% in the first 8 s of the load. In the one run that was examined, they were trades and snapshots, refused for `contention` or timed out.
+
 ## The fifth check of 0.5.0
 
 A fifth model that wrote none of the code read these changes from `82dea0a5` to `70d65ac0`: the direct reader and the row cache, expensive requests, the intake, shedding, the event loops, placement,
