@@ -108,3 +108,7 @@ The 0 is partly luck: an `Accept` is never deferred, because two could wait for 
 ## A burst on six nodes
 
 With 4,500 trades a second among 1,000 players, `da710666` did not recover from one burst within the run's 10 s. Three nodes had hidden that, since they defer no vote. Without deferral it recovered in 4 s, with 6,038 errors.
+
+A vote is therefore no longer deferred behind a batch, nor on more than 16 tokens of a loop: recovery took 2 to 3 s with 325 errors, and 1 s with none. Commands that join a batch also bypassed the limit on blocked ones, so
+single commands now claim at most 32 tokens while batches have a backlog. With both, three bursts had no error and were over within 2 s, but for a p99 of 291 ms in one further second. The count of blocked tokens stayed 0.
+One more run of the cheap generator gave 35,000 with 1,000 players and 10,000 clients, and otherwise no rate below the ranges above.

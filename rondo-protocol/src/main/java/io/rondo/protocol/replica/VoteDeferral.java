@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VoteDeferral {
 
+    /** More tokens than this have deferred votes only in a backlog, which further deferrals would keep from draining. */
+    private static final int MAX_TOKEN_COUNT = 16;
+
     private final Limits limits;
     private final Ring ring;
     private final Scheduler scheduler;
@@ -61,7 +64,7 @@ public final class VoteDeferral {
 
     /** Returns false if {@code definition} can be voted on now. Otherwise {@code retry} runs when that may have changed. */
     public boolean tryDefer(Definition definition, Runnable retry) {
-        TokenEntry predecessor = findForeignPredecessor(definition);
+        TokenEntry predecessor = retriesByToken.size() < MAX_TOKEN_COUNT ? findForeignPredecessor(definition) : null;
         if (predecessor == null) {
             return false;
         }
@@ -86,7 +89,7 @@ public final class VoteDeferral {
         return true;
     }
 
-    /** A transaction that {@code definition} would wait for, and that has a shard which {@code definition} lacks. */
+    /** A single command that {@code definition} would wait for, and that has a shard which {@code definition} lacks. */
     private @Nullable TokenEntry findForeignPredecessor(Definition definition) {
         Timestamp timestamp = createWaitBound(definition);
         List<TxnId> examinedIds = new ArrayList<>(0);
@@ -99,6 +102,7 @@ public final class VoteDeferral {
                 Definition other = entry.getTxn().getDefinition();
                 // Votes wait only for lower timestamps, so no cycle forms.
                 if (other != null
+                        && other.commands().size() == 1
                         && other.id().micros() < timestamp.micros()
                         && !examinedIds.contains(other.id())
                         && state.isBlocking(tokenState.getRange(), token, other.id(), timestamp)) {
