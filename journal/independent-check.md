@@ -37,8 +37,8 @@ decommissions, paging and scans under load, backup, TLS, `rondo-client`, and the
 Findings:
 
 1. **Concurrent scans of an uncached table timed out on an idle cluster.** After both runs of `ring`, one of them a rehearsal, five scans of 200,000 rows took two minutes, with 120 and 133 failures. Release 0.4.0 took 5.6 s, without the faults before.
-   The table index lists up to 64 tokens however small their segment is, and `GroupScan` reads each from the disk. Reading such a segment whole took 7.2 s, with no failure and no violation in 1,981,833 attempts;
-   that build also had a change to deferred votes. Open: the fix and its test are `patches/scan-small-segments.patch`.
+   The table index lists up to 64 tokens however small their segment is, and `GroupScan` read each from the disk. Reading such a segment whole took 7.2 s, with no failure and no violation in 1,981,833 attempts;
+   that build also had a change to deferred votes. Fixed, with a test in `GroupIndexTest`; nobody else has reviewed the fix.
 2. **A reboot of all nodes during a wiped node's rejoin needs `admin confirm-disk`**, as [documented](../docs/operations.md#old-disks), although the replacement is running. The rehearsal of `crashes` served nothing until then, and the schedule now has that step.
 3. **Cold nodes fail requests without a fault**: up to 6% in the first 8 s of the load. In the one run that was examined, they were trades and snapshots, refused for `contention` or timed out.
 

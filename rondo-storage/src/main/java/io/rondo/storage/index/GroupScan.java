@@ -13,10 +13,13 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One read of a group's rows. In each segment it reads the listed tokens, or all rows if there is no list. */
+/** One read of a group's rows. In each segment it reads the listed tokens, or all rows if there is no list or that is cheaper. */
 final class GroupScan {
     private static final int FIRST_BATCH_TOKENS = 4;
     private static final int MAX_BATCH_TOKENS = 64;
+
+    /** The lookup of a token reads at least one block. */
+    private static final long LOOKUP_BYTES = 4 << 10;
 
     /** So many rows without one of a dense group suggest that it is no longer dense. */
     private static final int MIN_SPARSE_PAGE_ROWS = 64;
@@ -67,7 +70,9 @@ final class GroupScan {
         int number = IndexSegment.getNumber(token);
         long lastToken = Math.min(IndexSegment.getLastToken(number), span.getLastToken());
         long[] tokens = table.findTokens(number, span.group());
-        if (tokens == null) {
+        if (tokens == null
+                || (tokens.length > FIRST_BATCH_TOKENS
+                        && tokens.length * LOOKUP_BYTES > table.getWrittenBytes(number))) {
             readAllRows(number, lastToken);
             return;
         }

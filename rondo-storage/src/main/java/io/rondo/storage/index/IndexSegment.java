@@ -79,6 +79,10 @@ final class IndexSegment {
         return tokens == DENSE ? null : tokens;
     }
 
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
     int getTokenCount() {
         return tokenCount;
     }

@@ -87,6 +87,12 @@ final class SegmentTable {
         return segment != null && segment.isRebuildAffordable();
     }
 
+    /** An estimate of the size of the rows of all groups in the segment. */
+    long getWrittenBytes(int number) {
+        IndexSegment segment = segments[number];
+        return segment == null ? 0 : segment.getWrittenBytes();
+    }
+
     boolean hasMemory() {
         return tokenCount < MAX_TOKEN_COUNT;
     }

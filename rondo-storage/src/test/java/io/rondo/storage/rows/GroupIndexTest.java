@@ -117,6 +117,16 @@ class GroupIndexTest {
         assertThat(countReads()).isEqualTo(readCount);
     }
 
+    @Test
+    void listedGroupWithMoreTokensThanBlocksIsReadSequentially() throws IOException {
+        IntStream.range(0, 50).forEach(index -> write(createRow(index, SPARSE_GROUP, 0)));
+        fixture.flushWrites();
+        long readCount = countReads();
+
+        assertThat(scanRows(SPARSE_GROUP, 1000)).hasSize(50);
+        assertThat(countReads() - readCount).isLessThanOrEqualTo(2);
+    }
+
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("rondo.storage.seeds", 10));
     }
