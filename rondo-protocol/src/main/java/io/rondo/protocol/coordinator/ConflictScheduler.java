@@ -30,9 +30,6 @@ final class ConflictScheduler {
 
     private static final int SMOOTHED_SAMPLE_COUNT = 8;
 
-    /** Commands that join a batch are not blocked, so that limit alone would let single commands claim all other tokens. */
-    private static final int MAX_SINGLE_CLAIMS_BESIDE_BATCHES = 32;
-
     private final Batcher batcher;
     private final Limits limits;
     private final Scheduler scheduler;
@@ -94,7 +91,7 @@ final class ConflictScheduler {
                 singleClaims.remove(token);
             }
         }
-        if (!(blocked.isEmpty() && backlog.isEmpty()) && !isAdvanceScheduled) {
+        if (!blocked.isEmpty() && !isAdvanceScheduled) {
             isAdvanceScheduled = true;
             scheduler.defer(this::startUnblockedRequests);
         }
@@ -125,9 +122,7 @@ final class ConflictScheduler {
             // The queue refuses a request whose deadline has passed.
             if (scheduler.getNowMicros() >= batcher.admission.getDeadlineMicros(request) || shouldBatch(tokens)) {
                 batchRequest(request);
-            } else if (blocked.size() >= limits.maxBlockedCommands()
-                    || (batchQueue.getWaitingCount() >= limits.maxBlockedCommands()
-                            && singleClaims.size() >= MAX_SINGLE_CLAIMS_BESIDE_BATCHES)) {
+            } else if (blocked.size() >= limits.maxBlockedCommands()) {
                 return;
             } else if (isClaimed(tokens)) {
                 batcher.observer.countEvent(Event.COMMAND_BLOCKED);

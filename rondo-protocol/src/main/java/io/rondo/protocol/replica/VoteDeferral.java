@@ -89,7 +89,7 @@ public final class VoteDeferral {
         return true;
     }
 
-    /** A single command that {@code definition} would wait for, and that has a shard which {@code definition} lacks. */
+    /** A transaction that {@code definition} would wait for, and that has a shard which {@code definition} lacks. */
     private @Nullable TokenEntry findForeignPredecessor(Definition definition) {
         Timestamp timestamp = createWaitBound(definition);
         List<TxnId> examinedIds = new ArrayList<>(0);
@@ -102,7 +102,6 @@ public final class VoteDeferral {
                 Definition other = entry.getTxn().getDefinition();
                 // Votes wait only for lower timestamps, so no cycle forms.
                 if (other != null
-                        && other.commands().size() == 1
                         && other.id().micros() < timestamp.micros()
                         && !examinedIds.contains(other.id())
                         && state.isBlocking(tokenState.getRange(), token, other.id(), timestamp)) {
