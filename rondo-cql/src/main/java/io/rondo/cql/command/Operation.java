@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param key for {@link Kind#SET_ELEMENT}, which of the column's {@link Elements} to set
  */
 public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [] key, Operand operand) {
+    static final String NULL_OPERAND_ERROR = "Arithmetic on a null value; nothing was applied";
+
     private static final Kind[] KINDS = Kind.values();
     private static final byte[] NO_BYTES = new byte[0];
 
@@ -119,7 +121,7 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
         boolean isCounter = type == NativeType.COUNTER;
         byte[] left = current == null && isCounter ? Values.ofLong(0) : ByteView.toNullableArray(current);
         if (left == null || value == null) {
-            throw invalid("Arithmetic on a null value; nothing was applied");
+            throw invalid(NULL_OPERAND_ERROR);
         }
         return ByteView.of(Numbers.apply((NativeType) type, left, kind.operator, value.toArray(), !isCounter));
     }

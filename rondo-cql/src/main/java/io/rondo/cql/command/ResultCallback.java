@@ -7,6 +7,7 @@ import io.rondo.cql.priority.Costs;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Answers an {@link Execution} with the {@link CommandResult} of its command. */
 public final class ResultCallback implements Callback<byte[]> {
@@ -16,6 +17,8 @@ public final class ResultCallback implements Callback<byte[]> {
     /** Set by the engine's thread before it passes the result. */
     private long storedRowNanos;
 
+    private @Nullable CqlException bindError;
+
     public ResultCallback(
             Execution execution,
             Function<Failure, CqlException> errorFactory,
@@ -23,6 +26,11 @@ public final class ResultCallback implements Callback<byte[]> {
         this.execution = execution;
         this.errorFactory = errorFactory;
         this.formatter = formatter;
+    }
+
+    /** Makes {@code error} replace that of {@link WriteProgram#createFailing}. A resent request binds to the same one. */
+    void setBindError(@Nullable CqlException error) {
+        bindError = error;
     }
 
     void setStoredRowNanos(long costNanos) {
@@ -36,8 +44,10 @@ public final class ResultCallback implements Callback<byte[]> {
         try {
             result = formatter.apply(CommandResult.decode(encoded));
         } catch (CqlException e) {
+            CqlException error =
+                    bindError != null && e.getMessage().equals(Operation.NULL_OPERAND_ERROR) ? bindError : e;
             // Every error but a timeout tells the client that nothing was applied.
-            execution.fail(CommandResult.isApplied(encoded) ? errorFactory.apply(Failure.TIMEOUT) : e);
+            execution.fail(CommandResult.isApplied(encoded) ? errorFactory.apply(Failure.TIMEOUT) : error);
             return;
         }
         execution.complete(result);

@@ -1,5 +1,6 @@
 package io.rondo.cql.command;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.row.Limits;
 import io.rondo.protocol.api.Command;
@@ -24,6 +25,7 @@ public final class WriteCommand implements Command {
 
     private final List<Span> reads;
     private @Nullable ResultCallback callback;
+    private @Nullable CqlException bindError;
 
     private WriteCommand(
             long[] tokens,
@@ -52,12 +54,23 @@ public final class WriteCommand implements Command {
     }
 
     /**
-     * Creates a command, and refuses one above the size limit.
+     * Creates a command, and refuses one above the size limit. A {@link WriteProgram#bindError} is thrown if there is no
+     * {@code guard}. Otherwise the command only stores the status {@link Status#NOT_APPLIED}.
      *
      * @param fingerprint equal for two requests if they have the same statement and values
      */
     public static WriteCommand create(
             long[] tokens, @Nullable RequestGuard guard, long fingerprint, WriteProgram program, long schemaVersion) {
+        CqlException error = program.bindError();
+        if (error != null) {
+            if (guard == null) {
+                throw error;
+            }
+            WriteCommand command =
+                    create(tokens, guard, fingerprint, WriteProgram.createFailing(tokens[0]), schemaVersion);
+            command.bindError = error;
+            return command;
+        }
         ByteWriter writer = Writers.takeScratch().writeByte(Commands.WRITE).writeVarint(tokens.length);
         for (long token : tokens) {
             writer.writeLong(token);
@@ -79,9 +92,10 @@ public final class WriteCommand implements Command {
         return new WriteCommand(tokens, guard, fingerprint, WriteProgram.read(reader), ANY_SCHEMA_VERSION, encoded);
     }
 
-    /** Makes an execution on this node tell {@code resultCallback} the cost of the stored rows. Returns this command. */
+    /** Makes an execution on this node tell {@code resultCallback} the cost of the stored rows, and passes it the bind error. Returns this command. */
     public WriteCommand reportCostTo(ResultCallback resultCallback) {
         callback = resultCallback;
+        resultCallback.setBindError(bindError);
         return this;
     }
 

@@ -1,8 +1,11 @@
 package io.rondo.cql.command;
 
+import io.rondo.cql.CqlException;
+import io.rondo.cql.type.NativeType;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Keys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param returnedColumnIds sorted; the columns of the rows in the result
  * @param alwaysReturnsRows whether the result has rows on success too
  * @param selection further rows for the result, as they were before the mutations
+ * @param bindError if not null, the request fails with it, and the other components only describe the result of an earlier
+ *     attempt. It is not encoded.
  */
 public record WriteProgram(
         List<RowTarget> rows,
@@ -20,7 +25,22 @@ public record WriteProgram(
         List<Mutation> mutations,
         int[] returnedColumnIds,
         boolean alwaysReturnsRows,
-        ReadCommand selection) {
+        ReadCommand selection,
+        @Nullable CqlException bindError) {
+
+    /** A program on {@code token} that writes nothing, and ends in {@link Operation#NULL_OPERAND_ERROR} in every release. */
+    static WriteProgram createFailing(long token) {
+        int[] noColumnIds = {};
+        Operation addition = new Operation(Operation.Kind.ADD, 0, NativeType.INT, null, Operand.NULL);
+        return new WriteProgram(
+                List.of(new RowTarget(Keys.getTokenStart(token), noColumnIds, false)),
+                List.of(),
+                List.of(new Mutation.Update(0, 0, List.of(addition))),
+                noColumnIds,
+                false,
+                ReadCommand.EMPTY,
+                null);
+    }
 
     /** About the number of rows and slices that the program names. */
     public int countRows() {
@@ -47,6 +67,7 @@ public record WriteProgram(
                 reader.readList(Mutation::read),
                 Commands.readIds(reader),
                 reader.readBoolean(),
-                ReadCommand.read(reader));
+                ReadCommand.read(reader),
+                null);
     }
 }

@@ -2,6 +2,7 @@ package io.rondo.cql.term;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.row.RowView;
 import java.util.List;
@@ -9,14 +10,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The inputs of the {@link Term}s of one statement during one execution. */
 public final class Bindings {
+    /** Receives the errors of a write that must not end the binding, because each of its partitions stores the outcome. */
+    public interface ErrorCollector {
+        void addError(CqlException error);
+    }
+
     private final Execution execution;
     private final int markerOffset;
+    private final @Nullable ErrorCollector errorCollector;
     private @Nullable RowView row;
     private long rowTimeMicros;
     private List<byte @Nullable []> computedValues = List.of();
 
     /** The statement's first marker is at {@code markerOffset} in the values of {@code execution}. */
     public Bindings(Execution execution, int markerOffset) {
+        this(execution, markerOffset, null);
+    }
+
+    /** @param errorCollector that of a write, or null in a query */
+    public Bindings(Execution execution, int markerOffset, @Nullable ErrorCollector errorCollector) {
+        this.errorCollector = errorCollector;
         this.execution = execution;
         this.markerOffset = markerOffset;
     }
@@ -30,6 +43,28 @@ public final class Bindings {
     /** Supplies the values of {@link Term#ofComputedValue}: aggregates, or the members of a JSON object. */
     public void setComputedValues(List<byte @Nullable []> computedValues) {
         this.computedValues = computedValues;
+    }
+
+    /** Makes a write fail with {@code error} once all of its statements are bound. In a query, throws {@code error}. */
+    public void reportError(CqlException error) {
+        if (errorCollector == null) {
+            throw error;
+        }
+        errorCollector.addError(error);
+    }
+
+    /** As {@link Term#checkPresent}, through {@link #reportError}. */
+    public void reportIfAbsent(byte @Nullable [] value, String subject) {
+        try {
+            Term.checkPresent(value, subject);
+        } catch (CqlException e) {
+            reportError(e);
+        }
+    }
+
+    /** Overflow is an error in a write. In a query, numbers wrap around as in Cassandra. */
+    boolean isOverflowChecked() {
+        return errorCollector != null;
     }
 
     public RowView getRow() {

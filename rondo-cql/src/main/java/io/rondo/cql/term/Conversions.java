@@ -15,7 +15,6 @@ import static io.rondo.cql.type.NativeType.TIMEUUID;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Literals;
 import io.rondo.cql.type.NativeType;
-import io.rondo.cql.type.Numbers;
 import io.rondo.cql.type.Uuids;
 import io.rondo.cql.type.ValueText;
 import io.rondo.cql.type.Values;
@@ -51,7 +50,7 @@ public final class Conversions {
         }
         if (operand.type() instanceof NativeType source && type instanceof NativeType target) {
             if (source.isNumeric() && target.isNumeric() && target != COUNTER) {
-                return operand.map(target, value -> Numbers.convert(source, value, target));
+                return NumericTerms.compileCast(operand, source, target);
             }
             if (target.isString() && source != BLOB && source != DURATION && source != TEXT) {
                 return operand.map(target, value -> Values.ofText(ValueText.format(source, value)));

@@ -2,7 +2,6 @@ package io.rondo.cql.term;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.type.CollectionType;
@@ -53,7 +52,7 @@ final class Operators {
         }
         if (left.type() instanceof NativeType leftType && right.type() instanceof NativeType rightType) {
             if (leftType.isNumeric() && rightType.isNumeric()) {
-                return compileNumeric(left, leftType, operator, right, rightType);
+                return NumericTerms.compileOperator(left, leftType, operator, right, rightType);
             }
             if (leftType.isString() && rightType.isString() && operator == '+') {
                 return left.combine(
@@ -77,30 +76,12 @@ final class Operators {
         throw invalid("The operator %s is not defined for %s and %s".formatted(operator, left.type(), right.type()));
     }
 
-    private static Term compileNumeric(
-            Term left, NativeType leftType, char operator, Term right, NativeType rightType) {
-        NativeType type = Numbers.promote(leftType, rightType);
-        return left.combine(right, type, (first, second) -> {
-            try {
-                return Numbers.apply(
-                        type,
-                        Numbers.convert(leftType, first, type),
-                        operator,
-                        Numbers.convert(rightType, second, type),
-                        false);
-            } catch (CqlException e) {
-                throw new FunctionFailureException(
-                        e.getMessage(), String.valueOf(operator), List.of(leftType.toString(), rightType.toString()));
-            }
-        });
-    }
-
     static Term negate(Term operand) {
         if (!(operand.type() instanceof NativeType type) || !type.isNumeric()) {
             throw invalid("A value of type " + operand.type() + " cannot be negated");
         }
         byte[] minusOne = Numbers.convert(NativeType.INT, Values.ofInt(-1), type);
-        return operand.map(type, value -> Numbers.apply(type, value, '*', minusOne, false));
+        return NumericTerms.compileOperator(operand, type, '*', Term.ofConstant(type, minusOne), type);
     }
 
     static Term selectField(Term target, String fieldName) {

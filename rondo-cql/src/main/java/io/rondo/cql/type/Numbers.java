@@ -72,6 +72,23 @@ public final class Numbers {
         };
     }
 
+    /** Whether {@link #convert} loses more than the fraction or the precision of {@code value}. */
+    public static boolean isOutOfRange(NativeType source, byte[] value, NativeType target) {
+        if (!isFinite(source, value)) {
+            return target.isInteger();
+        }
+        if (!target.isInteger() || target == NativeType.VARINT) {
+            return !isFinite(target, convert(source, value, target));
+        }
+        Number number = checkScale(toNumber(source, value));
+        BigDecimal exact = isFloatingPoint(source) ? new BigDecimal(number.doubleValue()) : toDecimal(number);
+        return exact.toBigInteger().bitLength() >= target.getFixedLength() * Byte.SIZE;
+    }
+
+    public static boolean isFinite(NativeType type, byte[] value) {
+        return !isFloatingPoint(type) || Double.isFinite(toNumber(type, value).doubleValue());
+    }
+
     /** The type of the result of an operator. */
     public static NativeType promote(NativeType left, NativeType right) {
         int length = Math.max(getWidth(left), getWidth(right));
@@ -92,6 +109,10 @@ public final class Numbers {
             case VARINT -> new BigInteger(value);
             default -> Long.valueOf(Values.toLong(value));
         };
+    }
+
+    private static boolean isFloatingPoint(NativeType type) {
+        return type == NativeType.FLOAT || type == NativeType.DOUBLE;
     }
 
     private static int getWidth(NativeType type) {

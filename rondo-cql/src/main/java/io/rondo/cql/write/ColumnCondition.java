@@ -44,7 +44,7 @@ record ColumnCondition(ColumnPath subject, Operator operator, RightOperands oper
                     || operator == Operator.CONTAINS
                     || operator == Operator.CONTAINS_KEY;
             if (needsValue || value != null) {
-                Term.checkPresent(value, subject.name());
+                bindings.reportIfAbsent(value, subject.name());
             }
             if (Comparison.isOrdering(operator)
                     && Comparison.isEmptyMultiCellCollection(subject.type(), ByteView.ofNullable(value))) {

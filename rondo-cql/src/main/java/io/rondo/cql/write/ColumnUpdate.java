@@ -86,18 +86,20 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
 
     /** Appends the operation, unless its value is unset. A skipped debit would leave the rest of its request free of charge. */
     void bind(Bindings bindings, List<Operation> operations) {
+        Column column = target.column();
         Operand bound = operand.apply(bindings);
         byte[] constant = ByteView.toNullableArray(bound.constant());
         if (Term.isUnset(constant)) {
             if (isArithmetic()) {
-                throw invalid("Invalid unset value in arithmetic on column " + target.name() + "; nothing was applied");
+                bindings.reportError(invalid(
+                        "Invalid unset value in arithmetic on column " + target.name() + "; nothing was applied"));
+                operations.add(new Operation(kind, column.id(), column.type(), null, Operand.NULL));
             }
             return;
         }
         if (constant != null) {
             Limits.check("size in bytes of a value", constant.length, Limits.MAX_VALUE_BYTES);
         }
-        Column column = target.column();
         operations.add(new Operation(kind, column.id(), column.type(), target.bindKey(bindings), bound));
     }
 

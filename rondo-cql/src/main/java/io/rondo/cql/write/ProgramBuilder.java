@@ -1,5 +1,6 @@
 package io.rondo.cql.write;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.ThreadCache;
 import io.rondo.cql.command.Check;
 import io.rondo.cql.command.Mutation;
@@ -10,15 +11,17 @@ import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.TableLayout;
+import io.rondo.cql.term.Bindings;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the parts of a {@link WriteProgram} while the statements of a request are bound to their values. */
-final class ProgramBuilder {
+final class ProgramBuilder implements Bindings.ErrorCollector {
     private static final ThreadCache<ProgramBuilder> CACHE = new ThreadCache<>(ProgramBuilder::new);
 
     private final LongArrayList tokens = new LongArrayList();
@@ -26,12 +29,20 @@ final class ProgramBuilder {
     private final List<Check> checks = new ArrayList<>();
     private final List<Mutation> mutations = new ArrayList<>();
     private ReadCommand selection = ReadCommand.EMPTY;
+    private @Nullable CqlException firstError;
 
     private ProgramBuilder() {}
 
     /** An empty builder, valid until {@link #build}. */
     static ProgramBuilder take() {
         return CACHE.take();
+    }
+
+    @Override
+    public void addError(CqlException error) {
+        if (firstError == null) {
+            firstError = error;
+        }
     }
 
     /** Adds a row to read, and returns its index. */
@@ -94,8 +105,18 @@ final class ProgramBuilder {
     }
 
     WriteProgram build(int[] returnedColumnIds, boolean alwaysReturnsRows) {
+        if (firstError != null && tokens.isEmpty()) {
+            throw firstError;
+        }
         WriteProgram program = new WriteProgram(
-                drain(rows), drain(checks), drain(mutations), returnedColumnIds, alwaysReturnsRows, selection);
+                drain(rows),
+                drain(checks),
+                drain(mutations),
+                returnedColumnIds,
+                alwaysReturnsRows,
+                selection,
+                firstError);
+        firstError = null;
         tokens.clear();
         selection = ReadCommand.EMPTY;
         CACHE.release(this);

@@ -115,8 +115,8 @@ public final class TransactionPlan implements Plan {
 
     @Override
     public void execute(Execution execution) {
-        Bindings bindings = new Bindings(execution, 0);
         ProgramBuilder program = ProgramBuilder.take();
+        Bindings bindings = new Bindings(execution, 0, program);
         lets.bind(bindings, program, !references.isEmpty());
         Formatter formatter = bindFormatter(execution, program);
         conditions.forEach(condition -> condition.accept(bindings, program));
@@ -221,9 +221,10 @@ public final class TransactionPlan implements Plan {
             RightOperands right = RightOperands.compile(compiler, relation, path.name(), path.type());
             conditions.add((bindings, program) -> {
                 List<Operand> operands = new ArrayList<>();
-                right.evaluate(bindings, path.name())
-                        .forEach(value ->
-                                operands.add(Operand.of(Term.checkPresent(value, "a comparison; use IS NULL"))));
+                for (byte[] value : right.evaluate(bindings, path.name())) {
+                    bindings.reportIfAbsent(value, "a comparison; use IS NULL");
+                    operands.add(Operand.of(value));
+                }
                 program.addCheck(new Check(0, left.bind(bindings), operator, operands));
             });
         }

@@ -100,7 +100,7 @@ public final class WritePlan implements Plan {
             Entry entry = entries.get(index);
             entry.statement()
                     .bind(
-                            new Bindings(execution, entry.markerOffset()),
+                            new Bindings(execution, entry.markerOffset(), builder),
                             builder,
                             index,
                             results != null && results.returnsRows());

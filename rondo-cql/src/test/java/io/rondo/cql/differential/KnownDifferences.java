@@ -55,6 +55,11 @@ final class KnownDifferences {
         if (isUnsetValueRefused(statement, rondo) && cassandra.error().isEmpty()) {
             return Optional.of("Rondo refuses an unset value that Cassandra takes as empty, or does not reach");
         }
+        if (!statement.isSelect()
+                && cassandra.error().isEmpty()
+                && rondo.message().contains(" overflows")) {
+            return Optional.of("Rondo refuses a write whose arithmetic overflows");
+        }
         if (cassandra.error().isEmpty() && rondo.message().contains("cannot be cast")) {
             return Optional.of("Cassandra casts by reinterpreting or truncating bytes");
         }

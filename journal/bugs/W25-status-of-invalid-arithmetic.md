@@ -1,0 +1,9 @@
+# W25: invalid arithmetic had the status ABORTED
+
+- **Found by** a model that checked recorded histories.
+- **Symptom.** After `coins += ?` with an unset value, or `1/0` as an operand, the status was `ABORTED` instead of `NOT_APPLIED`.
+- **Cause.** The error ended the binding, so no command stored an outcome.
+- **Fix.** `Bindings.reportError` lets the binding finish, which finds every partition. A request with an ID then commits a program that fails in every
+  release, and the client gets the original error. A program with a false condition would be unsafe: an earlier release would answer its resend as a success.
+- **Test.** `ArithmeticErrorTest`.
+- **Cost.** Such an error takes a commit, and uses up its request ID. So does a null or unset value that a condition refuses. No format changed.
