@@ -4,12 +4,13 @@
 
   <groupId>io.rondo</groupId>
   <artifactId>rondo</artifactId>
-  <version>0.5.0-dev</version>
+  <version>0.6.0-dev</version>
   <packaging>pom</packaging>
   <name>Rondo</name>
   <description>A leaderless wide-column store with one-round-trip compare-and-set.</description>
 
   <modules>
+    <module>rondo-testing</module>
     <module>rondo-protocol</module>
     <module>rondo-storage</module>
     <module>rondo-cql</module>
@@ -98,6 +99,12 @@
         <groupId>io.rondo</groupId>
         <artifactId>rondo-verify</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rondo</groupId>
+        <artifactId>rondo-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>it.unimi.dsi</groupId>

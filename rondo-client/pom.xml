@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.rondo</groupId>
     <artifactId>rondo</artifactId>
-    <version>0.5.0-dev</version>
+    <version>0.6.0-dev</version>
   </parent>
 
   <artifactId>rondo-client</artifactId>
@@ -23,6 +23,10 @@
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.rondo</groupId>
+      <artifactId>rondo-testing</artifactId>
     </dependency>
   </dependencies>
 </project>

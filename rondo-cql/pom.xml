@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.rondo</groupId>
     <artifactId>rondo</artifactId>
-    <version>0.5.0-dev</version>
+    <version>0.6.0-dev</version>
   </parent>
 
   <artifactId>rondo-cql</artifactId>
@@ -39,6 +39,10 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rondo</groupId>
+      <artifactId>rondo-testing</artifactId>
     </dependency>
   </dependencies>
 

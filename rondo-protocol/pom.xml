@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.rondo</groupId>
     <artifactId>rondo</artifactId>
-    <version>0.5.0-dev</version>
+    <version>0.6.0-dev</version>
   </parent>
 
   <artifactId>rondo-protocol</artifactId>
@@ -18,6 +18,10 @@
     <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rondo</groupId>
+      <artifactId>rondo-testing</artifactId>
     </dependency>
   </dependencies>
 </project>

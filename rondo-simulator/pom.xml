@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.rondo</groupId>
     <artifactId>rondo</artifactId>
-    <version>0.5.0-dev</version>
+    <version>0.6.0-dev</version>
   </parent>
 
   <artifactId>rondo-simulator</artifactId>
@@ -31,6 +31,10 @@
       <groupId>com.google.errorprone</groupId>
       <artifactId>error_prone_annotations</artifactId>
       <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.rondo</groupId>
+      <artifactId>rondo-testing</artifactId>
     </dependency>
   </dependencies>
 </project>

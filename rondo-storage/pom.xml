@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.rondo</groupId>
     <artifactId>rondo</artifactId>
-    <version>0.5.0-dev</version>
+    <version>0.6.0-dev</version>
   </parent>
 
   <artifactId>rondo-storage</artifactId>
@@ -22,6 +22,10 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rondo</groupId>
+      <artifactId>rondo-testing</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -40,7 +40,11 @@ final class DriverView implements ClusterView {
     private static final long SCHEMA_AGREEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private record Snapshot(
-            ClusterState state, Map<Integer, List<Long>> tokens, double joinProgress, boolean isUpgradeComplete) {}
+            ClusterState state,
+            Map<Integer, List<Long>> tokens,
+            double joinProgress,
+            boolean isUpgradeComplete,
+            boolean supportsRelease06) {}
 
     private final Membership membership;
     private final EventLoop controlLoop;
@@ -63,7 +67,7 @@ final class DriverView implements ClusterView {
         this.controlLoop = controlLoop;
         this.schemaFence = schemaFence;
         localNode = state.getNode(localNodeId);
-        snapshot = new Snapshot(state, Map.of(), 1, false);
+        snapshot = new Snapshot(state, Map.of(), 1, false, false);
         setState(state);
         membership.getRegister(RegisterName.SCHEMA).addListener(_ -> schemaChangeNanos = System.nanoTime());
     }
@@ -71,7 +75,8 @@ final class DriverView implements ClusterView {
     /** Call on the control loop. */
     void setState(ClusterState state) {
         Map<Integer, List<Long>> tokens = RingTokens.compute(state);
-        snapshot = new Snapshot(state, tokens, state.getJoinProgress(), state.isUpgradeComplete());
+        snapshot = new Snapshot(
+                state, tokens, state.getJoinProgress(), state.isUpgradeComplete(), state.supportsRelease06());
         for (int nodeId : List.copyOf(announcedAddresses.keySet())) {
             // The protocol has no event for a new address.
             if (!tokens.containsKey(nodeId)
@@ -166,6 +171,11 @@ final class DriverView implements ClusterView {
     @Override
     public boolean isUpgradeComplete() {
         return snapshot.isUpgradeComplete();
+    }
+
+    @Override
+    public boolean supportsRelease06() {
+        return snapshot.supportsRelease06();
     }
 
     @Override

@@ -39,6 +39,11 @@ public interface Execution {
         return true;
     }
 
+    /** Whether every node can execute the commands that release 0.5.0 does not know. */
+    default boolean supportsRelease06() {
+        return true;
+    }
+
     /** That of the schema from which the plan was made, or of a later one. */
     default InheritedHorizon getInheritedHorizon() {
         return InheritedHorizon.NONE;

@@ -333,6 +333,11 @@ final class Request extends MeteredExecution {
     }
 
     @Override
+    public boolean supportsRelease06() {
+        return environment.cluster().supportsRelease06();
+    }
+
+    @Override
     public InheritedHorizon getInheritedHorizon() {
         return environment.schema().getSnapshot().value().inheritedHorizon();
     }

@@ -66,6 +66,9 @@ public interface ClusterView {
     /** Whether no member runs release 0.4.0, so that commands may use what only later releases can execute. */
     boolean isUpgradeComplete();
 
+    /** Whether every member runs release 0.6.0 or later. */
+    boolean supportsRelease06();
+
     /** Why this node refuses to read and write rows for clients, or null if it does not. */
     default @Nullable String findImpairment() {
         return null;

@@ -20,6 +20,7 @@ public record TestExecution(
         Ranges getRanges,
         Clock getClock,
         boolean isUpgradeComplete,
+        boolean supportsRelease06,
         List<Object> answers)
         implements Execution {
     @Override

@@ -33,6 +33,7 @@ public final class TestSession {
     private final CheckedDatabase database = new CheckedDatabase();
     private Schema schema = Schema.EMPTY;
     private boolean isUpgradeComplete = true;
+    private boolean supportsRelease06 = true;
     private InheritedHorizon inheritedHorizon = InheritedHorizon.NONE;
 
     public TestSession(String... definitions) {
@@ -46,6 +47,10 @@ public final class TestSession {
 
     public void setUpgradeComplete(boolean isComplete) {
         isUpgradeComplete = isComplete;
+    }
+
+    public void setSupportsRelease06(boolean isSupported) {
+        supportsRelease06 = isSupported;
     }
 
     public Schema getSchema() {
@@ -119,6 +124,7 @@ public final class TestSession {
                 CheckedDatabase.RANGES,
                 database,
                 isUpgradeComplete,
+                isUpgradeComplete && supportsRelease06,
                 new ArrayList<>());
         plan.execute(execution);
         assertThat(execution.answers()).hasSize(1);

@@ -20,10 +20,11 @@ import java.util.stream.IntStream;
 record DirectoryRules(Liveness liveness) {
     /** @param gossiped the newest state with the gossiped addresses */
     AdminResult admit(StateEditor editor, JoinRequest request, boolean isMember, ClusterState gossiped) {
-        if (request.descriptor().release() < NodeDescriptor.CURRENT_RELEASE
-                && editor.getNodes().stream()
-                        .allMatch(node -> node.descriptor().release() >= NodeDescriptor.CURRENT_RELEASE)) {
-            return AdminResult.refuse("it runs release 0.4.0, and the cluster has been upgraded");
+        if (editor.getNodes().stream()
+                .allMatch(node ->
+                        node.descriptor().release() > request.descriptor().release())) {
+            return AdminResult.refuse(
+                    "it runs release " + request.descriptor().formatRelease() + ", and the cluster has been upgraded");
         }
         Address address = request.descriptor().address();
         Node self = null;

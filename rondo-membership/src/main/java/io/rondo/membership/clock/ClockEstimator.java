@@ -59,6 +59,7 @@ public final class ClockEstimator {
         samples.onStateChange(state);
         confirmation.onStateChange(state);
         clock.setUpgradeComplete(state.isUpgradeComplete());
+        clock.setSupportsRelease06(state.supportsRelease06());
     }
 
     /** The value of {@link Ping#promisedBallot}. */

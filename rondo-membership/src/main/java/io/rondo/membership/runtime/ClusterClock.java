@@ -23,6 +23,7 @@ public final class ClusterClock implements Clock {
     private volatile boolean isSettled;
     private volatile boolean isTrusted;
     private volatile boolean isUpgradeComplete;
+    private volatile boolean supportsRelease06;
 
     public ClusterClock(SystemClock system) {
         this.system = system;
@@ -75,6 +76,11 @@ public final class ClusterClock implements Clock {
     @Override
     public boolean isUpgradeComplete() {
         return isUpgradeComplete;
+    }
+
+    @Override
+    public boolean supportsRelease06() {
+        return supportsRelease06;
     }
 
     public boolean isConfirmed() {
@@ -141,6 +147,10 @@ public final class ClusterClock implements Clock {
 
     public void setUpgradeComplete(boolean isComplete) {
         isUpgradeComplete = isComplete;
+    }
+
+    public void setSupportsRelease06(boolean isSupported) {
+        supportsRelease06 = isSupported;
     }
 
     public void setCalendarOrigin(long micros) {

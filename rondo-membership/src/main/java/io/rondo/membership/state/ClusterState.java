@@ -45,9 +45,18 @@ public record ClusterState(
                 && Move.countRemaining(topology.placements(), plan.goals()) == 0;
     }
 
-    /** Whether no member runs the previous release. It stays true, because that release can then no longer join. */
+    /** Whether no member runs release 0.4.0. It stays true, because that release can then no longer join. */
     public boolean isUpgradeComplete() {
-        return nodes.stream().allMatch(node -> node.descriptor().release() >= NodeDescriptor.CURRENT_RELEASE);
+        return supportsRelease(NodeDescriptor.RELEASE_0_5);
+    }
+
+    /** Whether every member runs release 0.6.0 or later. It stays true, because earlier releases can then no longer join. */
+    public boolean supportsRelease06() {
+        return supportsRelease(NodeDescriptor.RELEASE_0_6);
+    }
+
+    private boolean supportsRelease(int release) {
+        return nodes.stream().allMatch(node -> node.descriptor().release() >= release);
     }
 
     public ClusterState withNodes(List<Node> newNodes) {

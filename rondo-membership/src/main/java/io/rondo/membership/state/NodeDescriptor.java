@@ -9,7 +9,9 @@ public record NodeDescriptor(Address address, int clientPort, int adminPort, Str
     /** Release 0.4.0, which neither sends nor stores that field. */
     public static final int LEGACY_RELEASE = 0;
 
-    public static final int CURRENT_RELEASE = 1;
+    public static final int RELEASE_0_5 = 1;
+    public static final int RELEASE_0_6 = 2;
+    public static final int CURRENT_RELEASE = RELEASE_0_6;
 
     public NodeDescriptor(Address address, int clientPort, int adminPort, String zone) {
         this(address, clientPort, adminPort, zone, CURRENT_RELEASE);
@@ -21,5 +23,9 @@ public record NodeDescriptor(Address address, int clientPort, int adminPort, Str
 
     public NodeDescriptor withRelease(int newRelease) {
         return new NodeDescriptor(address, clientPort, adminPort, zone, newRelease);
+    }
+
+    public String formatRelease() {
+        return "0." + (release + 4) + ".0";
     }
 }

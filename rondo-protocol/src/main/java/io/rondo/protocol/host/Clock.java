@@ -42,6 +42,11 @@ public interface Clock {
         return false;
     }
 
+    /** Whether every node runs release 0.6.0 or later. */
+    default boolean supportsRelease06() {
+        return false;
+    }
+
     /** Non-negative, non-decreasing time for timeouts. */
     long getMonotonicMicros();
 }

@@ -70,4 +70,9 @@ public final class CachedClock implements Clock {
     public boolean isUpgradeComplete() {
         return source.isUpgradeComplete();
     }
+
+    @Override
+    public boolean supportsRelease06() {
+        return source.supportsRelease06();
+    }
 }

@@ -69,6 +69,7 @@ final class TestCluster implements AutoCloseable {
 
     volatile double joinProgress = 1;
     volatile boolean isUpgradeComplete = true;
+    volatile boolean supportsRelease06 = true;
 
     /** Whether a schema change reaches the other nodes without their asking. */
     volatile boolean spreadsSchema = true;
@@ -220,6 +221,11 @@ final class TestCluster implements AutoCloseable {
         @Override
         public boolean isUpgradeComplete() {
             return isUpgradeComplete;
+        }
+
+        @Override
+        public boolean supportsRelease06() {
+            return isUpgradeComplete && supportsRelease06;
         }
 
         @Override
