@@ -30,6 +30,7 @@ import io.rondo.server.admin.AdminApi;
 import io.rondo.server.admin.AdministeredNode;
 import io.rondo.server.admin.HttpInitializer;
 import io.rondo.server.backup.BackupService;
+import io.rondo.server.backup.RestoreService;
 import io.rondo.server.client.ClientLimits;
 import io.rondo.server.config.ConfigException;
 import io.rondo.server.config.NodeConfig;
@@ -403,8 +404,19 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     @Override
     public Optional<BackupService> findBackupService() {
         return startedEngines.isDone()
-                ? Optional.of(new BackupService(startedEngines.join(), database, membership))
+                ? Optional.of(new BackupService(startedEngines.join(), membership))
                 : Optional.empty();
+    }
+
+    @Override
+    public Optional<RestoreService> findRestoreService() {
+        return Optional.ofNullable(driverView)
+                .filter(_ -> startedEngines.isDone())
+                .map(view -> new RestoreService(
+                        database,
+                        membership.getRegister(RegisterName.SCHEMA),
+                        membership.getRegister(RegisterName.ROLES),
+                        view));
     }
 
     @Override

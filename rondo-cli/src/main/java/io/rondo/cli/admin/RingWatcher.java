@@ -21,7 +21,7 @@ public final class RingWatcher {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
     private static final Duration DETAIL_INTERVAL = Duration.ofSeconds(4);
 
-    private final AdminClient client;
+    private AdminClient client;
     private final Predicate<ClusterStatus> condition;
     private Deque<Address> candidates;
     private int minEpoch;
@@ -45,6 +45,7 @@ public final class RingWatcher {
         Address node = candidates.getFirst();
         try {
             ClusterStatus status = client.getClusterStatus(node);
+            client = client.bindToCluster(status.clusterId());
             if (status.isStable() && status.epoch() >= minEpoch && condition.test(status)) {
                 return Optional.empty();
             }

@@ -5,6 +5,7 @@ import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.LossReport;
 import io.rondo.server.admin.ClusterStatus;
+import io.rondo.server.admin.Recipient;
 import io.rondo.server.admin.RecoverRangeRequest;
 import io.rondo.server.admin.RingStatus;
 import io.rondo.server.format.Json;
@@ -12,19 +13,27 @@ import io.rondo.server.metrics.NodeStatus;
 import io.rondo.server.security.TlsContexts;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -34,18 +43,41 @@ public final class AdminClient {
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
 
+    /** A body of this size fits the socket buffers, so writing it never blocks. */
+    private static final int MAX_BUFFERED_BODY_BYTES = 16 << 10;
+
+    private static final int UPLOAD_SLICE_BYTES = 256 << 10;
+
     static {
         // The JDK keeps only five idle connections to a node, and a backup would pay for TLS handshakes on the others.
         System.setProperty("http.maxConnections", "64");
     }
 
     private final @Nullable SSLSocketFactory socketFactory;
+    private final Recipient recipient;
 
     /** @param tlsDirectory the credentials for a cluster that uses TLS, or null */
     public AdminClient(@Nullable Path tlsDirectory) throws IOException {
-        socketFactory = tlsDirectory == null
-                ? null
-                : TlsContexts.loadClientContext(tlsDirectory).getSocketFactory();
+        this(
+                tlsDirectory == null
+                        ? null
+                        : TlsContexts.loadClientContext(tlsDirectory).getSocketFactory(),
+                Recipient.ANY);
+    }
+
+    private AdminClient(@Nullable SSLSocketFactory socketFactory, Recipient recipient) {
+        this.socketFactory = socketFactory;
+        this.recipient = recipient;
+    }
+
+    /** A client whose requests only the members of {@code clusterId} accept. */
+    public AdminClient bindToCluster(UUID clusterId) {
+        return new AdminClient(socketFactory, new Recipient(clusterId.toString(), null));
+    }
+
+    /** A client whose requests only the node {@code nodeId} of this client's cluster accepts. */
+    public AdminClient bindToNode(int nodeId) {
+        return new AdminClient(socketFactory, new Recipient(recipient.clusterId(), Integer.toString(nodeId)));
     }
 
     /** The status of {@code node}, or empty if it does not answer. */
@@ -68,7 +100,21 @@ public final class AdminClient {
     }
 
     public ClusterStatus getClusterStatus(Address node) throws IOException {
-        return exchange(node, "/admin/status", null, QUERY_TIMEOUT, ClusterStatus.class);
+        return fetchClusterStatus(node, QUERY_TIMEOUT);
+    }
+
+    /** Fails unless {@code node} is in this client's cluster, also if its release ignores the {@link Recipient}. */
+    public void checkMembership(Address node) throws IOException {
+        fetchClusterStatus(node, OPERATION_TIMEOUT);
+    }
+
+    private ClusterStatus fetchClusterStatus(Address node, Duration timeout) throws IOException {
+        ClusterStatus status = exchange(node, "/admin/status", null, timeout, ClusterStatus.class);
+        String expectedId = recipient.clusterId();
+        if (expectedId != null && !expectedId.equals(status.clusterId().toString())) {
+            throw new IOException(node + " is a member of cluster " + status.clusterId() + ", not of " + expectedId);
+        }
+        return status;
     }
 
     public RingStatus getRing(Address node) throws IOException {
@@ -101,7 +147,8 @@ public final class AdminClient {
         Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             cluster.nodes()
-                    .forEach(member -> executor.execute(() -> findNodeStatus(member.getAdminAddress())
+                    .forEach(member -> executor.execute(() -> bindToCluster(cluster.clusterId())
+                            .findNodeStatus(member.getAdminAddress())
                             .filter(status -> status.nodeId() == member.id())
                             .ifPresent(status -> statuses.put(member.id(), status))));
         }
@@ -115,7 +162,7 @@ public final class AdminClient {
             if (request != null) {
                 connection.setDoOutput(true);
                 connection.setRequestProperty("Content-Type", "application/json");
-                Json.MAPPER.writeValue(connection.getOutputStream(), request);
+                writeBody(connection, Json.MAPPER.writeValueAsBytes(request), timeout);
             }
             int code = connection.getResponseCode();
             byte[] body;
@@ -143,6 +190,38 @@ public final class AdminClient {
         }
     }
 
+    /** Sockets have no write timeout, but the interruption of a virtual thread closes the socket on which it blocks. */
+    private static void writeBody(HttpURLConnection connection, byte[] body, Duration timeout) throws IOException {
+        if (body.length <= MAX_BUFFERED_BODY_BYTES) {
+            connection.getOutputStream().write(body);
+            return;
+        }
+        connection.setFixedLengthStreamingMode(body.length);
+        OutputStream output = connection.getOutputStream();
+        for (int offset = 0; offset < body.length; offset += UPLOAD_SLICE_BYTES) {
+            int sliceOffset = offset;
+            FutureTask<Boolean> write = new FutureTask<>(() -> {
+                output.write(body, sliceOffset, Math.min(UPLOAD_SLICE_BYTES, body.length - sliceOffset));
+                output.flush();
+                return true;
+            });
+            Thread.startVirtualThread(write);
+            try {
+                write.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException e) {
+                throw new SocketTimeoutException("Write timed out");
+            } catch (ExecutionException e) {
+                throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("Write interrupted");
+            } finally {
+                write.cancel(true);
+            }
+        }
+        output.close();
+    }
+
     private HttpURLConnection openConnection(Address node, String path, Duration timeout) throws IOException {
         URI uri;
         try {
@@ -153,6 +232,12 @@ public final class AdminClient {
         HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
         if (connection instanceof HttpsURLConnection secureConnection) {
             secureConnection.setSSLSocketFactory(socketFactory);
+        }
+        if (recipient.clusterId() != null) {
+            connection.setRequestProperty(Recipient.CLUSTER_ID_HEADER, recipient.clusterId());
+        }
+        if (recipient.nodeId() != null) {
+            connection.setRequestProperty(Recipient.NODE_ID_HEADER, recipient.nodeId());
         }
         connection.setConnectTimeout((int) QUERY_TIMEOUT.toMillis());
         connection.setReadTimeout((int) timeout.toMillis());

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,9 +46,14 @@ public final class Backup {
     private static final int OUTCOME_PARALLELISM = 24;
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+    private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(60);
+
+    /** The answers of one node, whose read of the metadata proves that it reaches its peers. */
+    private record Survey(ClusterStatus cluster, RingStatus ring, BackupMetadata metadata) {}
 
     private final AdminClient client;
-    private final Address contact;
+    private final UUID clusterId;
+    private final NodeSelector contacts;
     private final Path directory;
     private final RangeRunner runner;
     private final ChunkSource chunks;
@@ -56,24 +62,35 @@ public final class Backup {
     private final Map<Integer, RangeCopy> copies = new ConcurrentHashMap<>();
     private volatile String lastFailure = "";
 
-    public Backup(AdminClient client, Address contact, Path directory, RangeRunner runner) {
-        this.client = client;
-        this.contact = contact;
+    /** Asks {@code contact} for its cluster without retries, so that a wrong host or credential fails at once. */
+    public Backup(AdminClient client, Address contact, Path directory, RangeRunner runner) throws IOException {
+        this(client, contact, directory, runner, BARRIER_TIMEOUT);
+    }
+
+    Backup(AdminClient client, Address contact, Path directory, RangeRunner runner, Duration barrierTimeout)
+            throws IOException {
+        ClusterStatus cluster = client.getClusterStatus(contact);
+        this.clusterId = cluster.clusterId();
+        this.client = client.bindToCluster(clusterId);
         this.directory = directory;
         this.runner = runner;
-        this.chunks = new ChunkSource(client, backupId);
+        this.chunks = new ChunkSource(this.client, backupId, barrierTimeout);
+        // A contact that is cut off reports all others as down.
+        Stream<Address> members = cluster.nodes().stream()
+                .sorted(Comparator.comparing(member -> !member.isUp()))
+                .map(ClusterStatus.Member::getAdminAddress);
+        this.contacts = new NodeSelector(
+                Stream.concat(Stream.of(contact), members).distinct().toList());
     }
 
     public Manifest writeBackup() throws IOException, InterruptedException {
-        // Without retries, so that a wrong host or credential fails at once.
-        UUID clusterId = client.getClusterStatus(contact).clusterId();
-        Ranges ranges = new Ranges(readMetadata().dataRangeCount());
+        Ranges ranges = new Ranges(surveyCluster().metadata().dataRangeCount());
         createDirectory();
         try (ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor()) {
             var _ = renewer.scheduleAtFixedRate(
                     () -> sendLeaseRequests("renew"), 0, RENEWAL_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
             for (int attempt = 1; ; attempt++) {
-                Optional<Manifest> manifest = runAttempt(clusterId, ranges, attempt);
+                Optional<Manifest> manifest = runAttempt(ranges, attempt);
                 if (manifest.isPresent()) {
                     manifest.get().write(directory);
                     return manifest.get();
@@ -99,16 +116,16 @@ public final class Backup {
         }
     }
 
-    private Optional<Manifest> runAttempt(UUID clusterId, Ranges ranges, int attempt)
-            throws IOException, InterruptedException {
+    private Optional<Manifest> runAttempt(Ranges ranges, int attempt) throws IOException, InterruptedException {
         int rangeCount = ranges.dataRangeCount();
         chunks.clearTimeouts();
         copyMissingRanges(ranges, attempt);
+        discardForeignCopies();
         if (copies.size() < rangeCount) {
             return Optional.empty();
         }
         // Registers that are equal before the point is chosen and after barriers have passed it are those at the point.
-        BackupMetadata metadata = readMetadata();
+        BackupMetadata metadata = surveyCluster().metadata();
         Map<Integer, Manifest.RangeFiles> files = new ConcurrentSkipListMap<>();
         long[] boundMicros = new long[rangeCount];
         Arrays.setAll(
@@ -117,12 +134,13 @@ public final class Backup {
                         metadata.clusterMicros(),
                         requireNonNull(copies.get(range)).getBoundMicros()));
         long wallClockMicros = TimeShift.readWallClockMicros();
-        long[] pointMicros = Retries.runWithRetries(_ -> new PointRound(client, contact).establishPoints(boundMicros));
+        long[] pointMicros =
+                contacts.runWithRetries(0, contact -> new PointRound(client, contact).establishPoints(boundMicros));
         finishCopies(pointMicros, files);
         if (copies.size() < rangeCount) {
             return Optional.empty();
         }
-        if (!readMetadata().hasSameRegisters(metadata)) {
+        if (!surveyCluster().metadata().hasSameRegisters(metadata)) {
             lastFailure = "the schema or the roles changed while the outcomes were copied";
             return Optional.empty();
         }
@@ -147,11 +165,11 @@ public final class Backup {
     }
 
     private void copyMissingRanges(Ranges ranges, int attempt) throws IOException, InterruptedException {
-        ClusterStatus cluster = client.getClusterStatus(contact);
-        RingStatus ring = client.getRing(contact);
+        Survey survey = surveyCluster();
         RangeRunner.RangeTask copyRows = range -> {
             if (!copies.containsKey(range)) {
-                List<Address> sources = findSources(cluster, ring, ranges.getFirstToken(range));
+                List<ClusterStatus.Member> sources =
+                        findSources(survey.cluster(), survey.ring(), ranges.getFirstToken(range));
                 Collections.rotate(sources, range + attempt);
                 copyRows(range, sources);
             }
@@ -169,7 +187,7 @@ public final class Backup {
     }
 
     /** The live replicas of {@code token} that no move is adding or removing, or if there is none, the other live ones. */
-    private static List<Address> findSources(ClusterStatus cluster, RingStatus ring, long token) {
+    private static List<ClusterStatus.Member> findSources(ClusterStatus cluster, RingStatus ring, long token) {
         RingStatus.Run run = ring.runs().stream()
                 .filter(candidate -> candidate.firstToken() <= token && token <= candidate.lastToken())
                 .findFirst()
@@ -180,16 +198,15 @@ public final class Backup {
         List<ClusterStatus.Member> remaining = replicas.stream()
                 .filter(member -> run.targetReplicas().contains(member.id()))
                 .toList();
-        return (remaining.isEmpty() ? replicas : remaining)
-                .stream().map(ClusterStatus.Member::getAdminAddress).collect(Collectors.toCollection(ArrayList::new));
+        return new ArrayList<>(remaining.isEmpty() ? replicas : remaining);
     }
 
-    private void copyRows(int range, List<Address> sources) throws IOException {
+    private void copyRows(int range, List<ClusterStatus.Member> sources) throws IOException {
         if (sources.isEmpty()) {
             lastFailure = "range " + range + " has no live replica";
         }
-        for (Address source : sources) {
-            leaseHolders.add(source);
+        for (ClusterStatus.Member source : sources) {
+            leaseHolders.add(source.getAdminAddress());
             RangeCopy copy = new RangeCopy(chunks, source, directory, range);
             copies.put(range, copy);
             try {
@@ -207,8 +224,31 @@ public final class Backup {
         copies.remove(range, copy);
     }
 
-    private BackupMetadata readMetadata() throws IOException, InterruptedException {
-        return Retries.runWithRetries(_ -> client.sendRequest(contact, "backup/metadata", null, BackupMetadata.class));
+    private void discardForeignCopies() {
+        Map<ClusterStatus.Member, List<Integer>> rangesByReplica = copies.keySet().stream()
+                .collect(Collectors.groupingBy(
+                        range -> requireNonNull(copies.get(range)).getReplica()));
+        rangesByReplica.forEach((replica, ranges) -> {
+            try {
+                chunks.checkMembership(replica, ranges.getFirst());
+            } catch (ChunkSource.ReplicaException e) {
+                ranges.forEach(range -> discardCopy(range, requireNonNull(copies.get(range)), e));
+            }
+        });
+    }
+
+    private Survey surveyCluster() throws IOException, InterruptedException {
+        Survey survey = contacts.runWithRetries(
+                0,
+                contact -> new Survey(
+                        client.getClusterStatus(contact),
+                        client.getRing(contact),
+                        client.sendRequest(contact, "backup/metadata", null, BackupMetadata.class)));
+        if (survey.metadata().decodeSchema().isRestoring()) {
+            throw new IOException(
+                    "the cluster's tables are incomplete, because a restore is running or was interrupted");
+        }
+        return survey;
     }
 
     /** A failure is only reported: a lost renewal fails a later chunk, and a lease that is not released expires. */

@@ -4,8 +4,10 @@ import io.rondo.cli.api.AdminClient;
 import io.rondo.membership.state.Address;
 import io.rondo.protocol.backup.BackupChunk;
 import io.rondo.protocol.backup.BackupRequest;
+import io.rondo.server.admin.ClusterStatus.Member;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -19,36 +21,78 @@ final class ChunkSource {
     }
 
     private final AdminClient client;
+    private final Duration barrierTimeout;
     private final long backupId;
     /** Otherwise a paused node would cost a timeout for each of its ranges. */
     private final Set<Address> timedOutReplicas = ConcurrentHashMap.newKeySet();
 
-    ChunkSource(AdminClient client, long backupId) {
+    /** Likewise a node that answers, but completes no barrier because it is cut off from its peers. */
+    private final Set<Integer> stalledReplicaIds = ConcurrentHashMap.newKeySet();
+
+    ChunkSource(AdminClient client, long backupId, Duration barrierTimeout) {
+        this.barrierTimeout = barrierTimeout;
         this.client = client;
         this.backupId = backupId;
     }
 
     void clearTimeouts() {
         timedOutReplicas.clear();
+        stalledReplicaIds.clear();
     }
 
-    BackupChunk fetchChunk(Address replica, int range, long pointMicros, byte[] cursor) throws ReplicaException {
-        if (timedOutReplicas.contains(replica)) {
-            throw new ReplicaException(range, replica + " does not answer");
-        }
+    BackupChunk fetchChunk(Member replica, int range, long pointMicros, byte[] cursor) throws ReplicaException {
         BackupRequest request = new BackupRequest(backupId, range, pointMicros, cursor);
+        Address address = getResponsiveAddress(replica, range);
         BackupChunk chunk;
         try {
-            chunk = client.sendRequest(replica, "backup/chunk", request, BackupChunk.class);
+            chunk = client.bindToNode(replica.id()).sendRequest(address, "backup/chunk", request, BackupChunk.class);
         } catch (IOException e) {
-            if (e.getCause() instanceof SocketTimeoutException) {
-                timedOutReplicas.add(replica);
-            }
-            throw new ReplicaException(range, String.valueOf(e.getMessage()));
+            throw recordFailure(address, range, e);
         }
         if (chunk.status() == BackupChunk.Status.UNAVAILABLE) {
-            throw new ReplicaException(range, replica + " lags, has restarted, or no longer has the range's history");
+            throw new ReplicaException(range, address + " lags, has restarted, or no longer has the range's history");
         }
         return chunk;
+    }
+
+    /**
+     * Nodes before release 0.6.0 serve the requests for any cluster. A lease is only in the memory of one process, so this check
+     * covers every range that {@code replica} serves both before and after it.
+     */
+    void checkMembership(Member replica, int range) throws ReplicaException {
+        Address address = getResponsiveAddress(replica, range);
+        try {
+            client.checkMembership(address);
+        } catch (IOException e) {
+            throw recordFailure(address, range, e);
+        }
+    }
+
+    /** Throws if a copy that has waited for a barrier at {@code replica} since {@code startNanos} should wait no longer. */
+    void checkBarrierWait(Member replica, int range, long startNanos) throws ReplicaException {
+        if (System.nanoTime() - startNanos >= barrierTimeout.toNanos()) {
+            stalledReplicaIds.add(replica.id());
+        }
+        if (stalledReplicaIds.contains(replica.id())) {
+            throw new ReplicaException(
+                    range,
+                    "%s completed no barrier within %d s; check 'rondo admin status'"
+                            .formatted(replica.getAdminAddress(), barrierTimeout.toSeconds()));
+        }
+    }
+
+    private Address getResponsiveAddress(Member replica, int range) throws ReplicaException {
+        Address address = replica.getAdminAddress();
+        if (timedOutReplicas.contains(address)) {
+            throw new ReplicaException(range, address + " does not answer");
+        }
+        return address;
+    }
+
+    private ReplicaException recordFailure(Address replica, int range, IOException failure) {
+        if (failure.getCause() instanceof SocketTimeoutException) {
+            timedOutReplicas.add(replica);
+        }
+        return new ReplicaException(range, String.valueOf(failure.getMessage()));
     }
 }

@@ -57,6 +57,7 @@ public record Manifest(
         JsonNode point = json.get("point_micros");
         json.putIfAbsent("wall_clock_micros", point);
         json.path("ranges").forEach(range -> ((ObjectNode) range).putIfAbsent("point_micros", point));
+        json.withObjectProperty("metadata").putIfAbsent("calendar_micros", json.numberNode(0));
         return Json.MAPPER.treeToValue(json, Manifest.class);
     }
 

@@ -82,22 +82,25 @@ final class PointRound {
 
     private void sendRequests(ClusterStatus.Member node) {
         Address address = node.getAdminAddress();
+        AdminClient nodeClient = client.bindToNode(node.id());
         try {
+            // A node of another cluster that ignores the recipient must not displace a member from the quorum.
+            nodeClient.getClusterStatus(address);
             // This request has no effect. It opens the connection, so that writes do not wait for a TLS handshake.
-            sendResume(address, cancellation);
+            sendResume(node, cancellation);
             connectedIds.add(node.id());
             if (shouldHold.join() && !resumeRequest.isDone()) {
                 try {
-                    reports.addAll(
-                            client.sendRequest(address, "backup/hold", new HoldRequest(holdId), HoldResponse.class)
-                                    .reports());
+                    reports.addAll(nodeClient
+                            .sendRequest(address, "backup/hold", new HoldRequest(holdId), HoldResponse.class)
+                            .reports());
                 } catch (IOException e) {
-                    sendResume(address, cancellation);
+                    sendResume(node, cancellation);
                     throw e;
                 }
                 holdingIds.add(node.id());
-                sendResume(address, resumeRequest.join());
-                addressesByEpoch.put(client.getClusterStatus(address).epoch(), address);
+                sendResume(node, resumeRequest.join());
+                addressesByEpoch.put(nodeClient.getClusterStatus(address).epoch(), address);
                 fencedIds.add(node.id());
             }
         } catch (IOException e) {
@@ -105,8 +108,8 @@ final class PointRound {
         }
     }
 
-    private void sendResume(Address node, ResumeRequest request) throws IOException {
-        client.runQuickOperation(node, "backup/resume", request);
+    private void sendResume(ClusterStatus.Member node, ResumeRequest request) throws IOException {
+        client.bindToNode(node.id()).runQuickOperation(node.getAdminAddress(), "backup/resume", request);
     }
 
     /** Takes node IDs from {@code responses} until those that satisfy {@code filter} are a quorum, and returns them. */

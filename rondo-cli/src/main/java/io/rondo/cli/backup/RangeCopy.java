@@ -2,9 +2,9 @@ package io.rondo.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rondo.membership.state.Address;
 import io.rondo.protocol.backup.BackupChunk;
 import io.rondo.protocol.backup.BackupRequest;
+import io.rondo.server.admin.ClusterStatus.Member;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,11 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The copy of one range from one replica. One thread may copy its rows while another copies its outcomes. */
 final class RangeCopy {
-    private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private final ChunkSource source;
-    private final Address replica;
+    private final Member replica;
     private final int range;
     private final BlockFile rowFile;
     private final BlockFile outcomeFile;
@@ -28,12 +27,16 @@ final class RangeCopy {
     private byte[] outcomeCursor = new byte[0];
 
     /** Truncates the files of {@code range}, so an earlier copy must have been stopped. */
-    RangeCopy(ChunkSource source, Address replica, Path directory, int range) throws IOException {
+    RangeCopy(ChunkSource source, Member replica, Path directory, int range) throws IOException {
         this.source = source;
         this.replica = replica;
         this.range = range;
         rowFile = new BlockFile(Manifest.getRowFile(directory, range));
         outcomeFile = new BlockFile(Manifest.getOutcomeFile(directory, range));
+    }
+
+    Member getReplica() {
+        return replica;
     }
 
     /** Above the timestamp of everything copied so far. */
@@ -59,14 +62,10 @@ final class RangeCopy {
         }
     }
 
-    /** A barrier timeout ends the backup: it needs a majority of the range, so another source would not help. */
     Manifest.RangeFiles finishCopy(long pointMicros) throws IOException, InterruptedException {
-        long deadlineNanos = System.nanoTime() + BARRIER_TIMEOUT.toNanos();
+        long startNanos = System.nanoTime();
         while (copyOutcomes(pointMicros) != BackupChunk.Status.LAST) {
-            if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new IOException("range %d completed no barrier within %d s; check 'rondo admin status'"
-                        .formatted(range, BARRIER_TIMEOUT.toSeconds()));
-            }
+            source.checkBarrierWait(replica, range, startNanos);
             Thread.sleep(POLL_INTERVAL);
         }
         return new Manifest.RangeFiles(pointMicros, requireNonNull(rowDigest), outcomeFile.syncContents());

@@ -3,18 +3,36 @@ package io.rondo.cli.backup;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.row.Write;
+import io.rondo.protocol.txn.Timestamp;
+import io.rondo.server.backup.BackupMetadata;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /**
- * Converts the expiry times of a backup to the cluster time of a restore. Either cluster's time may differ from the date,
- * so the time between the two is the shorter of what they and this machine's wall clock show.
+ * Converts the expiry times of a backup to the cluster time of a restore. Three clocks show the time between the two, and any
+ * of them may be wrong: cluster time, the nodes' calendar time, and this machine's wall clock. An interval counts as far as
+ * this machine and one of the nodes' clocks both show it. A side whose clocks have run backward is ignored.
  */
 record TimeShift(long micros) {
     /** A smaller shift is the error of the clocks, and would only change write times. */
     private static final long MIN_SHIFT_MICROS = TimeUnit.SECONDS.toMicros(1);
 
-    static TimeShift create(long clusterElapsedMicros, long wallElapsedMicros) {
-        long shiftMicros = clusterElapsedMicros - Math.max(0, Math.min(clusterElapsedMicros, wallElapsedMicros));
+    /** A backup's point can lead the clocks by seconds, so only a longer negative interval proves a clock wrong. */
+    private static final long MIN_PLAUSIBLE_MICROS = TimeUnit.SECONDS.toMicros(-10);
+
+    /** @param target the metadata of the new cluster, which was read at {@code wallClockMicros} */
+    static TimeShift create(Manifest manifest, int range, BackupMetadata target, long wallClockMicros) {
+        long clusterElapsedMicros = target.clusterMicros()
+                - Timestamp.toClusterMicros(manifest.ranges().get(range).pointMicros());
+        long sourceCalendarMicros = manifest.metadata().calendarMicros();
+        long nodeElapsedMicros = sourceCalendarMicros == 0
+                ? clusterElapsedMicros
+                : Math.max(clusterElapsedMicros, target.calendarMicros() - sourceCalendarMicros);
+        long elapsedMicros = LongStream.of(nodeElapsedMicros, wallClockMicros - manifest.wallClockMicros())
+                .filter(micros -> micros >= MIN_PLAUSIBLE_MICROS)
+                .min()
+                .orElse(0);
+        long shiftMicros = clusterElapsedMicros - Math.max(0, elapsedMicros);
         return new TimeShift(Math.abs(shiftMicros) < MIN_SHIFT_MICROS ? 0 : shiftMicros);
     }
 

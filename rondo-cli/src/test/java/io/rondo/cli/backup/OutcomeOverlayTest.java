@@ -4,24 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutcomeOverlayTest {
     private static final int KEY_COUNT = 40;
 
-    @Test
-    void mergedRowsEqualRowsWithWritesAppliedInOrder() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 300, Long.MAX_VALUE})
+    void mergedRowsEqualRowsWithWritesAppliedInOrder(long maxBytes) {
         SplittableRandom random = new SplittableRandom(1);
         for (int round = 0; round < 2000; round++) {
             NavigableMap<byte[], byte[]> expected = new TreeMap<>(Keys.ORDER);
             for (byte key = 0; key < KEY_COUNT; key++) {
                 expected.put(new byte[] {key}, new byte[] {-1});
             }
-            NavigableMap<byte[], byte[]> merged = new TreeMap<>(expected);
-            OutcomeOverlay overlay = new OutcomeOverlay();
+            NavigableMap<byte[], byte[]> initial = new TreeMap<>(expected);
+            List<Write> writes = new ArrayList<>();
             for (byte index = 0; index < 15; index++) {
                 byte[] key = {(byte) random.nextInt(KEY_COUNT)};
                 Write write = switch (random.nextInt(3)) {
@@ -30,11 +35,25 @@ class OutcomeOverlayTest {
                     default -> new Write.DeleteInterval(key, new byte[] {(byte) (key[0] + random.nextInt(1, 10))});
                 };
                 write.applyTo(expected);
-                overlay.addWrite(write);
+                writes.add(write);
             }
-            merged.keySet().removeIf(overlay::supersedesKey);
-            overlay.getRows()
-                    .forEach((key, value) -> assertThat(merged.put(key, value)).isNull());
+            NavigableMap<byte[], byte[]> merged = new TreeMap<>(Keys.ORDER);
+            byte[] startKey = new byte[0];
+            while (startKey != null) {
+                OutcomeOverlay overlay = new OutcomeOverlay(startKey, maxBytes);
+                for (Write write : writes) {
+                    overlay.addWrite(write);
+                    assertThat((long) overlay.getRows().size()).isLessThanOrEqualTo(Math.max(1, maxBytes / 80));
+                }
+                Stream.concat(
+                                initial.entrySet().stream()
+                                        .filter(row -> overlay.coversKey(row.getKey())
+                                                && !overlay.supersedesKey(row.getKey())),
+                                overlay.getRows().entrySet().stream())
+                        .forEach(row -> assertThat(merged.put(row.getKey(), row.getValue()))
+                                .isNull());
+                startKey = overlay.getEndKey();
+            }
             assertThat(merged.keySet()).containsExactlyElementsOf(expected.keySet());
             assertThat(merged.values()).containsExactlyElementsOf(expected.values());
         }

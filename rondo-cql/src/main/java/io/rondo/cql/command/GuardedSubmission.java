@@ -2,6 +2,7 @@ package io.rondo.cql.command;
 
 import io.rondo.cql.command.RequestGuard.LossRule;
 import io.rondo.cql.command.RequestGuard.Proof;
+import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Execution;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
@@ -44,7 +45,11 @@ public final class GuardedSubmission implements Callback<byte[]> {
             Callback<byte[]> callback) {
         RequestGuard guard = execution.isUpgradeComplete()
                 ? new RequestGuard(
-                        id, chooseProof(execution, id), chooseLossRule(execution.getClock(), id), execution.getRanges())
+                        id,
+                        chooseProof(execution, id),
+                        chooseLossRule(execution.getClock(), id),
+                        execution.getRanges(),
+                        getInheritedLossMicros(execution, id, commandFactory))
                 : RequestGuard.createBeforeUpgrade(id);
         InputSizeCheck.submit(
                 execution,
@@ -58,7 +63,7 @@ public final class GuardedSubmission implements Callback<byte[]> {
         if (!CommandResult.isUnproven(result)) {
             callback.onSuccess(result);
         } else if (guard.proof() == Proof.AGE && isDeletionRecorded(execution, id)) {
-            guard = new RequestGuard(id, Proof.HORIZON, guard.lossRule(), guard.ranges());
+            guard = new RequestGuard(id, Proof.HORIZON, guard.lossRule(), guard.ranges(), guard.inheritedLossMicros());
             execution.getDatabase().submit(commandFactory.apply(guard), this);
         } else {
             boolean isAhead = id.isTooFarAhead(execution.getClock().getLatestMicros());
@@ -91,6 +96,17 @@ public final class GuardedSubmission implements Callback<byte[]> {
             return LossRule.ACCEPTED_TIME;
         }
         return ageMillis < MIN_LOST_AGE_MILLIS ? LossRule.NONE : LossRule.EARLIER_TIME;
+    }
+
+    private static long getInheritedLossMicros(
+            Execution execution, RequestId id, Function<RequestGuard, Command> commandFactory) {
+        InheritedHorizon inherited = execution.getInheritedHorizon();
+        // This guard adds no token to those of the request.
+        return inherited.losses().isEmpty()
+                ? 0
+                : inherited.getLossMicros(commandFactory
+                        .apply(RequestGuard.createBeforeUpgrade(id))
+                        .getTokens());
     }
 
     private static boolean isDeletionRecorded(Execution execution, RequestId id) {

@@ -4,6 +4,7 @@ import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.Horizon;
+import io.rondo.cql.horizon.InheritedLoss;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
@@ -26,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  * and timestamps never decrease on a token. So only such an ID needs the {@link Horizon}.
  *
  * @param ranges locates the horizons
+ * @param inheritedLossMicros the time of an {@link InheritedLoss} on a token of the command, or 0. Only a restore creates
+ *     one, and it needs release 0.6.0 on every node.
  */
-public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges ranges) {
+public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges ranges, long inheritedLossMicros) {
     /** What shows that an absent outcome was not deleted. The ordinal is encoded. */
     enum Proof {
         /** As {@link #AGE}, with the encoding and the errors of release 0.4.0, whose nodes may execute the command. */
@@ -55,11 +58,14 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
     private static final LossRule[] LOSS_RULES = LossRule.values();
     private static final Ranges UNUSED_RANGES = new Ranges(2);
 
+    /** In the byte of the loss rule. */
+    private static final int HAS_INHERITED_LOSS = 0x40;
+
     /** Above this size of all its copies together, a result is stored only in the first token. */
     private static final int MAX_COPIED_RESULT_BYTES = 256 << 10;
 
     static RequestGuard createBeforeUpgrade(RequestId id) {
-        return new RequestGuard(id, Proof.AGE_BEFORE_UPGRADE, LossRule.EARLIER_TIME, UNUSED_RANGES);
+        return new RequestGuard(id, Proof.AGE_BEFORE_UPGRADE, LossRule.EARLIER_TIME, UNUSED_RANGES, 0);
     }
 
     static void write(@Nullable RequestGuard guard, ByteWriter writer) {
@@ -69,7 +75,12 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
         }
         writer.writeByte(guard.proof.ordinal() + 1).writeRaw(guard.id.uuid());
         if (guard.proof != Proof.AGE_BEFORE_UPGRADE) {
-            writer.writeByte(guard.lossRule.ordinal()).writeVarint(guard.ranges.dataRangeCount());
+            boolean hasInheritedLoss = guard.inheritedLossMicros != 0;
+            writer.writeByte(guard.lossRule.ordinal() | (hasInheritedLoss ? HAS_INHERITED_LOSS : 0))
+                    .writeVarint(guard.ranges.dataRangeCount());
+            if (hasInheritedLoss) {
+                writer.writeLong(guard.inheritedLossMicros);
+            }
         }
     }
 
@@ -80,9 +91,16 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
         }
         Proof proof = PROOFS[tag - 1];
         RequestId id = new RequestId(reader.readRaw(RequestId.LENGTH));
-        return proof == Proof.AGE_BEFORE_UPGRADE
-                ? createBeforeUpgrade(id)
-                : new RequestGuard(id, proof, LOSS_RULES[reader.readByte()], new Ranges(reader.readVarint()));
+        if (proof == Proof.AGE_BEFORE_UPGRADE) {
+            return createBeforeUpgrade(id);
+        }
+        int lossBits = reader.readByte();
+        return new RequestGuard(
+                id,
+                proof,
+                LOSS_RULES[lossBits & ~HAS_INHERITED_LOSS],
+                new Ranges(reader.readVarint()),
+                (lossBits & HAS_INHERITED_LOSS) == 0 ? 0 : reader.readLong());
     }
 
     /** The tokens of a command whose request has {@code tokens}. */
@@ -198,7 +216,7 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
     }
 
     private boolean mayBeLost(Workspace workspace, long token, LossRule rule) {
-        long lossMicros = workspace.getLossMicros(token);
+        long lossMicros = getLossMicros(workspace, token);
         return lossMicros > 0
                 && switch (rule) {
                     case EARLIER_TIME -> id.getMillis() <= lossMicros / 1000;
@@ -207,8 +225,12 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
                 };
     }
 
+    private long getLossMicros(Workspace workspace, long token) {
+        return Math.max(workspace.getLossMicros(token), inheritedLossMicros);
+    }
+
     private CqlException createLossError(Workspace workspace, long token) {
-        long lossMillis = workspace.getLossMicros(token) / 1000;
+        long lossMillis = getLossMicros(workspace, token) / 1000;
         return invalid("Request ID " + id + (id.getMillis() <= lossMillis ? " is" : " may, with a fast clock, be")
                 + " older than the recovery of token " + token + " with data loss at "
                 + Instant.ofEpochMilli(lossMillis) + ", so its outcome is unknown");

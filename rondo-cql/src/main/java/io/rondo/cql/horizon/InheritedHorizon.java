@@ -1,17 +1,42 @@
 package io.rondo.cql.horizon;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * The deletions of outcomes that the ranges of this cluster have not recorded. It is part of the schema, so a node that
  * knows a table also knows this.
  *
  * @param restored what the clusters had deleted from whose backups this one was restored
  * @param unrecordedMillis release 0.4.0 deleted outcomes by their age alone, and only of IDs up to this time
+ * @param losses the recoveries in which those earlier clusters lost outcomes
  */
-public record InheritedHorizon(Horizon restored, long unrecordedMillis) {
+public record InheritedHorizon(Horizon restored, long unrecordedMillis, List<InheritedLoss> losses) {
     public static final InheritedHorizon NONE = new InheritedHorizon(Horizon.EMPTY, -1);
 
     /** That of a cluster in which a node of release 0.4.0 may still delete outcomes. */
     public static final InheritedHorizon UNBOUNDED = new InheritedHorizon(Horizon.EMPTY, Long.MAX_VALUE);
+
+    public InheritedHorizon(Horizon restored, long unrecordedMillis) {
+        this(restored, unrecordedMillis, List.of());
+    }
+
+    public InheritedHorizon withLosses(List<InheritedLoss> addedLosses) {
+        return new InheritedHorizon(
+                restored,
+                unrecordedMillis,
+                Stream.concat(losses.stream(), addedLosses.stream()).toList());
+    }
+
+    /** The time of the latest inherited loss on any of {@code tokens}, or 0. */
+    public long getLossMicros(long[] tokens) {
+        return losses.stream()
+                .filter(loss -> Arrays.stream(tokens).anyMatch(loss::containsToken))
+                .mapToLong(InheritedLoss::micros)
+                .max()
+                .orElse(0);
+    }
 
     /**
      * The value for a cluster that is restored from a backup with this one.
@@ -21,6 +46,6 @@ public record InheritedHorizon(Horizon restored, long unrecordedMillis) {
      */
     public InheritedHorizon toRestored(Horizon recorded, long maxUnrecordedMillis) {
         Horizon unrecorded = Horizon.ofInterval(0, Math.min(unrecordedMillis, maxUnrecordedMillis));
-        return new InheritedHorizon(restored.merge(recorded).merge(unrecorded), NONE.unrecordedMillis);
+        return new InheritedHorizon(restored.merge(recorded).merge(unrecorded), NONE.unrecordedMillis, losses);
     }
 }

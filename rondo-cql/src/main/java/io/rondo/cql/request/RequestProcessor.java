@@ -21,6 +21,7 @@ import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
+import io.rondo.cql.select.StatusPlan;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.syntax.ParsedStatement;
 import io.rondo.cql.syntax.RoleStatement;
@@ -282,9 +283,23 @@ public final class RequestProcessor {
                     JobKind.METADATA, () -> executeCommand(request, statement.getStatement(), statement.getKeyspace()));
         } else if (statement.getGeneratedTable() != null) {
             request.runAtLowPriority(JobKind.METADATA, () -> request.executeStatement(statement, plan));
+        } else if (plan instanceof StatusPlan) {
+            request.resolve(RequestProcessor::checkOutcomesComplete, _ -> request.executeStatement(statement, plan));
         } else {
             request.executeStatement(statement, plan);
         }
+    }
+
+    /** A status is final, so none is given while a restore may still add outcomes. It can start until the first DDL. */
+    private static Schema checkOutcomesComplete(StoredValue.Snapshot<Schema> schema) {
+        if (schema.version() == 0) {
+            throw CqlException.invalid(
+                    "No status is known yet, because the cluster has no schema and may still be restored from a backup");
+        }
+        if (schema.value().isRestoring()) {
+            throw CqlException.invalid("No status is known yet, because a restore is running or was interrupted");
+        }
+        return schema.value();
     }
 
     private void executeCommand(Request request, Statement statement, @Nullable String keyspace) {

@@ -153,6 +153,9 @@ final class SchemaCommands {
     }
 
     private SchemaEditor createEditor(Schema schema, @Nullable String keyspace) {
+        if (schema.isRestoring()) {
+            throw CqlException.invalid("The schema cannot change, because a restore is running or was interrupted");
+        }
         return new SchemaEditor(schema, keyspace, environment.cluster().getReplication());
     }
 

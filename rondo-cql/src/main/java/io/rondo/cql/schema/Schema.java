@@ -53,9 +53,7 @@ public record Schema(
     /** Raises the fence to {@code version} unless every table of {@code previous} is unchanged in this schema. */
     public Schema withFenceAfter(Schema previous, long version) {
         Set<Table> tables = getTables().collect(Collectors.toSet());
-        return previous.getTables().allMatch(tables::contains)
-                ? this
-                : new Schema(keyspaces, nextTableId, history, version, inheritedHorizon, isRestoring);
+        return previous.getTables().allMatch(tables::contains) ? this : withFence(version);
     }
 
     /** Records that no node deletes outcomes without a horizon after {@code nowMicros}, unless that is recorded already. */
@@ -71,6 +69,10 @@ public record Schema(
     /** This schema for a new cluster, whose register versions start again, so it has no fence. */
     public Schema toRestored(InheritedHorizon restoredHorizon, boolean lacksRows) {
         return new Schema(keyspaces, nextTableId, history, EMPTY.fenceVersion, restoredHorizon, lacksRows);
+    }
+
+    public Schema withFence(long version) {
+        return new Schema(keyspaces, nextTableId, history, version, inheritedHorizon, isRestoring);
     }
 
     public Schema withRestoreFinished() {

@@ -4,6 +4,7 @@ import io.rondo.cql.StoredValue;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.horizon.InheritedLoss;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.ListType;
 import io.rondo.cql.type.MapType;
@@ -62,21 +63,24 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
             writer.writeBytes(horizon.restored().encode())
                     .writeLong(horizon.unrecordedMillis())
                     .writeBoolean(schema.isRestoring());
+            if (!horizon.losses().isEmpty()) {
+                writer.writeList(horizon.losses(), (target, each) -> each.write(target));
+            }
         }
     }
 
     @Override
     public Schema read(ByteReader reader) {
         long fenceVersion = reader.readLong();
-        return new Schema(
-                indexByName(reader.readList(SchemaCodec::readKeyspace), Keyspace::name),
-                reader.readVarint(),
-                readHistory(reader),
-                fenceVersion,
-                reader.getRemaining() == 0
-                        ? InheritedHorizon.UNBOUNDED
-                        : new InheritedHorizon(Horizon.decode(reader.readBytes()), reader.readLong()),
-                reader.getRemaining() > 0 && reader.readBoolean());
+        Map<String, Keyspace> keyspaces = indexByName(reader.readList(SchemaCodec::readKeyspace), Keyspace::name);
+        int nextTableId = reader.readVarint();
+        SchemaHistory history = readHistory(reader);
+        InheritedHorizon horizon = reader.getRemaining() == 0
+                ? InheritedHorizon.UNBOUNDED
+                : new InheritedHorizon(Horizon.decode(reader.readBytes()), reader.readLong());
+        boolean isRestoring = reader.getRemaining() > 0 && reader.readBoolean();
+        List<InheritedLoss> losses = reader.getRemaining() == 0 ? List.of() : reader.readList(InheritedLoss::read);
+        return new Schema(keyspaces, nextTableId, history, fenceVersion, horizon.withLosses(losses), isRestoring);
     }
 
     static int countBytes(FormerColumn former) {

@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.horizon.InheritedLoss;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.ring.Ranges;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -82,6 +87,37 @@ final class RequestRetentionTest {
         session.runWithPayload(DEPOSIT, session.createRequestId());
         assertIsUnknown(fastId);
         assertThat(getCoins()).isEqualTo("300");
+    }
+
+    @Test
+    void inheritedLossMakesAbsentOutcomesUnknownOnItsTokens() {
+        UUID keptId = session.createRequestId();
+        session.runWithPayload(DEPOSIT, keptId);
+        UUID lostId = session.createRequestId();
+        UUID unaffectedId = session.createRequestId();
+        Ranges ranges = new Ranges(2);
+        int range = ranges.getRange(Murmur3Partitioner.getToken(Values.ofInt(1)));
+        database.advanceSeconds(10);
+
+        inheritLoss(ranges, 1 - range);
+        assertThat(getStatus(unaffectedId)).isEqualTo("'ABORTED'");
+
+        inheritLoss(ranges, range);
+        assertThatThrownBy(() -> session.runWithPayload(DEPOSIT, lostId)).hasMessageContaining("outcome is unknown");
+        assertThatThrownBy(() -> getStatus(lostId)).hasMessageContaining("outcome is unknown");
+        assertThat(getStatus(keptId)).isEqualTo("'APPLIED'");
+        session.runWithPayload(DEPOSIT, session.createRequestId());
+        assertThat(getCoins()).isEqualTo("200");
+    }
+
+    private void inheritLoss(Ranges ranges, int lostRange) {
+        InheritedLoss loss =
+                new InheritedLoss(database.getCalendarMicros(), ranges, BitSet.valueOf(new long[] {1L << lostRange}));
+        InheritedHorizon horizon =
+                InheritedHorizon.NONE.withLosses(List.of(loss)).toRestored(Horizon.EMPTY, 0);
+        SchemaCodec codec = new SchemaCodec();
+        session.setInheritedHorizon(codec.decode(codec.encode(Schema.EMPTY.toRestored(horizon, false)))
+                .inheritedHorizon());
     }
 
     @Test

@@ -10,8 +10,11 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
-/** Writes rows of a backup without reading. */
+/** Writes rows of a backup without reading. The end of the restore raises the schema fence, which stops a late one. */
 public record RestoreCommand(List<Write> writes) implements Command {
+    /** A restore starts with the first write of the schema register. */
+    public static final long SCHEMA_VERSION = 1;
+
     private static final byte TAG = (byte) 0xF1;
 
     /** Decodes this command, and passes on all others to {@code other}. */
@@ -38,6 +41,11 @@ public record RestoreCommand(List<Write> writes) implements Command {
     public byte[] execute(Workspace workspace, long timestampMicros) {
         writes.forEach(workspace::write);
         return new byte[0];
+    }
+
+    @Override
+    public long getSchemaVersion() {
+        return SCHEMA_VERSION;
     }
 
     @Override

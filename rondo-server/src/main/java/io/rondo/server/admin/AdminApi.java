@@ -1,5 +1,7 @@
 package io.rondo.server.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -15,9 +17,11 @@ import io.rondo.protocol.backup.BackupRequest;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.server.backup.BackupMetadata;
 import io.rondo.server.backup.BackupService;
+import io.rondo.server.backup.DrainRequest;
 import io.rondo.server.backup.HoldRequest;
 import io.rondo.server.backup.LeaseRequest;
 import io.rondo.server.backup.RestoreRequest;
+import io.rondo.server.backup.RestoreService;
 import io.rondo.server.backup.ResumeRequest;
 import io.rondo.server.config.Addresses;
 import io.rondo.server.fault.FaultInjector;
@@ -49,8 +53,8 @@ public final class AdminApi {
     }
 
     @FunctionalInterface
-    private interface BackupOperation {
-        Object run(BackupService service) throws IOException;
+    private interface ServiceOperation<S> {
+        Object run(S service) throws IOException;
     }
 
     private final Membership membership;
@@ -78,13 +82,18 @@ public final class AdminApi {
     }
 
     /** @throws IllegalArgumentException if {@code body} has an invalid value */
-    HttpAnswer handle(HttpMethod method, String path, byte[] body, boolean isAuthenticated) throws IOException {
+    HttpAnswer handle(HttpMethod method, String path, Recipient recipient, byte[] body, boolean isAuthenticated)
+            throws IOException {
+        String mismatch = recipient.findMismatch(membership.getState(), membership.getHostId());
+        if (mismatch != null) {
+            return HttpAnswer.ofRefusal(HttpResponseStatus.MISDIRECTED_REQUEST, mismatch);
+        }
         return switch (method + " " + path) {
             case "GET /metrics" ->
                 new HttpAnswer(
                         HttpResponseStatus.OK,
                         NodeMetrics.CONTENT_TYPE,
-                        metrics.scrape(localNode.getStatus(), isAuthenticated));
+                        metrics.scrape(localNode.getStatus(), isAuthenticated).getBytes(UTF_8));
             case "GET /health" -> reportHealth();
             case "GET /admin/status" -> reportIfMember(membership.createReport(), ClusterStatus::fromReport);
             case "GET /admin/ring" ->
@@ -110,11 +119,14 @@ public final class AdminApi {
                 runBackupOperation(service -> service.renewLease(parseBody(body, LeaseRequest.class)));
             case "POST /admin/backup/release" ->
                 runBackupOperation(service -> service.releaseLease(parseBody(body, LeaseRequest.class)));
-            case "POST /admin/restore/metadata" ->
-                runBackupOperation(service -> service.restoreMetadata(parseBody(body, BackupMetadata.class)));
-            case "POST /admin/restore/finish" -> runBackupOperation(BackupService::finishRestore);
-            case "POST /admin/restore/rows" ->
-                runBackupOperation(service -> service.restoreRows(parseBody(body, RestoreRequest.class)));
+            case "POST /admin/restore/start" ->
+                runRestoreOperation(service -> service.startRestore(parseBody(body, BackupMetadata.class)));
+            case "POST /admin/restore/write" ->
+                runRestoreOperation(service -> service.writeRows(parseBody(body, RestoreRequest.class)));
+            case "POST /admin/restore/fence" -> runRestoreOperation(RestoreService::fenceWrites);
+            case "POST /admin/restore/drain" ->
+                runRestoreOperation(service -> service.drainRange(parseBody(body, DrainRequest.class)));
+            case "POST /admin/restore/end" -> runRestoreOperation(RestoreService::finishRestore);
             default -> HttpAnswer.ofRefusal(HttpResponseStatus.NOT_FOUND, "no such operation: " + method + " " + path);
         };
     }
@@ -209,8 +221,16 @@ public final class AdminApi {
                         Objects.requireNonNullElse(failure.getCause(), failure).getMessage()))));
     }
 
-    private HttpAnswer runBackupOperation(BackupOperation operation) throws IOException {
-        Optional<BackupService> service = localNode.findBackupService();
+    private HttpAnswer runBackupOperation(ServiceOperation<BackupService> operation) throws IOException {
+        return runServiceOperation(localNode.findBackupService(), operation);
+    }
+
+    private HttpAnswer runRestoreOperation(ServiceOperation<RestoreService> operation) throws IOException {
+        return runServiceOperation(localNode.findRestoreService(), operation);
+    }
+
+    private static <S> HttpAnswer runServiceOperation(Optional<S> service, ServiceOperation<S> operation)
+            throws IOException {
         if (service.isEmpty()) {
             return toAnswer(AdminResult.refuse("the node is starting, or is not a member of a cluster"));
         }

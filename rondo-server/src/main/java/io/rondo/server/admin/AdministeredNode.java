@@ -3,6 +3,7 @@ package io.rondo.server.admin;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.server.backup.BackupService;
+import io.rondo.server.backup.RestoreService;
 import io.rondo.server.metrics.NodeStatus;
 import java.util.Optional;
 
@@ -16,6 +17,9 @@ public interface AdministeredNode {
 
     /** Empty until the engines have started. */
     Optional<BackupService> findBackupService();
+
+    /** Empty until the engines have started. */
+    Optional<RestoreService> findRestoreService();
 
     /** Present while the node waits for proof that its disk is current. Blocks until the control loop has answered. */
     Optional<String> findDiskWaitReason();

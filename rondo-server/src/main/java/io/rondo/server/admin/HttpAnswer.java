@@ -6,9 +6,9 @@ import io.rondo.membership.state.AdminResult;
 import io.rondo.server.format.Json;
 
 /** The status and body of a response. */
-record HttpAnswer(HttpResponseStatus status, String contentType, String body) {
+record HttpAnswer(HttpResponseStatus status, String contentType, byte[] body) {
     static HttpAnswer ofJson(HttpResponseStatus status, Object value) {
-        return new HttpAnswer(status, HttpHeaderValues.APPLICATION_JSON.toString(), Json.format(value) + "\n");
+        return new HttpAnswer(status, HttpHeaderValues.APPLICATION_JSON.toString(), Json.encodeLine(value));
     }
 
     static HttpAnswer ofRefusal(HttpResponseStatus status, String reason) {

@@ -1,7 +1,5 @@
 package io.rondo.server.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -75,9 +73,10 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
                         new RequestHandler());
     }
 
-    private HttpAnswer answerRequest(HttpMethod method, String path, byte[] body, boolean isAuthenticated) {
+    private HttpAnswer answerRequest(
+            HttpMethod method, String path, Recipient recipient, byte[] body, boolean isAuthenticated) {
         try {
-            return api.handle(method, path, body, isAuthenticated);
+            return api.handle(method, path, recipient, body, isAuthenticated);
         } catch (IllegalArgumentException | JsonProcessingException e) {
             return HttpAnswer.ofRefusal(HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
         } catch (IOException | RuntimeException e) {
@@ -145,7 +144,9 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
             } else {
                 byte[] body = ByteBufUtil.getBytes(request.content());
                 boolean isAuthenticated = isAuthenticated(channel);
-                Thread.startVirtualThread(() -> send(channel, answerRequest(method, path, body, isAuthenticated)));
+                Recipient recipient = Recipient.fromHeaders(request.headers());
+                Thread.startVirtualThread(
+                        () -> send(channel, answerRequest(method, path, recipient, body, isAuthenticated)));
             }
         }
 
@@ -162,9 +163,7 @@ public final class HttpInitializer extends ChannelInitializer<Channel> {
 
         private void send(Channel channel, HttpAnswer answer) {
             FullHttpResponse response = new DefaultFullHttpResponse(
-                    HttpVersion.HTTP_1_1,
-                    answer.status(),
-                    Unpooled.wrappedBuffer(answer.body().getBytes(UTF_8)));
+                    HttpVersion.HTTP_1_1, answer.status(), Unpooled.wrappedBuffer(answer.body()));
             response.headers().set(HttpHeaderNames.CONTENT_TYPE, answer.contentType());
             HttpUtil.setContentLength(response, response.content().readableBytes());
             HttpUtil.setKeepAlive(response, answer.status().equals(HttpResponseStatus.OK));

@@ -1,13 +1,20 @@
 package io.rondo.server.backup;
 
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaCodec;
 import java.util.Arrays;
 
 /**
  * What a backup holds besides rows. {@code schema} and {@code roles} are register values, empty if never written.
  *
  * @param clusterMicros the cluster clock after the registers were read
+ * @param calendarMicros the calendar time of the cluster at {@code clusterMicros}, or 0 before release 0.6.0
  */
-public record BackupMetadata(int dataRangeCount, long clusterMicros, byte[] schema, byte[] roles) {
+public record BackupMetadata(int dataRangeCount, long clusterMicros, long calendarMicros, byte[] schema, byte[] roles) {
+    public Schema decodeSchema() {
+        return schema.length == 0 ? Schema.EMPTY : new SchemaCodec().decode(schema);
+    }
+
     public boolean hasSameRegisters(BackupMetadata other) {
         return Arrays.equals(schema, other.schema) && Arrays.equals(roles, other.roles);
     }

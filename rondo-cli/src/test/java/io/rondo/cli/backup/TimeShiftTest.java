@@ -1,0 +1,64 @@
+package io.rondo.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.server.backup.BackupMetadata;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TimeShiftTest {
+    private static final long ELAPSED_MINUTES = 30;
+
+    /** Each argument is the error of a clock in minutes. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "no error,                                       0,   0,  0,   0,   0,   0",
+        "source founded with fast clocks,               60,   0,  0,   0,   0,   0",
+        "source founded with slightly fast clocks,      10,   0,  0,   0,   0,   0",
+        "backup of release 0.5.0 from a fast source,    60,    ,  0,   0,   0,   0",
+        "source whose clocks are still fast,            60,  60,  0,   0,   0,   0",
+        "source whose clocks have become fast,           0,  10,  0,   0,   0,   0",
+        "source after an uncounted outage,             -60,   0,  0,   0,   0,   0",
+        "target with fast clocks,                        0,   0,  0,  60,  60,   0",
+        "target with slow clocks,                        0,   0,  0, -60, -60,   0",
+        "backup command with a fast clock,               0,   0, 60,   0,   0,   0",
+        "restore command with a fast clock,              0,   0,  0,   0,   0,  60"
+    })
+    void cellsAgeByTheElapsedTime(
+            String description,
+            long sourceCluster,
+            @Nullable Long sourceCalendar,
+            long backupCommand,
+            long targetCluster,
+            long targetCalendar,
+            long restoreCommand) {
+        Manifest.FileDigest digest = new Manifest.FileDigest(0, "");
+        long pointMicros = toMicros(sourceCluster);
+        Manifest manifest = new Manifest(
+                new UUID(0, 0),
+                pointMicros,
+                toMicros(backupCommand),
+                createMetadata(pointMicros, sourceCalendar == null ? 0 : toMicros(sourceCalendar)),
+                List.of(new Manifest.RangeFiles(pointMicros, digest, digest)));
+        BackupMetadata target =
+                createMetadata(toMicros(ELAPSED_MINUTES + targetCluster), toMicros(ELAPSED_MINUTES + targetCalendar));
+
+        TimeShift shift = TimeShift.create(manifest, 0, target, toMicros(ELAPSED_MINUTES + restoreCommand));
+
+        assertThat(target.clusterMicros() - (pointMicros + shift.micros()))
+                .as(description)
+                .isEqualTo(TimeUnit.MINUTES.toMicros(ELAPSED_MINUTES));
+    }
+
+    private static BackupMetadata createMetadata(long clusterMicros, long calendarMicros) {
+        return new BackupMetadata(1, clusterMicros, calendarMicros, new byte[0], new byte[0]);
+    }
+
+    private static long toMicros(long minutesAfterBackup) {
+        return TimeUnit.DAYS.toMicros(20_000) + TimeUnit.MINUTES.toMicros(minutesAfterBackup);
+    }
+}

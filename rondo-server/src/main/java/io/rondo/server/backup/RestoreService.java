@@ -1,0 +1,152 @@
+package io.rondo.server.backup;
+
+import static io.rondo.server.backup.BlockingCalls.awaitResult;
+import static io.rondo.server.backup.BlockingCalls.readRegister;
+import static io.rondo.server.backup.BlockingCalls.writeRegister;
+
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaCodec;
+import io.rondo.cql.system.ClusterView;
+import io.rondo.membership.state.AdminResult;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.Register;
+import io.rondo.protocol.backup.RestoreCommand;
+import io.rondo.protocol.backup.WriteBlocks;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+
+/**
+ * The steps of a restore, in their order. A request for rows that the command has abandoned may still be in flight at the
+ * end. So the restore fences such writes, and drains every range of them, before it admits clients. Every step but the first
+ * may be repeated at any node and at any later time. They block, so they do not run on an event loop. Thread-safe.
+ */
+public final class RestoreService {
+    private static final int ROWS_PER_COMMAND = 64;
+    private static final long FENCE_VERSION = RestoreCommand.SCHEMA_VERSION + 1;
+    private static final SchemaCodec CODEC = new SchemaCodec();
+    private static final AdminResult NOT_RESTORING = AdminResult.refuse("the cluster is not in that step of a restore");
+
+    private final Database database;
+    private final Register schema;
+    private final Register roles;
+    private final ClusterView cluster;
+
+    public RestoreService(Database database, Register schema, Register roles, ClusterView cluster) {
+        this.database = database;
+        this.schema = schema;
+        this.roles = roles;
+        this.cluster = cluster;
+    }
+
+    /** Installs the schema if none was ever written, since rows carry its table IDs. Then installs the roles, if any. */
+    public AdminResult startRestore(BackupMetadata metadata) throws IOException {
+        if (!cluster.supportsRelease06()) {
+            return AdminResult.refuse("a restore needs release 0.6.0 or later on every node");
+        }
+        Schema restored = metadata.decodeSchema();
+        if (readRegister(schema).version() != 0
+                || !writeRegister(schema, 0, CODEC.encode(restored.toRestored(restored.inheritedHorizon(), true)))) {
+            return AdminResult.refuse("the cluster has or had a schema; restore into a newly created cluster");
+        }
+        if (metadata.roles().length > 0
+                && !writeRegister(roles, readRegister(roles).version(), metadata.roles())) {
+            return AdminResult.refuse("the cluster's roles changed during the restore");
+        }
+        return AdminResult.accept("restored the schema and the roles");
+    }
+
+    /** A failure is a refusal, since overload is expected. Some of the rows may have been written. */
+    public AdminResult writeRows(RestoreRequest request) {
+        List<Write> rows = WriteBlocks.decode(request.rows());
+        if (!rows.stream().allMatch(RestoreService::isDataRow)) {
+            throw new IllegalArgumentException("rows must contain only puts of keys in data ranges");
+        }
+        try {
+            Register.Value current = schema.getCached().version() == 0 ? readRegister(schema) : schema.getCached();
+            if (!isRestoringAt(current, RestoreCommand.SCHEMA_VERSION)) {
+                return NOT_RESTORING;
+            }
+            CompletableFuture<?>[] results = rows.stream()
+                    .gather(Gatherers.windowFixed(ROWS_PER_COMMAND))
+                    .map(batch -> BlockingCalls.<byte[]>startRequest(
+                            callback -> database.submit(new RestoreCommand(batch), callback)))
+                    .toArray(CompletableFuture<?>[]::new);
+            awaitResult(CompletableFuture.allOf(results).thenApply(_ -> true));
+        } catch (IOException e) {
+            return AdminResult.refuse(String.valueOf(e.getMessage()));
+        }
+        return AdminResult.accept("restored " + rows.size() + " rows");
+    }
+
+    /** Raises the schema fence above the writes of the restore. Refuses until every majority stores it. */
+    public AdminResult fenceWrites() throws IOException {
+        Register.Value current = readRegister(schema);
+        if (isRestoringAt(current, RestoreCommand.SCHEMA_VERSION)) {
+            replaceSchema(current, CODEC.decode(current.bytes()).withFence(FENCE_VERSION));
+        }
+        if (!isFenced(schema.getCached())) {
+            return NOT_RESTORING;
+        }
+        return awaitResult(cluster.checkSchemaCoverage(FENCE_VERSION))
+                ? AdminResult.accept("fenced the writes of the restore")
+                : AdminResult.refuse("a majority of some range has not confirmed schema version " + FENCE_VERSION);
+    }
+
+    /** After {@link #fenceWrites}, reads a range. The read waits for every write that got votes before the fence. */
+    public AdminResult drainRange(DrainRequest request) throws IOException {
+        Ranges ranges = cluster.getRanges();
+        BackupService.checkRange(ranges, request.range());
+        if (!isFenced(schema.getCached()) && !isFenced(readRegister(schema))) {
+            return NOT_RESTORING;
+        }
+        Span span = new Span(
+                Keys.getTokenStart(ranges.getFirstToken(request.range())),
+                Keys.getTokenEnd(ranges.getLastToken(request.range())),
+                false,
+                1,
+                Span.UNLIMITED);
+        awaitResult(BlockingCalls.<ReadResult>startRequest(callback -> database.read(List.of(span), callback)));
+        return AdminResult.accept("drained range " + request.range());
+    }
+
+    /** Lets clients use the tables. */
+    public AdminResult finishRestore() throws IOException {
+        Register.Value current = readRegister(schema);
+        if (!isFenced(current)) {
+            return NOT_RESTORING;
+        }
+        Schema decoded = CODEC.decode(current.bytes());
+        if (decoded.isRestoring()) {
+            replaceSchema(current, decoded.withRestoreFinished());
+        }
+        return AdminResult.accept("finished the restore");
+    }
+
+    private void replaceSchema(Register.Value current, Schema replacement) throws IOException {
+        if (!writeRegister(schema, current.version(), CODEC.encode(replacement))) {
+            throw new IOException("another request has replaced schema version " + current.version());
+        }
+    }
+
+    private static boolean isRestoringAt(Register.Value value, long version) {
+        return value.version() == version && CODEC.decode(value.bytes()).isRestoring();
+    }
+
+    private static boolean isFenced(Register.Value value) {
+        return SchemaCodec.readFenceVersion(value) >= FENCE_VERSION;
+    }
+
+    private static boolean isDataRow(Write write) {
+        return write instanceof Write.Put
+                && write.key().length > Keys.TOKEN_LENGTH
+                && write.key()[Keys.TOKEN_LENGTH] != (byte) 0xFF
+                && Keys.getToken(write.key()) != Ranges.METADATA_TOKEN;
+    }
+}

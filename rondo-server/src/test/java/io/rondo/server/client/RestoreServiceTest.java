@@ -1,0 +1,129 @@
+package io.rondo.server.client;
+
+import static io.rondo.server.client.NativeProtocolTest.assertError;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.datastax.oss.driver.api.core.uuid.Uuids;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.response.result.Rows;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.backup.WriteBlocks;
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Write;
+import io.rondo.server.backup.BackupMetadata;
+import io.rondo.server.backup.DrainRequest;
+import io.rondo.server.backup.RestoreRequest;
+import io.rondo.server.backup.RestoreService;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A restore runs through the first node. The second learns of a schema only by asking for it. */
+class RestoreServiceTest {
+    private static final RestoreRequest ROWS =
+            new RestoreRequest(WriteBlocks.encode(List.of(new Write.Put(Keys.allocate(1, 1), new byte[1]))));
+
+    private TestCluster cluster;
+    private BackupMetadata metadata;
+    private RestoreService service;
+    private RestoreService staleService;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        try (TestCluster source = new TestCluster(1, TestCluster.DEFAULT_LIMITS);
+                RawClient client = RawClient.start(source.nodes.getFirst().address)) {
+            client.createTestTable();
+            metadata = new BackupMetadata(
+                    8, 0, 0, source.nodes.getFirst().schemaRegister.getCached().bytes(), new byte[0]);
+        }
+        cluster = new TestCluster(2, TestCluster.DEFAULT_LIMITS);
+        cluster.spreadsSchema = false;
+        service = createService(cluster.nodes.getFirst());
+        staleService = createService(cluster.nodes.getLast());
+    }
+
+    @AfterEach
+    void stopCluster() throws InterruptedException {
+        cluster.close();
+    }
+
+    @Test
+    void abandonedRequestWritesNothingAfterTheRestore() throws IOException {
+        service.startRestore(metadata);
+        assertThat(staleService.writeRows(ROWS).isAccepted()).isTrue();
+        finishRestore();
+        AtomicInteger commandCount = new AtomicInteger();
+        cluster.interceptor = (operation, _) -> {
+            commandCount.incrementAndGet();
+            operation.run();
+        };
+
+        assertThat(staleService.writeRows(ROWS).isAccepted()).isFalse();
+        assertThat(service.writeRows(ROWS).isAccepted()).isFalse();
+        assertThat(commandCount).hasValue(0);
+    }
+
+    @Test
+    void clusterWithoutRestoreRefusesItsSteps() throws IOException {
+        assertThat(service.writeRows(ROWS).isAccepted()).isFalse();
+        try (RawClient client = RawClient.start(cluster.nodes.getFirst().address)) {
+            client.query("CREATE KEYSPACE ks WITH replication = {'class': 'NetworkTopologyStrategy'}");
+        }
+        assertThat(service.writeRows(ROWS).isAccepted()).isFalse();
+        assertThat(service.fenceWrites().isAccepted()).isFalse();
+        assertThat(service.finishRestore().isAccepted()).isFalse();
+        assertThat(cluster.nodes.getFirst().schemaRegister.getCached().version())
+                .isOne();
+    }
+
+    @Test
+    void eachStepWaitsForThePreviousOne() throws IOException {
+        service.startRestore(metadata);
+        assertThat(service.drainRange(new DrainRequest(0)).isAccepted()).isFalse();
+        assertThat(service.finishRestore().isAccepted()).isFalse();
+        cluster.schemaCoverage = () -> false;
+        assertThat(service.fenceWrites().isAccepted()).isFalse();
+        cluster.schemaCoverage = () -> true;
+        assertThat(service.fenceWrites().isAccepted()).isTrue();
+        assertThat(staleService.drainRange(new DrainRequest(0)).isAccepted()).isTrue();
+        cluster.interceptor = (_, callback) -> callback.onFailure(Failure.TIMEOUT);
+        assertThatIOException().isThrownBy(() -> service.drainRange(new DrainRequest(1)));
+    }
+
+    @Test
+    void statusesAreRefusedUntilTheRestoreHasFinished() throws IOException {
+        String query = "SELECT status FROM system.transactions WHERE id = '1:" + Uuids.timeBased() + "'";
+        try (RawClient client = RawClient.start(cluster.nodes.getLast().address)) {
+            assertError(client.query(query), ErrorCode.INVALID, "may still be restored");
+            service.startRestore(metadata);
+            assertError(client.query(query), ErrorCode.INVALID, "restore is running");
+            finishRestore();
+            assertThat(client.query(query)).isInstanceOf(Rows.class);
+        }
+    }
+
+    @Test
+    void schemaChangesAreRefusedDuringTheRestore() throws IOException {
+        service.startRestore(metadata);
+        try (RawClient client = RawClient.start(cluster.nodes.getLast().address)) {
+            for (String statement : List.of("TRUNCATE ks.t", "ALTER TABLE ks.t ADD added int", "DROP KEYSPACE ks")) {
+                assertError(client.query(statement), ErrorCode.INVALID, "restore is running");
+            }
+        }
+    }
+
+    private void finishRestore() throws IOException {
+        assertThat(service.fenceWrites().isAccepted()).isTrue();
+        assertThat(service.finishRestore().isAccepted()).isTrue();
+    }
+
+    private static RestoreService createService(TestCluster.TestNode node) {
+        return new RestoreService(
+                node, node.schemaRegister, new MemoryRegister(new AtomicReference<>(MemoryRegister.INITIAL)), node);
+    }
+}
