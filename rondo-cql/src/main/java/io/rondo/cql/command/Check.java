@@ -1,7 +1,10 @@
 package io.rondo.cql.command;
 
+import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.syntax.Relation.Operator;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.SetType;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
@@ -40,18 +43,34 @@ public record Check(
                 statementIndex, subject, isPresent ? Operator.IS_NOT_NULL : Operator.IS_NULL, List.of(Operand.NULL));
     }
 
-    boolean test(StoredRow subjectRow, List<StoredRow> initialRows) {
-        ByteView actual = subject.getValue(subjectRow);
+    /** @param subjectRow a state of the row of {@link #subject} */
+    boolean test(StoredRow subjectRow, InitialRows rows) {
+        if (operator == Operator.IS_NULL || operator == Operator.IS_NOT_NULL) {
+            return subject.isPresent(subjectRow, rows) == (operator == Operator.IS_NOT_NULL);
+        }
+        if (operator == Operator.CONTAINS || operator == Operator.CONTAINS_KEY) {
+            ByteView expected = operands.getFirst().getValue(rows);
+            return expected != null && containsElement(subject.getCells(subjectRow, rows), expected, rows.getSteps());
+        }
+        DataType type = subject.getValueType();
+        ByteView actual = subject.getValue(subjectRow, rows);
         for (int index = 0; index < operands.size(); index++) {
-            if (Comparison.test(
-                    subject.getValueType(),
-                    actual,
-                    operator,
-                    operands.get(index).getValue(initialRows))) {
+            ByteView expected = operands.get(index).getValue(rows);
+            if (actual != null && expected != null) {
+                rows.getSteps().addComparison(type, actual, expected);
+            }
+            if (Comparison.test(type, actual, operator, expected)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean containsElement(List<Cell> cells, ByteView expected, StepCounter steps) {
+        DataType type = subject.getValueType();
+        return operator == Operator.CONTAINS_KEY || type instanceof SetType
+                ? ElementCells.findElement(type, cells, expected, steps) != null
+                : ElementCells.containsValue(type.getSubtypes().getLast(), cells, expected, steps);
     }
 
     void write(ByteWriter writer) {

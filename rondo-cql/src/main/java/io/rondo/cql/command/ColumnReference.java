@@ -1,14 +1,18 @@
 package io.rondo.cql.command;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Elements;
 import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.StructType;
 import io.rondo.cql.type.TypeCodec;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param key if not null, selects one of the {@link Elements} of the column
  */
 public record ColumnReference(int rowIndex, int columnId, DataType columnType, byte @Nullable [] key) {
-    private static final ByteView EMPTY_VALUE = new ByteView();
+    /** The steps of finding a column in a row. */
+    static final int LOOKUP_STEPS = 16;
 
     public static ColumnReference ofRow(int rowIndex) {
         return new ColumnReference(rowIndex, Cell.ROW_MARKER, NativeType.BLOB, null);
@@ -31,14 +36,47 @@ public record ColumnReference(int rowIndex, int columnId, DataType columnType, b
 
     /** The value in {@code row}, which is a state of the row at {@link #rowIndex}. */
     @Nullable
-    ByteView getValue(StoredRow row) {
+    ByteView getValue(StoredRow row, InitialRows rows) {
+        StepCounter steps = rows.getSteps();
+        steps.addSteps(LOOKUP_STEPS);
         if (columnId == Cell.ROW_MARKER) {
-            return row.isLive() ? EMPTY_VALUE : null;
+            return row.isLive() ? ElementCells.EMPTY_VALUE : null;
+        }
+        if (key != null) {
+            List<Cell> cells = new ColumnReference(rowIndex, columnId, columnType, null).getCells(row, rows);
+            return ElementCells.findElement(columnType, cells, ByteView.of(key), steps);
         }
         ByteView value = row.findValue(columnId, columnType);
-        return key == null
-                ? value
-                : ByteView.ofNullable(Elements.find(columnType, ByteView.toNullableArray(value), key));
+        if (value != null && columnType.isMultiCell()) {
+            steps.addSteps(2L * row.getCells(columnId).size());
+            steps.addCopy(value.getLength());
+        }
+        return value;
+    }
+
+    /** Whether {@link #getValue} is not null, without serializing a collection. */
+    boolean isPresent(StoredRow row, InitialRows rows) {
+        return key == null && columnType.isMultiCell() ? row.findCell(columnId) != null : getValue(row, rows) != null;
+    }
+
+    /** The {@link ElementCells} of {@link #getValue}. */
+    List<Cell> getCells(StoredRow row, InitialRows rows) {
+        rows.getSteps().addSteps(LOOKUP_STEPS);
+        if (key != null || !columnType.isMultiCell()) {
+            return rows.splitFrozenValue(row, this);
+        }
+        List<Cell> cells = row.getCells(columnId);
+        if (!(columnType instanceof StructType struct)) {
+            return cells;
+        }
+        // A write under a newer schema may have stored further fields.
+        int endIndex = cells.size();
+        while (endIndex > 0
+                && requireNonNull(cells.get(endIndex - 1).getKey()).toLong()
+                        >= struct.fieldTypes().size()) {
+            endIndex--;
+        }
+        return cells.subList(0, endIndex);
     }
 
     void write(ByteWriter writer) {

@@ -11,6 +11,7 @@ import io.rondo.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,10 @@ public record CommandResult(
         @Nullable ReadResult selection) {
     private static final int UNPROVEN = 0x7E;
     private static final int ERROR = 0x7F;
+
+    /** The number in an error of {@code Limits.check}. It depends on stored values, which the client may have no grant to read. */
+    private static final Pattern MEASURED_QUANTITY = Pattern.compile("\\d+, (?=above the limit)");
+
     private static final Status[] STATUSES = Status.values();
     private static final List<byte[]> ENCODED_STATUSES = Arrays.stream(STATUSES)
             .map(status -> new byte[] {(byte) status.ordinal()})
@@ -41,7 +46,8 @@ public record CommandResult(
         ByteReader reader = new ByteReader(encoded);
         int tag = reader.readByte();
         if (tag == ERROR) {
-            throw invalid(Values.toText(reader.readBytes()));
+            throw invalid(
+                    MEASURED_QUANTITY.matcher(Values.toText(reader.readBytes())).replaceFirst(""));
         }
         if (reader.getRemaining() == 0) {
             return PLAIN_RESULTS.get(tag);

@@ -15,6 +15,9 @@ public final class Commands {
     static final int RECLAIM = 9;
     static final int PRUNE = 10;
 
+    /** A {@link #WRITE} with limits on its work, which releases before 0.6.0 do not know. */
+    static final int BOUNDED_WRITE = 11;
+
     private Commands() {}
 
     /** The {@link io.rondo.protocol.api.CommandDecoder} of CQL. */
@@ -22,7 +25,7 @@ public final class Commands {
         ByteReader reader = new ByteReader(encoded);
         int tag = reader.readByte();
         return switch (tag) {
-            case WRITE -> WriteCommand.read(reader, encoded);
+            case WRITE, BOUNDED_WRITE -> WriteCommand.read(reader, encoded);
             case READ -> ReadCommand.read(reader);
             case STATUS_BEFORE_UPGRADE -> StatusCommand.readBeforeUpgrade(reader);
             case UNRECORDED_RECLAIM -> UnrecordedReclaimCommand.read(reader);

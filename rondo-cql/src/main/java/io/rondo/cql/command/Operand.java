@@ -1,6 +1,7 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.row.StoredRow;
+import io.rondo.cql.row.Cell;
+import io.rondo.cql.type.DataType;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
@@ -16,8 +17,15 @@ public record Operand(@Nullable ByteView constant, @Nullable ColumnReference ref
     }
 
     @Nullable
-    ByteView getValue(List<StoredRow> rows) {
-        return reference == null ? constant : reference.getValue(rows.get(reference.rowIndex()));
+    ByteView getValue(InitialRows rows) {
+        return reference == null ? constant : reference.getValue(rows.getRow(reference.rowIndex()), rows);
+    }
+
+    /** The {@link ElementCells} of {@link #getValue}, which has {@code type}. */
+    List<Cell> getCells(DataType type, InitialRows rows) {
+        return reference == null
+                ? ElementCells.splitValue(type, constant, rows.getSteps())
+                : reference.getCells(rows.getRow(reference.rowIndex()), rows);
     }
 
     void write(ByteWriter writer) {

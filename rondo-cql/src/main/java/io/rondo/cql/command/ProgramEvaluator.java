@@ -1,122 +1,169 @@
 package io.rondo.cql.command;
 
 import static io.rondo.cql.CqlException.invalid;
+import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.ThreadCache;
-import io.rondo.cql.priority.Costs;
 import io.rondo.cql.row.Limits;
+import io.rondo.cql.row.RowEncoder;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Write;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs {@link WriteProgram}s. Each thread reuses one instance, so a run allocates little but the rows that it writes. */
 final class ProgramEvaluator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProgramEvaluator.class);
     private static final ThreadCache<ProgramEvaluator> CACHE = new ThreadCache<>(ProgramEvaluator::new);
 
-    private final RowPool rowPool = new RowPool();
-    private final List<StoredRow> initialRows = new ArrayList<>();
-    private final StagedWrites staged = new StagedWrites(rowPool);
-    private int stagedMutationCount;
-    private long storedRowNanos;
+    private final InitialRows initialRows = new InitialRows();
+    private final RowSchedule schedule = new RowSchedule();
+    private final StagedWrites staged = new StagedWrites(initialRows);
+    private final RowEncoder encoder = new RowEncoder();
+
+    /** Set only by an evaluation that succeeds. */
+    private List<Write> writes = List.of();
 
     private ProgramEvaluator() {}
 
-    /** Returns an encoded {@link CommandResult}. On an error, nothing has been written. */
+    /**
+     * Returns an encoded {@link CommandResult}. On an error, nothing has been written.
+     *
+     * @param isBounded whether the command is a {@link Commands#BOUNDED_WRITE}
+     */
     static byte[] run(
-            WriteProgram program, Workspace workspace, long timestampMicros, @Nullable ResultCallback callback) {
+            WriteProgram program,
+            Workspace workspace,
+            long timestampMicros,
+            boolean isBounded,
+            @Nullable ResultCallback callback) {
         ProgramEvaluator evaluator = CACHE.take();
+        InitialRows rows = evaluator.initialRows;
+        rows.getSteps().reset(isBounded ? StepCounter.MAX_STEPS : Long.MAX_VALUE);
+        byte[] result = evaluator.evaluateOrEncodeError(program, workspace, timestampMicros);
+        for (int index = 0; index < evaluator.writes.size(); index++) {
+            workspace.write(evaluator.writes.get(index));
+        }
+        if (isBounded) {
+            workspace.addSteps(rows.getSteps().getStepCount() + rows.getLoadStepCount());
+        }
+        if (callback != null) {
+            callback.setStoredRowNanos(rows.getStoredRowNanos());
+        }
+        evaluator.clear();
+        CACHE.release(evaluator);
+        return result;
+    }
+
+    private byte[] evaluateOrEncodeError(WriteProgram program, Workspace workspace, long timestampMicros) {
         try {
-            return evaluator.evaluate(program, workspace, timestampMicros);
+            return evaluate(program, workspace, timestampMicros);
         } catch (CqlException e) {
             return CommandResult.encodeError(e);
-        } finally {
-            if (callback != null) {
-                callback.setStoredRowNanos(evaluator.storedRowNanos);
-            }
-            evaluator.clear();
-            CACHE.release(evaluator);
+        } catch (StepCounter.LimitExceededException e) {
+            return CommandResult.encodeError(invalid(requireNonNull(e.getMessage())));
+        } catch (RuntimeException e) {
+            // Every replica would throw this, also after a restart. Its text may differ between them.
+            LOGGER.error("The evaluation of a write failed", e);
+            return CommandResult.encodeError(
+                    invalid("The request cannot be evaluated on the stored values; nothing was applied"));
         }
     }
 
     private byte[] evaluate(WriteProgram program, Workspace workspace, long timestampMicros) {
-        for (int index = 0; index < program.rows().size(); index++) {
-            RowTarget row = program.rows().get(index);
-            byte[] encoded = workspace.get(row.key());
-            StoredRow initialRow = rowPool.allocate().load(encoded, timestampMicros);
-            storedRowNanos += encoded == null ? 0 : Costs.estimateRewrite(initialRow.getCellCount(), encoded.length);
-            initialRows.add(initialRow.removeColumns(row.droppedColumnIds()));
+        initialRows.open(program.rows(), workspace, timestampMicros);
+        Check failedCheck = scheduleChecks(program);
+        int checkedActionCount = schedule.getActionCount();
+        if (failedCheck == null) {
+            schedule.addMutations(program, program.mutations().size());
         }
-        for (int index = 0; index < program.checks().size(); index++) {
-            Check check = program.checks().get(index);
-            if (!check.test(getTestedRow(program, check, timestampMicros), initialRows)) {
-                return encodeRows(program, Status.NOT_APPLIED, check.statementIndex(), workspace, timestampMicros);
-            }
+        staged.runSchedule(schedule, timestampMicros);
+        staged.checkOperations(checkedActionCount);
+        failedCheck = staged.getFailedCheck() == null ? failedCheck : staged.getFailedCheck();
+        if (failedCheck != null) {
+            return encodeRows(program, Status.NOT_APPLIED, failedCheck.statementIndex(), workspace, timestampMicros);
         }
         byte[] result = program.alwaysReturnsRows()
                 ? encodeRows(program, Status.APPLIED, 0, workspace, timestampMicros)
                 : CommandResult.encodeStatus(Status.APPLIED);
-        stageMutations(program, program.mutations().size(), timestampMicros);
-        staged.commitTo(workspace);
+        writes = staged.getWrites();
         return result;
     }
 
-    private StoredRow getTestedRow(WriteProgram program, Check check, long timestampMicros) {
-        int rowIndex = check.subject().rowIndex();
-        if (check.mutationCount() == 0) {
-            return initialRows.get(rowIndex);
-        }
-        stageMutations(program, check.mutationCount(), timestampMicros);
-        return getStagedRow(program, rowIndex);
-    }
-
-    private StoredRow getStagedRow(WriteProgram program, int rowIndex) {
-        return staged.getRow(program.rows().get(rowIndex).key(), initialRows.get(rowIndex));
-    }
-
-    private void stageMutations(WriteProgram program, int endIndex, long timestampMicros) {
-        while (stagedMutationCount < endIndex) {
-            switch (program.mutations().get(stagedMutationCount++)) {
-                case Mutation.Update update -> {
-                    StoredRow row = getStagedRow(program, update.rowIndex());
-                    for (int index = 0; index < update.operations().size(); index++) {
-                        update.operations().get(index).applyTo(row, initialRows, timestampMicros, update.ttlSeconds());
-                    }
-                }
-                case Mutation.Delete delete -> staged.delete(delete.start(), delete.end());
+    /** Returns the first check that fails on the initial rows, and schedules those before it that read mutated rows. */
+    private @Nullable Check scheduleChecks(WriteProgram program) {
+        for (int index = 0; index < program.checks().size(); index++) {
+            Check check = program.checks().get(index);
+            if (check.mutationCount() > 0) {
+                schedule.addCheck(program, check);
+            } else if (!check.test(initialRows.getRow(check.subject().rowIndex()), initialRows)) {
+                return check;
             }
         }
+        return null;
     }
 
     private byte[] encodeRows(
             WriteProgram program, Status status, int failedStatement, Workspace workspace, long timestampMicros) {
-        List<byte @Nullable []> returnedRows = new ArrayList<>(initialRows.size());
-        for (int index = 0; index < initialRows.size(); index++) {
+        List<byte @Nullable []> returnedRows = new ArrayList<>(program.rows().size());
+        Map<StoredRow, byte[]> projections = new HashMap<>(2);
+        long byteCount = 0;
+        for (int index = 0; index < program.rows().size(); index++) {
             if (program.rows().get(index).isReturned()) {
-                StoredRow row = rowPool.allocate().copyFrom(initialRows.get(index));
-                returnedRows.add(
-                        row.isLive()
-                                ? row.retainColumns(program.returnedColumnIds()).encode()
-                                : null);
+                StoredRow row = initialRows.getRow(index);
+                byte[] projection = row.isLive()
+                        ? projections.computeIfAbsent(row, _ -> projectRow(row, program.returnedColumnIds()))
+                        : null;
+                returnedRows.add(projection);
+                byteCount += projection == null ? 0 : projection.length;
+                if (byteCount > RowEncoder.MAX_LENGTH) {
+                    throw RowEncoder.createLengthError();
+                }
             }
         }
         ByteWriter writer = CommandResult.encodeRows(status, failedStatement, returnedRows);
         ReadCommand selection = program.selection();
         boolean isComplete = selection.spans().isEmpty() || selection.writeResult(workspace, timestampMicros, writer);
+        initialRows.getSteps().addCopy(writer.getLength());
         if (!isComplete || writer.getLength() > Limits.MAX_REQUEST_BYTES) {
             throw invalid("The rows that the request returns exceed its size limit; nothing was applied");
         }
         return writer.toArray();
     }
 
+    /** Encodes the cells of {@code row} that belong to the sorted {@code columnIds}. */
+    private byte[] projectRow(StoredRow row, int[] columnIds) {
+        encoder.clear();
+        int startIndex = 0;
+        while (startIndex < row.getCellCount()) {
+            int columnId = row.getCell(startIndex).getColumnId();
+            int endIndex = row.findFirstIndex(columnId + 1, startIndex + 1);
+            initialRows.getSteps().addSteps(2);
+            if (Arrays.binarySearch(columnIds, columnId) >= 0) {
+                initialRows.getSteps().addSteps(3L * (endIndex - startIndex));
+                encoder.addCells(row, startIndex, endIndex);
+            }
+            startIndex = endIndex;
+        }
+        byte[] projection = encoder.toArray();
+        initialRows.getSteps().addCopy(projection.length);
+        return projection;
+    }
+
     private void clear() {
-        stagedMutationCount = 0;
-        storedRowNanos = 0;
+        writes = List.of();
+        encoder.clear();
         staged.clear();
+        schedule.clear();
         initialRows.clear();
-        rowPool.clear();
     }
 }

@@ -34,7 +34,7 @@ public record PruneCommand(List<Span> rows, int[] droppedColumnIds) implements C
         for (Span span : rows) {
             byte[] value = workspace.get(span.start());
             if (hasCellOf(value, droppedColumnIds)) {
-                StoredRow row = StoredRow.decode(value, Long.MIN_VALUE).removeColumns(droppedColumnIds);
+                StoredRow row = new StoredRow().load(value, Long.MIN_VALUE, droppedColumnIds);
                 workspace.write(
                         row.isLive() ? new Write.Put(span.start(), row.encode()) : new Write.Delete(span.start()));
             }

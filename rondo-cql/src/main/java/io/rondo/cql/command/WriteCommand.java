@@ -45,6 +45,7 @@ public final class WriteCommand implements Command {
         for (RowTarget row : program.rows()) {
             reads.add(Span.ofKey(row.key()));
         }
+        Span.sortAndDeduplicate(reads);
         if (guard != null) {
             guard.addReads(tokens, reads);
         }
@@ -58,20 +59,28 @@ public final class WriteCommand implements Command {
      * {@code guard}. Otherwise the command only stores the status {@link Status#NOT_APPLIED}.
      *
      * @param fingerprint equal for two requests if they have the same statement and values
+     * @param isBounded whether every node knows {@link Commands#BOUNDED_WRITE}
      */
     public static WriteCommand create(
-            long[] tokens, @Nullable RequestGuard guard, long fingerprint, WriteProgram program, long schemaVersion) {
+            long[] tokens,
+            @Nullable RequestGuard guard,
+            long fingerprint,
+            WriteProgram program,
+            long schemaVersion,
+            boolean isBounded) {
         CqlException error = program.bindError();
         if (error != null) {
             if (guard == null) {
                 throw error;
             }
             WriteCommand command =
-                    create(tokens, guard, fingerprint, WriteProgram.createFailing(tokens[0]), schemaVersion);
+                    create(tokens, guard, fingerprint, WriteProgram.createFailing(tokens[0]), schemaVersion, isBounded);
             command.bindError = error;
             return command;
         }
-        ByteWriter writer = Writers.takeScratch().writeByte(Commands.WRITE).writeVarint(tokens.length);
+        ByteWriter writer = Writers.takeScratch()
+                .writeByte(isBounded ? Commands.BOUNDED_WRITE : Commands.WRITE)
+                .writeVarint(tokens.length);
         for (long token : tokens) {
             writer.writeLong(token);
         }
@@ -128,13 +137,9 @@ public final class WriteCommand implements Command {
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
         return guard == null
-                ? program.run(workspace, timestampMicros, callback)
+                ? runProgram(workspace, timestampMicros)
                 : guard.runOnce(
-                        workspace,
-                        timestampMicros,
-                        tokens,
-                        fingerprint,
-                        () -> program.run(workspace, timestampMicros, callback));
+                        workspace, timestampMicros, tokens, fingerprint, () -> runProgram(workspace, timestampMicros));
     }
 
     @Override
@@ -142,5 +147,13 @@ public final class WriteCommand implements Command {
         if (guard != null && Arrays.stream(tokens).anyMatch(requestToken -> requestToken == token)) {
             guard.recordLoss(workspace, token);
         }
+    }
+
+    private boolean isBounded() {
+        return encoded[0] == Commands.BOUNDED_WRITE;
+    }
+
+    private byte[] runProgram(Workspace workspace, long timestampMicros) {
+        return ProgramEvaluator.run(program, workspace, timestampMicros, isBounded(), callback);
     }
 }

@@ -2,7 +2,6 @@ package io.rondo.cql.command;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.type.NativeType;
-import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Keys;
@@ -45,11 +44,6 @@ public record WriteProgram(
     /** About the number of rows and slices that the program names. */
     public int countRows() {
         return Math.max(rows.size(), mutations.size()) + selection.spans().size();
-    }
-
-    /** Returns an encoded {@link CommandResult}. On an error, nothing has been written. */
-    byte[] run(Workspace workspace, long timestampMicros, @Nullable ResultCallback callback) {
-        return ProgramEvaluator.run(this, workspace, timestampMicros, callback);
     }
 
     void write(ByteWriter writer) {

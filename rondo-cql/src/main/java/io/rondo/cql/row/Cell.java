@@ -1,6 +1,8 @@
 package io.rondo.cql.row;
 
+import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.txn.Timestamp;
 import org.jspecify.annotations.Nullable;
 
@@ -12,20 +14,37 @@ public final class Cell {
     /** The pseudo-column with the clustering values as written, for types whose ordered encoding is lossy. */
     public static final int EXACT_CLUSTERING = -2;
 
-    private final ByteView value = new ByteView();
+    static final int HAS_TTL = 2;
+
+    private static final int HAS_AGE = 1;
+    private static final int HAS_KEY = 4;
+    private static final int FLAG_BITS = 3;
+
+    private final ByteView value;
     private int columnId;
-    private byte @Nullable [] key;
+    private @Nullable ByteView key;
     private long writeMicros;
     private int ttlSeconds;
 
-    Cell() {}
+    Cell() {
+        value = new ByteView();
+    }
+
+    /** @param writeMicros in cluster time */
+    public Cell(int columnId, @Nullable ByteView key, ByteView value, long writeMicros, int ttlSeconds) {
+        this.columnId = columnId;
+        this.key = key;
+        this.value = value;
+        this.writeMicros = writeMicros;
+        this.ttlSeconds = ttlSeconds;
+    }
 
     public int getColumnId() {
         return columnId;
     }
 
     /** The map key, set member or field index; null for a list element and for a whole value. */
-    public byte @Nullable [] getKey() {
+    public @Nullable ByteView getKey() {
         return key;
     }
 
@@ -50,15 +69,55 @@ public final class Cell {
                 : writeMicros + ttlSeconds * 1_000_000L - Timestamp.toClusterMicros(timestampMicros);
     }
 
-    void setHeader(int newColumnId, byte @Nullable [] newKey, long newWriteMicros, int newTtlSeconds) {
-        columnId = newColumnId;
-        key = newKey;
-        writeMicros = newWriteMicros;
-        ttlSeconds = newTtlSeconds;
+    /** Decodes the next cell of a row whose newest write time is {@code newestMicros} into this instance, and returns it. */
+    Cell read(ByteReader reader, long newestMicros) {
+        int header = reader.readVarint();
+        columnId = (header >>> FLAG_BITS) + EXACT_CLUSTERING;
+        writeMicros = (header & HAS_AGE) == 0 ? newestMicros : newestMicros - reader.readVarlong();
+        ttlSeconds = (header & HAS_TTL) == 0 ? 0 : reader.readVarint();
+        if ((header & HAS_KEY) == 0) {
+            key = null;
+        } else {
+            key = key == null ? new ByteView() : key;
+            reader.readBytesInto(key);
+        }
+        reader.readBytesInto(value);
+        return this;
+    }
+
+    /** Writes a varint of the column ID and flags, the optional age, TTL and key, and the value. */
+    void write(ByteWriter writer, long newestMicros) {
+        long ageMicros = newestMicros - writeMicros;
+        int flags = (ageMicros == 0 ? 0 : HAS_AGE) | (ttlSeconds == 0 ? 0 : HAS_TTL) | (key == null ? 0 : HAS_KEY);
+        writer.writeVarint((columnId - EXACT_CLUSTERING) << FLAG_BITS | flags);
+        if (ageMicros != 0) {
+            writer.writeVarint(ageMicros);
+        }
+        if (ttlSeconds != 0) {
+            writer.writeVarint(ttlSeconds);
+        }
+        if (key != null) {
+            writer.writeView(key);
+        }
+        writer.writeView(value);
+    }
+
+    /** The number of bytes that {@link #write} writes. */
+    int getEncodedLength(long newestMicros) {
+        return getVarintLength((columnId - EXACT_CLUSTERING) << FLAG_BITS)
+                + (writeMicros == newestMicros ? 0 : getVarintLength(newestMicros - writeMicros))
+                + (ttlSeconds == 0 ? 0 : getVarintLength(ttlSeconds))
+                + (key == null ? 0 : getVarintLength(key.getLength()) + key.getLength())
+                + getVarintLength(value.getLength())
+                + value.getLength();
     }
 
     void clear() {
         key = null;
         value.clear();
+    }
+
+    private static int getVarintLength(long number) {
+        return (Long.SIZE + 6 - Long.numberOfLeadingZeros(number | 1)) / 7;
     }
 }

@@ -57,9 +57,7 @@ public final class RowView {
         key = rowKey;
         clusteringValues.clear();
         hasClustering = !Slice.isStaticRow(rowKey, prefixLength);
-        (hasClustering ? row : staticRow)
-                .load(value, nowMicros)
-                .removeColumns(getLayout().droppedColumnIds());
+        (hasClustering ? row : staticRow).load(value, nowMicros, getLayout().droppedColumnIds());
     }
 
     /** Leaves only the partition key and the static columns. */
@@ -87,8 +85,8 @@ public final class RowView {
         copy.key = key;
         copy.prefixLength = prefixLength;
         copy.hasClustering = hasClustering;
-        copy.staticRow.load(staticRow.encode(), Long.MIN_VALUE);
-        copy.row.load(row.encode(), Long.MIN_VALUE);
+        copy.staticRow.copyFrom(staticRow);
+        copy.row.copyFrom(row);
         return copy;
     }
 

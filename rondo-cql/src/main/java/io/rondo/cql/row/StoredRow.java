@@ -9,11 +9,11 @@ import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.StructType;
-import io.rondo.cql.type.Values;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.txn.Timestamp;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,93 +23,123 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cells of a row, ordered by column ID and then as the elements of their column. Their values are views of the stored
- * row or of a command, so only {@link #encode} copies them. An instance can be reused for any number of rows.
+ * A read-only view of the live cells of a row, ordered by column ID and then as the elements of their column. An instance can be
+ * reused for any number of rows.
  *
- * <p>Stored as the format version, flags and the newest write time, then for each cell a varint of its column ID and
- * flags, its optional age, TTL and key, and its value.
+ * <p>A decoded cell takes up to 30 times its stored size. So only the first cells are kept decoded, and the others are decoded
+ * on each access, from the nearest entry of a sparse index.
+ *
+ * <p>Stored as the format version, flags and the newest write time, and then the cells. {@link RowEncoder} writes that.
  */
 public final class StoredRow {
-    private static final int FORMAT_VERSION = 1;
-    private static final int HAS_AGE = 1;
-    private static final int HAS_TTL = 2;
-    private static final int HAS_KEY = 4;
-    private static final int FLAG_BITS = 3;
+    static final int FORMAT_VERSION = 1;
+    static final int HEADER_LENGTH = 2 + Long.BYTES;
+
     private static final int ROW_FLAGS_OFFSET = 1;
-    private static final int HEADER_LENGTH = 2 + Long.BYTES;
-    private static final int LOWEST_COLUMN_ID = Cell.EXACT_CLUSTERING;
 
     /** A restore converts the write times only if the two clusters' times differ by more. */
     private static final long MAX_RESTORED_LEAD_MICROS = 1_000_000;
 
+    /** Above the number of columns of a table. */
+    private static final int DEFAULT_MAX_DECODED_CELLS = 1100;
+
     private static final int MAX_POOLED_CELLS = 256;
+    private static final int CELLS_PER_INDEX_ENTRY = 16;
     private static final byte[] NO_BYTES = new byte[0];
+    private static final int[] NO_COLUMNS = new int[0];
 
-    private final ObjectArrayList<Cell> cells = new ObjectArrayList<>(4);
+    private final int maxDecodedCount;
+
+    /** The first {@link #decodedCount} belong to the current row, and the others await reuse. */
+    private final ObjectArrayList<Cell> decodedCells = new ObjectArrayList<>(4);
+
+    /** The sparse index: for each entry, the index of a live cell and its offset in {@link #bytes}. */
+    private final IntArrayList entryIndexes = new IntArrayList();
+
+    private final IntArrayList entryOffsets = new IntArrayList();
     private final ByteReader reader = new ByteReader(NO_BYTES);
+    private final Cell scratchCell = new Cell();
+    private byte[] bytes = NO_BYTES;
+    private int[] droppedColumnIds = NO_COLUMNS;
+    private long readMicros;
+    private long newestMicros;
+    private int cellCount;
+    private int decodedCount;
+    private int storedCellCount;
 
-    /** The cells that this instance has created and may reuse. The first {@code usedCellCount} belong to the current row. */
-    private final List<Cell> cellPool = new ArrayList<>(4);
+    /** The index of the next live cell of {@link #reader}. */
+    private int cursorIndex;
 
-    private int usedCellCount;
+    /** The cell index of the first entry after {@link #reader}, or {@link #cellCount}. */
+    private int cursorEndIndex;
 
-    /** A new instance after {@link #load}. */
-    public static StoredRow decode(byte @Nullable [] encoded, long nowMicros) {
-        return new StoredRow().load(encoded, nowMicros);
+    public StoredRow() {
+        this(DEFAULT_MAX_DECODED_CELLS);
     }
 
-    /** Replaces the cells by those of {@code encoded} that have not expired at {@code nowMicros}. Null is the empty row. */
-    public StoredRow load(byte @Nullable [] encoded, long nowMicros) {
-        clear();
-        if (encoded == null) {
-            return this;
-        }
+    public StoredRow(int maxDecodedCount) {
+        this.maxDecodedCount = maxDecodedCount;
+    }
+
+    /** A new instance after {@link #load}, with all columns. */
+    public static StoredRow decode(byte @Nullable [] encoded, long nowMicros) {
+        return new StoredRow().load(encoded, nowMicros, NO_COLUMNS);
+    }
+
+    /** Refuses a row that a later release has written in another format. */
+    public static void checkFormat(byte[] encoded) {
         if (encoded[0] != FORMAT_VERSION) {
             throw invalid("A stored row has format version " + Byte.toUnsignedInt(encoded[0])
                     + ", which this release cannot read");
         }
-        long newestMicros = reader.reset(encoded, HEADER_LENGTH - Long.BYTES).readLong();
-        while (reader.getRemaining() > 0) {
-            int header = reader.readVarint();
-            long writeMicros = (header & HAS_AGE) == 0 ? newestMicros : newestMicros - reader.readVarlong();
-            int ttlSeconds = (header & HAS_TTL) == 0 ? 0 : reader.readVarint();
-            byte[] key = (header & HAS_KEY) == 0 ? null : reader.readBytes();
-            Cell cell = allocateCell();
-            cell.setHeader((header >>> FLAG_BITS) + LOWEST_COLUMN_ID, key, writeMicros, ttlSeconds);
-            reader.readBytesInto(cell.getValue());
-            if (cell.getRemainingMicros(nowMicros) > 0) {
-                cells.add(cell);
-            }
-        }
-        return this;
     }
 
-    /** Replaces the cells by those of {@code other}, which stay valid until that is cleared. */
-    public StoredRow copyFrom(StoredRow other) {
+    /**
+     * Shows the cells of {@code encoded} that have not expired at {@code nowMicros}. Null is the empty row.
+     *
+     * @param ignoredColumnIds sorted
+     */
+    public StoredRow load(byte @Nullable [] encoded, long nowMicros, int[] ignoredColumnIds) {
         clear();
-        for (int index = 0; index < other.cells.size(); index++) {
-            cells.add(other.cells.get(index));
+        if (encoded == null) {
+            return this;
         }
+        checkFormat(encoded);
+        bytes = encoded;
+        readMicros = nowMicros;
+        droppedColumnIds = ignoredColumnIds;
+        newestMicros = reader.reset(encoded, HEADER_LENGTH - Long.BYTES).readLong();
+        decodeFirstCells();
+        indexRemainingCells();
         return this;
     }
 
-    /** Empties the row, and releases the arrays that its cells refer to. */
-    public void clear() {
-        for (int index = 0; index < usedCellCount; index++) {
-            cellPool.get(index).clear();
-        }
-        usedCellCount = 0;
-        cells.clear();
-        cells.trim(MAX_POOLED_CELLS);
-        reader.reset(NO_BYTES, 0);
+    /** Shows the current cells of {@code other}, also after that is cleared. */
+    void copyFrom(StoredRow other) {
+        load(other.cellCount == 0 ? null : other.bytes, other.readMicros, other.droppedColumnIds);
     }
 
-    /** A cell that the caller can add to this row. */
-    public Cell createCell(int columnId, byte @Nullable [] key, ByteView value, long writeMicros, int ttlSeconds) {
-        Cell cell = allocateCell();
-        cell.setHeader(columnId, key, Timestamp.toClusterMicros(writeMicros), ttlSeconds);
-        cell.getValue().set(value);
-        return cell;
+    /** Empties the row, and releases the array that its cells refer to. */
+    public void clear() {
+        if (decodedCells.size() > MAX_POOLED_CELLS) {
+            decodedCells.size(MAX_POOLED_CELLS);
+        }
+        for (int index = Math.min(decodedCount, decodedCells.size() - 1); index >= 0; index--) {
+            decodedCells.get(index).clear();
+        }
+        if (!entryIndexes.isEmpty()) {
+            entryIndexes.clear();
+            entryIndexes.trim();
+            entryOffsets.clear();
+            entryOffsets.trim();
+        }
+        cellCount = 0;
+        decodedCount = 0;
+        storedCellCount = 0;
+        cursorEndIndex = 0;
+        bytes = NO_BYTES;
+        scratchCell.clear();
+        reader.reset(NO_BYTES, 0);
     }
 
     /** Whether {@code encoded} has no cell. Such a row is never stored, but a scan leaves it in place of an expired one. */
@@ -120,8 +150,9 @@ public final class StoredRow {
     /** Whether a cell of the table row {@code encoded} expires after {@code afterMicros} and by {@code byMicros}. */
     public static boolean expiresBetween(byte[] encoded, long afterMicros, long byMicros) {
         return encoded[0] == FORMAT_VERSION
-                && (encoded[ROW_FLAGS_OFFSET] & HAS_TTL) != 0
-                && decode(encoded, afterMicros).cells.stream().anyMatch(cell -> cell.getRemainingMicros(byMicros) <= 0);
+                && (encoded[ROW_FLAGS_OFFSET] & Cell.HAS_TTL) != 0
+                && decode(encoded, afterMicros).getAllCells().stream()
+                        .anyMatch(cell -> cell.getRemainingMicros(byMicros) <= 0);
     }
 
     /** The table row {@code encoded} with its write and expiry times moved by {@code micros}, if a cell has a TTL. */
@@ -137,81 +168,74 @@ public final class StoredRow {
     /** Whether the table row {@code encoded} has a TTL, and a wrong clock of release 0.4.0 has dated it after {@code nowMicros}. */
     public static boolean isPostdated(byte[] encoded, long nowMicros) {
         return encoded[0] == FORMAT_VERSION
-                && (encoded[ROW_FLAGS_OFFSET] & HAS_TTL) != 0
+                && (encoded[ROW_FLAGS_OFFSET] & Cell.HAS_TTL) != 0
                 && ByteBuffer.wrap(encoded).getLong(HEADER_LENGTH - Long.BYTES)
                         > Timestamp.toClusterMicros(nowMicros) + MAX_RESTORED_LEAD_MICROS;
     }
 
     /** The table row {@code encoded} without its expired cells, and with no write time after {@code nowMicros}, so that each TTL runs. */
     public static byte[] clampWriteTimes(byte[] encoded, long nowMicros) {
-        StoredRow row = decode(encoded, nowMicros);
-        for (Cell cell : row.cells) {
+        RowEncoder encoder = new RowEncoder();
+        for (Cell cell : decode(encoded, nowMicros).getAllCells()) {
             long writeMicros = Math.min(cell.getWriteMicros(), Timestamp.toClusterMicros(nowMicros));
-            cell.setHeader(cell.getColumnId(), cell.getKey(), writeMicros, cell.getTtlSeconds());
+            encoder.addCell(
+                    new Cell(cell.getColumnId(), cell.getKey(), cell.getValue(), writeMicros, cell.getTtlSeconds()));
         }
-        return row.encode();
+        return encoder.toArray();
     }
 
     public byte[] encode() {
-        long newestMicros = Long.MIN_VALUE;
-        int rowFlags = 0;
-        for (int index = 0; index < cells.size(); index++) {
-            Cell cell = cells.get(index);
-            newestMicros = Math.max(newestMicros, cell.getWriteMicros());
-            rowFlags |= cell.getTtlSeconds() == 0 ? 0 : HAS_TTL;
-        }
-        ByteWriter writer = Writers.takeScratch()
-                .writeByte(FORMAT_VERSION)
-                .writeByte(rowFlags)
-                .writeLong(newestMicros);
-        for (int index = 0; index < cells.size(); index++) {
-            writeCell(cells.get(index), newestMicros, writer);
-        }
-        return Writers.releaseToArray(writer);
+        RowEncoder encoder = new RowEncoder();
+        encoder.addCells(this, 0, cellCount);
+        return encoder.toArray();
     }
 
     public int getCellCount() {
-        return cells.size();
+        return cellCount;
+    }
+
+    /** Includes the cells that have expired or are ignored. */
+    public int getStoredCellCount() {
+        return storedCellCount;
     }
 
     /** Whether the row exists for CQL. */
     public boolean isLive() {
-        return !cells.isEmpty() && cells.getLast().getColumnId() != Cell.EXACT_CLUSTERING;
+        return cellCount > 0 && getColumnId(cellCount - 1) != Cell.EXACT_CLUSTERING;
     }
 
-    /** Removes the cells of {@code columnIds}, which is sorted, and returns this row. */
-    public StoredRow removeColumns(int[] columnIds) {
-        if (columnIds.length > 0) {
-            cells.removeIf(cell -> Arrays.binarySearch(columnIds, cell.getColumnId()) >= 0);
-        }
-        return this;
+    /** Takes constant time if {@code index} follows that of the previous call, and otherwise logarithmic time. */
+    public Cell getCell(int index) {
+        return index < decodedCount ? decodedCells.get(index) : readCell(index, new Cell());
     }
 
-    /** Removes the cells of all but {@code columnIds}, which is sorted, and returns this row. */
-    public StoredRow retainColumns(int[] columnIds) {
-        cells.removeIf(cell -> Arrays.binarySearch(columnIds, cell.getColumnId()) < 0);
-        return this;
-    }
-
-    /** A modifiable view of the cells of a column. */
+    /** A view of the cells of a column. */
     public List<Cell> getCells(int columnId) {
-        return cells.subList(findFirstIndex(columnId), findFirstIndex(columnId + 1));
+        int startIndex = findFirstIndex(columnId, 0);
+        return new CellList(
+                findFirstIndex(columnId + 1, startIndex) - startIndex, index -> getCell(startIndex + index));
     }
 
     public @Nullable Cell findCell(int columnId) {
-        int index = findFirstIndex(columnId);
-        return index < cells.size() && cells.get(index).getColumnId() == columnId ? cells.get(index) : null;
+        int index = findFirstIndex(columnId, 0);
+        Cell cell = index < cellCount ? getCell(index) : null;
+        return cell != null && cell.getColumnId() == columnId ? cell : null;
     }
 
-    /** Sets or, with null, removes the only cell of a single-cell column. */
-    public void setCell(int columnId, @Nullable Cell cell) {
-        int index = findFirstIndex(columnId);
-        if (index < cells.size() && cells.get(index).getColumnId() == columnId) {
-            cells.remove(index);
+    /** The first index from {@code startIndex} whose cell has at least {@code columnId}, or else {@link #getCellCount}. */
+    public int findFirstIndex(int columnId, int startIndex) {
+        int low = startIndex;
+        int high = cellCount;
+        while (low < high) {
+            // A caller that visits adjacent single-cell columns needs no binary search.
+            int middle = low <= startIndex + 1 ? low : (low + high) >>> 1;
+            if (getColumnId(middle) < columnId) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
         }
-        if (cell != null) {
-            cells.add(index, cell);
-        }
+        return low;
     }
 
     /** The serialized value of a column of {@code type}, or null. */
@@ -226,22 +250,24 @@ public final class StoredRow {
     }
 
     private byte[] packCells(int columnId, DataType type) {
-        if (type instanceof CollectionType collection) {
-            List<byte[]> elements = new ArrayList<>();
-            for (Cell cell : getCells(columnId)) {
-                if (cell.getKey() != null) {
-                    elements.add(cell.getKey());
+        List<Cell> cells = getCells(columnId);
+        if (type instanceof CollectionType) {
+            ByteWriter writer = Writers.create(64).writeInt(cells.size());
+            for (Cell cell : cells) {
+                ByteView key = cell.getKey();
+                if (key != null) {
+                    writer.writeInt(key.getLength()).writeRaw(key);
                 }
                 if (!(type instanceof SetType)) {
-                    elements.add(cell.getValue().toArray());
+                    writer.writeInt(cell.getValue().getLength()).writeRaw(cell.getValue());
                 }
             }
-            return collection.pack(elements);
+            return writer.toArray();
         }
         List<byte @Nullable []> fields = new ArrayList<>(
                 Collections.<byte @Nullable []>nCopies(type.getSubtypes().size(), null));
-        for (Cell cell : getCells(columnId)) {
-            int index = (int) Values.toLong(requireNonNull(cell.getKey()));
+        for (Cell cell : cells) {
+            int index = (int) requireNonNull(cell.getKey()).toLong();
             if (index < fields.size()) {
                 fields.set(index, cell.getValue().toArray());
             }
@@ -249,46 +275,60 @@ public final class StoredRow {
         return StructType.pack(fields);
     }
 
-    private static void writeCell(Cell cell, long newestMicros, ByteWriter writer) {
-        long ageMicros = newestMicros - cell.getWriteMicros();
-        byte[] key = cell.getKey();
-        int flags = (ageMicros == 0 ? 0 : HAS_AGE)
-                | (cell.getTtlSeconds() == 0 ? 0 : HAS_TTL)
-                | (key == null ? 0 : HAS_KEY);
-        writer.writeVarint((cell.getColumnId() - LOWEST_COLUMN_ID) << FLAG_BITS | flags);
-        if (ageMicros != 0) {
-            writer.writeVarint(ageMicros);
-        }
-        if (cell.getTtlSeconds() != 0) {
-            writer.writeVarint(cell.getTtlSeconds());
-        }
-        if (key != null) {
-            writer.writeBytes(key);
-        }
-        writer.writeView(cell.getValue());
+    private List<Cell> getAllCells() {
+        return new CellList(cellCount, this::getCell);
     }
 
-    private Cell allocateCell() {
-        if (usedCellCount == MAX_POOLED_CELLS) {
-            return new Cell();
-        }
-        if (usedCellCount == cellPool.size()) {
-            cellPool.add(new Cell());
-        }
-        return cellPool.get(usedCellCount++);
-    }
-
-    private int findFirstIndex(int columnId) {
-        int low = 0;
-        int high = cells.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (cells.get(middle).getColumnId() < columnId) {
-                low = middle + 1;
-            } else {
-                high = middle;
+    private void decodeFirstCells() {
+        while (reader.isReadable() && decodedCount < maxDecodedCount) {
+            storedCellCount++;
+            if (decodedCount == decodedCells.size()) {
+                decodedCells.add(new Cell());
+            }
+            if (isVisible(decodedCells.get(decodedCount).read(reader, newestMicros))) {
+                decodedCount++;
             }
         }
-        return low;
+        cellCount = decodedCount;
+    }
+
+    /** Expired cells count towards the distance between entries, so that no access skips many of them. */
+    private void indexRemainingCells() {
+        for (int distance = CELLS_PER_INDEX_ENTRY; reader.isReadable(); distance++) {
+            storedCellCount++;
+            int offset = reader.getOffset();
+            if (isVisible(scratchCell.read(reader, newestMicros))) {
+                if (distance >= CELLS_PER_INDEX_ENTRY) {
+                    entryIndexes.add(cellCount);
+                    entryOffsets.add(offset);
+                    distance = 0;
+                }
+                cellCount++;
+            }
+        }
+    }
+
+    private boolean isVisible(Cell cell) {
+        return cell.getRemainingMicros(readMicros) > 0 && Arrays.binarySearch(droppedColumnIds, cell.getColumnId()) < 0;
+    }
+
+    private int getColumnId(int index) {
+        return (index < decodedCount ? decodedCells.get(index) : readCell(index, scratchCell)).getColumnId();
+    }
+
+    private Cell readCell(int index, Cell target) {
+        if (index < cursorIndex || index >= cursorEndIndex) {
+            int position = Arrays.binarySearch(entryIndexes.elements(), 0, entryIndexes.size(), index);
+            int entry = position >= 0 ? position : -position - 2;
+            reader.reset(bytes, entryOffsets.getInt(entry));
+            cursorIndex = entryIndexes.getInt(entry);
+            cursorEndIndex = entry + 1 < entryIndexes.size() ? entryIndexes.getInt(entry + 1) : cellCount;
+        }
+        while (cursorIndex <= index) {
+            if (isVisible(target.read(reader, newestMicros))) {
+                cursorIndex++;
+            }
+        }
+        return target;
     }
 }

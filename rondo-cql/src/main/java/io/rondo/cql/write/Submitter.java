@@ -107,7 +107,13 @@ final class Submitter {
             ResultCallback callback) {
 
         long fingerprint = guard == null ? 0 : getFingerprint(execution.getValues());
-        return WriteCommand.create(tokens, guard, fingerprint, program, execution.getSchemaVersion())
+        return WriteCommand.create(
+                        tokens,
+                        guard,
+                        fingerprint,
+                        program,
+                        execution.getSchemaVersion(),
+                        execution.supportsRelease06())
                 .reportCostTo(callback);
     }
 

@@ -17,6 +17,12 @@ public interface Workspace {
 
     void write(Write write);
 
+    /**
+     * Reports work of {@code stepCount} times about 30 ns, which must be equal on all nodes. A transaction that has done too much
+     * leaves its further commands to a later one.
+     */
+    default void addSteps(long stepCount) {}
+
     /** The time before which writes to {@code token} may have been lost with a majority of its replicas, or 0. */
     default long getLossMicros(long token) {
         return 0;

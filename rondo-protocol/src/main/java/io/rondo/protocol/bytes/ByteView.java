@@ -1,6 +1,7 @@
 package io.rondo.protocol.bytes;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Part of an array that nobody modifies. The owner of a view may point it at other bytes, so keep only {@link #toArray}. */
@@ -50,6 +51,16 @@ public final class ByteView {
     /** Reads a signed integer of 1 to 8 bytes. */
     public long toLong() {
         return ByteReader.getFixed(array, offset, length);
+    }
+
+    /** The big-endian int at {@code start} of this view. */
+    public int getInt(int start) {
+        return (int) ByteReader.INT.get(array, offset + Objects.checkFromIndexSize(start, Integer.BYTES, length));
+    }
+
+    /** A new view of {@code byteCount} bytes from {@code start} of this one. */
+    public ByteView createSlice(int start, int byteCount) {
+        return new ByteView().set(array, offset + Objects.checkFromIndexSize(start, byteCount, length), byteCount);
     }
 
     public int compareUnsigned(ByteView other) {

@@ -25,6 +25,7 @@ final class BatchWorkspace implements Workspace {
 
     private final Ring ring;
     private long writtenBytes;
+    private long stepCount;
 
     BatchWorkspace(Ring ring) {
         this.ring = ring;
@@ -63,6 +64,15 @@ final class BatchWorkspace implements Workspace {
             Write replaced = keyWrites.put(write.key(), write);
             writtenBytes += write.getValueBytes() - (replaced == null ? 0 : replaced.getValueBytes());
         }
+    }
+
+    @Override
+    public void addSteps(long count) {
+        stepCount += count;
+    }
+
+    long getStepCount() {
+        return stepCount;
     }
 
     /** Equal at all engines: each knows the transaction's epoch, and one that knows a later loss does not execute. */

@@ -25,6 +25,9 @@ final class Evaluation {
     /** The same for the written rows: a short command that changes one column rewrites the whole row. */
     private static final int MAX_WRITTEN_BYTES = 32 << 20;
 
+    /** The same for the time for which one transaction occupies an event loop. */
+    private static final int MAX_STEPS = 2_000_000;
+
     private static final int MAX_WRITTEN_PER_COMMAND_BYTE = 8;
 
     private final Program program;
@@ -65,7 +68,8 @@ final class Evaluation {
     boolean isComplete() {
         return nextIndex == program.getCommands().size()
                 || resultBytes >= MAX_RESULT_BYTES
-                || workspace.getWrittenBytes() >= MAX_WRITTEN_BYTES;
+                || workspace.getWrittenBytes() >= MAX_WRITTEN_BYTES
+                || workspace.getStepCount() >= MAX_STEPS;
     }
 
     /** @param inputs an element for each token, of which only the label is used */

@@ -36,7 +36,7 @@ public final class Program {
                         .add(span);
             }
         }
-        spansByToken.forEach(Program::sortAndDeduplicate);
+        spansByToken.forEach(Span::sortAndDeduplicate);
     }
 
     static Program decode(Definition definition, CommandDecoder decoder) {
@@ -77,24 +77,6 @@ public final class Program {
             }
         }
         return distinctTokens.toLongArray();
-    }
-
-    private static void sortAndDeduplicate(List<Span> spans) {
-        spans.sort(Program::compareSpans);
-        int distinctCount = 0;
-        for (int index = 0; index < spans.size(); index++) {
-            if (distinctCount == 0 || compareSpans(spans.get(distinctCount - 1), spans.get(index)) != 0) {
-                spans.set(distinctCount++, spans.get(index));
-            }
-        }
-        spans.subList(distinctCount, spans.size()).clear();
-    }
-
-    private static int compareSpans(Span first, Span second) {
-        int order = Arrays.compareUnsigned(first.start(), second.start());
-        return order != 0 || (first.end() == null && second.end() == null)
-                ? order
-                : Span.EXTENT_ORDER.compare(first, second);
     }
 
     static <T> List<List<T>> createLists(int count) {

@@ -1,6 +1,7 @@
 package io.rondo.protocol.row;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,24 @@ public record Span(byte[] start, byte @Nullable [] end, boolean isReversed, int 
 
     public static Span ofInterval(byte[] start, byte[] end) {
         return new Span(start, end, false, UNLIMITED, UNLIMITED);
+    }
+
+    public static void sortAndDeduplicate(List<Span> spans) {
+        spans.sort(Span::compareSpans);
+        int distinctCount = 0;
+        for (int index = 0; index < spans.size(); index++) {
+            if (distinctCount == 0 || compareSpans(spans.get(distinctCount - 1), spans.get(index)) != 0) {
+                spans.set(distinctCount++, spans.get(index));
+            }
+        }
+        spans.subList(distinctCount, spans.size()).clear();
+    }
+
+    private static int compareSpans(Span first, Span second) {
+        int order = Arrays.compareUnsigned(first.start(), second.start());
+        return order != 0 || (first.end() == null && second.end() == null)
+                ? order
+                : Span.EXTENT_ORDER.compare(first, second);
     }
 
     public long getFirstToken() {

@@ -1,0 +1,132 @@
+package io.rondo.cql.command;
+
+import io.rondo.cql.priority.Costs;
+import io.rondo.cql.row.Cell;
+import io.rondo.cql.row.StoredRow;
+import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.row.Keys;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of one {@link WriteProgram} before its mutations. Each distinct row is loaded once, at its first use. */
+final class InitialRows {
+    /** A frozen collection or user-defined type: a column of {@code row}, or its element at {@code key}. */
+    private record FrozenValue(
+            StoredRow row, int columnId, @Nullable ByteBuffer key) {}
+
+    private static final Comparator<RowTarget> TARGET_ORDER = Comparator.comparing(RowTarget::key, Keys.ORDER)
+            .thenComparing(RowTarget::droppedColumnIds, Arrays::compare);
+
+    /** Further rows keep no decoded cells. */
+    private static final int MAX_POOLED_ROWS = 128;
+
+    private static final int MAX_CACHED_VALUES = 1024;
+    private static final int MAX_CACHED_ELEMENTS = 1 << 21;
+
+    private final StepCounter steps = new StepCounter();
+    private final List<StoredRow> rowPool = new ArrayList<>();
+    private final List<byte @Nullable []> encodedRows = new ArrayList<>();
+    private final List<@Nullable StoredRow> rows = new ArrayList<>();
+    private final Map<RowTarget, StoredRow> rowsByTarget = new TreeMap<>(TARGET_ORDER);
+    private final Map<FrozenValue, List<Cell>> cellsByFrozenValue = new HashMap<>();
+    private List<RowTarget> targets = List.of();
+    private long timestampMicros;
+    private long storedRowNanos;
+    private long loadStepCount;
+    private int loadedRowCount;
+    private int cachedElementCount;
+
+    void open(List<RowTarget> newTargets, Workspace workspace, long newTimestampMicros) {
+        targets = newTargets;
+        timestampMicros = newTimestampMicros;
+        for (int index = 0; index < targets.size(); index++) {
+            byte[] encoded = workspace.get(targets.get(index).key());
+            if (encoded != null) {
+                StoredRow.checkFormat(encoded);
+            }
+            encodedRows.add(encoded);
+            rows.add(null);
+        }
+    }
+
+    StepCounter getSteps() {
+        return steps;
+    }
+
+    /** The {@link Costs} of the rows that have been loaded. */
+    long getStoredRowNanos() {
+        return storedRowNanos;
+    }
+
+    /** The steps of loading rows. They are not in {@link #getSteps}, because the limit on the input bounds them. */
+    long getLoadStepCount() {
+        return loadStepCount;
+    }
+
+    StoredRow getRow(int rowIndex) {
+        StoredRow row = rows.get(rowIndex);
+        if (row == null) {
+            row = rowsByTarget.get(targets.get(rowIndex));
+            row = row == null ? loadRow(targets.get(rowIndex), encodedRows.get(rowIndex)) : row;
+            rows.set(rowIndex, row);
+        }
+        return row;
+    }
+
+    /** The {@link ElementCells} of the frozen value of {@code reference} in {@code row}, cached for further conditions on it. */
+    List<Cell> splitFrozenValue(StoredRow row, ColumnReference reference) {
+        byte[] key = reference.key();
+        FrozenValue value = new FrozenValue(row, reference.columnId(), key == null ? null : ByteBuffer.wrap(key));
+        List<Cell> cells = cellsByFrozenValue.get(value);
+        if (cells == null) {
+            if (cachedElementCount > MAX_CACHED_ELEMENTS || cellsByFrozenValue.size() == MAX_CACHED_VALUES) {
+                clearFrozenValues();
+            }
+            cells = ElementCells.splitValue(reference.getValueType(), reference.getValue(row, this), steps);
+            cellsByFrozenValue.put(value, cells);
+            cachedElementCount += cells.size();
+        }
+        return cells;
+    }
+
+    void clear() {
+        for (int index = Math.min(loadedRowCount, MAX_POOLED_ROWS) - 1; index >= 0; index--) {
+            rowPool.get(index).clear();
+        }
+        loadedRowCount = 0;
+        targets = List.of();
+        encodedRows.clear();
+        rows.clear();
+        rowsByTarget.clear();
+        clearFrozenValues();
+        storedRowNanos = 0;
+        loadStepCount = 0;
+    }
+
+    private StoredRow loadRow(RowTarget target, byte @Nullable [] encoded) {
+        int poolIndex = loadedRowCount++;
+        if (poolIndex == rowPool.size() && poolIndex < MAX_POOLED_ROWS) {
+            rowPool.add(new StoredRow());
+        }
+        StoredRow row = poolIndex < MAX_POOLED_ROWS ? rowPool.get(poolIndex) : new StoredRow(0);
+        row.load(encoded, timestampMicros, target.droppedColumnIds());
+        if (targets.size() > 1) {
+            rowsByTarget.put(target, row);
+        }
+        storedRowNanos += encoded == null ? 0 : Costs.estimateRewrite(row.getCellCount(), encoded.length);
+        loadStepCount += row.getStoredCellCount();
+        return row;
+    }
+
+    private void clearFrozenValues() {
+        cellsByFrozenValue.clear();
+        cachedElementCount = 0;
+    }
+}
