@@ -80,7 +80,7 @@ class RequestRetentionIT {
 
     @Test
     void rangesThatThePreviousReleaseLeftAYearAheadServeAndAreBackedUp() throws Exception {
-        String launcher = RollingUpgradeIT.buildPreviousRelease();
+        String launcher = RollingUpgradeIT.buildPreviousRelease("0.4.0");
         Path backup = directory.resolve("backup");
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             runLauncher(launcher, cluster, "start --profile small --ranges 64 --base-address " + cluster.getHost(1));

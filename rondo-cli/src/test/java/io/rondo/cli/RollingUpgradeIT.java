@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Upgrades a cluster from the previous release under load, with every check of {@code rondo verify}. */
+/** Upgrades a cluster from an earlier release under load, with every check of {@code rondo verify}. */
 class RollingUpgradeIT {
     private static final int MISSING_HISTORY_EXIT_CODE = 3;
 
@@ -22,9 +22,15 @@ class RollingUpgradeIT {
     private Path directory;
 
     @ParameterizedTest
-    @CsvSource({"catch-up, catch_up_from_journal", "snapshot, catch_up_from_snapshot"})
-    void keepsEveryPromiseAndCatchesUpInBothDirections(String scenario, String expectedEvent) throws Exception {
-        String launcher = buildPreviousRelease();
+    @CsvSource({
+        "0.4.0, catch-up, catch_up_from_journal",
+        "0.4.0, snapshot, catch_up_from_snapshot",
+        "0.5.0, catch-up, catch_up_from_journal",
+        "0.5.0, snapshot, catch_up_from_snapshot"
+    })
+    void keepsEveryPromiseAndCatchesUpInBothDirections(String version, String scenario, String expectedEvent)
+            throws Exception {
+        String launcher = buildPreviousRelease(version);
         try (TestCluster addresses = new TestCluster(directory)) {
             TestCluster.runSuccessfully(
                     "verify",
@@ -56,8 +62,8 @@ class RollingUpgradeIT {
         }
     }
 
-    static String buildPreviousRelease() throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(System.getProperty("rondo.home") + "/bin/build-previous-release")
+    static String buildPreviousRelease(String version) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(System.getProperty("rondo.home") + "/bin/build-previous-release", version)
                 .redirectErrorStream(true)
                 .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
