@@ -53,7 +53,7 @@ export class RondoClient {
   }
 
   /**
-   * Returns whether `statement` was applied. Any error but UnknownOutcomeError means that it was not.
+   * Returns whether `statement` was applied. Any error but UnknownOutcomeError means that this call did not apply it.
    *
    * @param {Statement} statement
    * @param {cassandra.types.TimeUuid} requestId

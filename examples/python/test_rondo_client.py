@@ -7,13 +7,14 @@ import unittest
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
+from unittest.mock import patch
 from uuid import UUID, uuid4
 
 from cassandra import InvalidRequest
-from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, Session
+from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, ResponseFuture, Session
 from cassandra.connection import DefaultEndPoint, DefaultEndPointFactory
 from cassandra.policies import RoundRobinPolicy
-from cassandra.query import Statement
+from cassandra.query import SimpleStatement, Statement
 
 from rondo_client import RondoClient
 
@@ -97,6 +98,9 @@ class RondoClientTest(unittest.TestCase):
         self.other_session.execute("UPDATE python.items SET owner = 'cy' WHERE id = %s IF owner = 'bob'", [self.item])
         client.shutdown(socket.SHUT_RDWR)
 
+    def drop_every_reply(self) -> None:
+        self.proxy.next_fault = lambda client: self.drop_every_reply()
+
     def write(self, statement: Statement, request_id: UUID) -> bool:
         return self.client.write(statement, request_id, self.select_status.bind([request_id, self.item]))
 
@@ -123,6 +127,33 @@ class RondoClientTest(unittest.TestCase):
 
         self.assertTrue(self.write(self.add_sales.bind([1, self.item]), self.client.generate_request_id()))
         self.assertTrue(reply_lost.wait(10))
+        self.assertEqual(self.read_item(), ("ann", 1))
+
+    def test_read_hedges_every_page(self) -> None:
+        self.other_session.execute("CREATE TABLE IF NOT EXISTS python.ledger (id uuid, entry int, PRIMARY KEY (id, entry))")
+        for entry in range(6):
+            self.other_session.execute("INSERT INTO python.ledger (id, entry) VALUES (%s, %s)", [self.item, entry])
+        select = SimpleStatement(f"SELECT entry FROM python.ledger WHERE id = {self.item}", fetch_size=2)
+        entries: list[int] = []
+        reader = threading.Thread(target=lambda: entries.extend(row.entry for row in self.client.read(select)), daemon=True)
+        self.drop_every_reply()
+
+        reader.start()
+        reader.join(20)
+
+        self.assertEqual(entries, list(range(6)))
+
+    def test_write_is_reported_as_applied_after_an_internal_error_of_the_driver(self) -> None:
+        set_result = ResponseFuture._set_final_result
+
+        def fail_writes(future: ResponseFuture, rows: object) -> None:
+            if future.message.custom_payload:
+                future._set_final_exception(AttributeError())
+            else:
+                set_result(future, rows)
+
+        with patch.object(ResponseFuture, "_set_final_result", fail_writes):
+            self.assertTrue(self.write(self.add_sales.bind([1, self.item]), self.client.generate_request_id()))
         self.assertEqual(self.read_item(), ("ann", 1))
 
     def test_false_condition_is_not_applied(self) -> None:

@@ -147,7 +147,7 @@ public final class RondoClient implements AutoCloseable {
     private CompletionStage<WriteResult> createResult(Write write, AsyncResultSet result) {
         boolean applied = result.wasApplied();
         List<Row> rows = addRows(new ArrayList<>(), result);
-        return Statements.isTransaction(write.statement())
+        return !Statements.reportsOutcome(write.statement())
                 ? getOutcome(write).thenApply(status -> new WriteResult(status == TransactionStatus.APPLIED, rows))
                 : completedFuture(new WriteResult(applied, rows));
     }

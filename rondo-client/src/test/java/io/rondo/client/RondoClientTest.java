@@ -34,6 +34,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RondoClientTest {
     private static final SimpleStatement UPDATE =
@@ -245,6 +246,23 @@ class RondoClientTest {
 
         assertThat(result.applied()).isFalse();
         assertThat(result.rows()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\uFEFFBEGIN TRANSACTION",
+                "BEGIN\uFEFFTRANSACTION",
+                "/* */ BEGIN TRANSACTION /* */ UPDATE",
+                "\u00A0?"
+            })
+    void queriesTheStatusOfAnyTextButAPlainWrite(String query) {
+        client = RondoClient.create(session);
+        cluster.handler =
+                replyWithStatus("NOT_APPLIED", request -> request.reply(createRow(Cell.ofText("owner", "ann"))));
+
+        assertThat(client.write(client.newWrite(UPDATE.setQuery(query))).applied())
+                .isFalse();
     }
 
     @Test

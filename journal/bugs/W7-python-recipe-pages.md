@@ -1,0 +1,10 @@
+# W7: the Python recipe repeated and omitted pages
+
+- **Found by** a tester (a model), on release 0.5.0.
+- **Symptom.** With no fault, about 90 of 100 reads of 12,000 rows repeated or omitted a page. With a paused node, a second page blocked for 90 s.
+- **Cause.** The driver's speculative executions share one future. Each late answer overwrites its rows and paging state, and counts as the next page.
+  Pages after the first ran in the driver, with no hedge, retry or timeout.
+- **Fix.** The recipe hedges by itself, with one future for each host, and requests each page separately. Doing only the latter would still let a late answer
+  pair one attempt's rows with another's paging state.
+- **Test.** `test_read_hedges_every_page` in `examples/python/test_rondo_client.py`.
+- **Cost.** `read` fetches all pages before it returns, as `rondo-client` does.
