@@ -68,7 +68,7 @@ public record Check(
 
     private boolean containsElement(List<Cell> cells, ByteView expected, StepCounter steps) {
         DataType type = subject.getValueType();
-        return operator == Operator.CONTAINS_KEY || type instanceof SetType
+        return (operator == Operator.CONTAINS_KEY || type instanceof SetType)
                 ? ElementCells.findElement(type, cells, expected, steps) != null
                 : ElementCells.containsValue(type.getSubtypes().getLast(), cells, expected, steps);
     }
