@@ -45,7 +45,8 @@ public record ReadCommand(List<Span> spans, long[] tokens) implements Command {
 
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
-        ByteWriter writer = Writers.create(256);
+        // A committed command must not throw, and the last row can have 16 MiB of key besides its value.
+        ByteWriter writer = new ByteWriter();
         writeResult(workspace, timestampMicros, writer);
         return writer.toArray();
     }

@@ -59,6 +59,12 @@ public interface Execution {
         return true;
     }
 
+    /** Counts heap that this execution holds until its answer, or throws a {@link CqlException} if the node cannot spare it. Thread-safe. */
+    default void addWorkingBytes(long byteCount) {}
+
+    /** Counts the estimated CPU time of expressions and filters, or throws a {@link CqlException} if they must not continue. */
+    default void addComputation(long costNanos) {}
+
     /**
      * Whether this execution must start {@linkplain #runAtLowPriority at low priority}.
      *

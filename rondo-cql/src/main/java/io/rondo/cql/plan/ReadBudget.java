@@ -94,6 +94,12 @@ public final class ReadBudget {
             return isGranted;
         }
 
+        public long getHeldBytes() {
+            synchronized (ReadBudget.this) {
+                return heldBytes;
+            }
+        }
+
         public void release() {
             synchronized (ReadBudget.this) {
                 clear();

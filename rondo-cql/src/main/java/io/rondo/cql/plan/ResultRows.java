@@ -50,6 +50,14 @@ public final class ResultRows {
         finishRow();
     }
 
+    /** Appends the row of {@code source} that lies between two of its {@linkplain #getByteCount byte counts}. */
+    public void copyRow(ResultRows source, int startOffset, int endOffset) {
+        ByteReader reader = source.content.toReader();
+        reader.skip(startOffset);
+        content.writeRaw(reader.readRaw(endOffset - startOffset));
+        finishRow();
+    }
+
     public void clear() {
         content.clear();
         rowCount = 0;

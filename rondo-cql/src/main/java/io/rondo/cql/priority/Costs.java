@@ -20,7 +20,15 @@ public final class Costs {
 
     private static final long SCHEMA_BYTE_NANOS = 500;
 
+    private static final long TERM_NANOS = 30;
+    private static final long TERM_BYTE_NANOS = 4;
+
     private Costs() {}
+
+    /** The cost of computing or testing a value of {@code byteCount} bytes. */
+    public static long estimateTerm(long byteCount) {
+        return TERM_NANOS + byteCount * TERM_BYTE_NANOS;
+    }
 
     /** The cost of storing, spreading and comparing a schema whose encoding has {@code byteCount} bytes. */
     public static long estimateSchemaChange(int byteCount) {

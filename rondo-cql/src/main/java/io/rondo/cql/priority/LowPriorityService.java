@@ -13,6 +13,7 @@ public final class LowPriorityService {
     private final CpuThrottle metadataThrottle;
     private final LowPriorityScheduler dataScheduler;
     private final LowPriorityScheduler metadataScheduler;
+    private final LowPriorityScheduler computationScheduler;
     private final Executor readerThreads;
     private final Executor hashThread;
 
@@ -23,6 +24,7 @@ public final class LowPriorityService {
         metadataThrottle = new CpuThrottle(loopCount, nanoClock, stallClock, MAX_METADATA_BACKOFF);
         dataScheduler = new LowPriorityScheduler("expensive-data-", loopCount, dataThrottle, nanoClock);
         metadataScheduler = new LowPriorityScheduler("expensive-metadata-", loopCount, metadataThrottle, nanoClock);
+        computationScheduler = new LowPriorityScheduler("expensive-computation-", loopCount, dataThrottle, nanoClock);
         readerThreads = LowPriorityThread.createPool("expensive-read-", loopCount, dataThrottle, true);
         hashThread = LowPriorityThread.createPool("login-", 1, metadataThrottle, true);
     }
@@ -35,6 +37,11 @@ public final class LowPriorityService {
     /** For handshakes, preparations, schema changes and system tables. */
     public LowPriorityScheduler getMetadataScheduler() {
         return metadataScheduler;
+    }
+
+    /** For statements whose expressions can occupy a thread for a minute. */
+    public LowPriorityScheduler getComputationScheduler() {
+        return computationScheduler;
     }
 
     /** Counts a request that has ended without a job. */

@@ -9,6 +9,10 @@ enum JobKind {
     WRITE(1),
     /** A statement whose text is too long to parse on an event loop. */
     LONG_TEXT(10),
+    /** A read whose expressions or filters cost far more than its rows. */
+    COMPUTED_READ(5),
+    /** The same for a write, whose start is limited as for {@link #WRITE}. */
+    COMPUTED_WRITE(1),
     /** A preparation, a schema change or a read of a system table.  */
     METADATA(30);
 

@@ -22,6 +22,7 @@ abstract class MeteredExecution implements Execution {
 
     private long firstToken;
     private long totalNanos;
+    private long rowNanos;
     /** The likely cost of the next call of the database; 0 unless the request is expensive. */
     private long expectedNanos;
 
@@ -79,6 +80,7 @@ abstract class MeteredExecution implements Execution {
 
     @Override
     public final boolean addCost(long costNanos) {
+        rowNanos += costNanos;
         if (isOnSystemTable()) {
             return false;
         }
@@ -98,8 +100,11 @@ abstract class MeteredExecution implements Execution {
             job.execute(wrapWithErrorHandler(step));
             return;
         }
-        LowPriorityScheduler scheduler =
-                kind == JobKind.METADATA ? lowPriority.getMetadataScheduler() : lowPriority.getDataScheduler();
+        LowPriorityScheduler scheduler = switch (kind) {
+            case METADATA -> lowPriority.getMetadataScheduler();
+            case COMPUTED_READ, COMPUTED_WRITE -> lowPriority.getComputationScheduler();
+            default -> lowPriority.getDataScheduler();
+        };
         LowPriorityScheduler.Job newJob = scheduler.tryCreateJob(session.getFlow(kind), kind.getStartTimeout());
         if (newJob == null) {
             fail(new OverloadedException(Failure.EXPENSIVE_REQUESTS));
@@ -115,6 +120,20 @@ abstract class MeteredExecution implements Execution {
             }
             step.run();
         }));
+    }
+
+    /** Leaves the current job, if any, and runs {@code step} in a new one of {@code kind}. */
+    final void runInNewJob(JobKind kind, Runnable step) {
+        if (job != null) {
+            job.addCost(0);
+            job = null;
+        }
+        runAtLowPriority(kind, step);
+    }
+
+    /** The cost of all rows that this request has read. */
+    final long getRowNanos() {
+        return rowNanos;
     }
 
     /** Call when the cost is final, or already expensive. */

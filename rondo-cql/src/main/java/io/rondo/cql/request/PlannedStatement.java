@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement, resolved against one version of the schema. Immutable. */
 final class PlannedStatement {
+    private static final long HEAP_BYTES_PER_STATEMENT = 1024;
+    private static final long HEAP_BYTES_PER_CHARACTER = 6;
+
     private final ParsedStatement parsed;
     private final @Nullable String keyspace;
     private final long schemaVersion;
@@ -31,6 +34,7 @@ final class PlannedStatement {
     private final List<Grant> requiredGrants;
     private final List<ColumnSpec> resultColumns;
     private final boolean mayBeRedefined;
+    private final long derivedBytes;
     private final ResultMetadata.Cache metadataCache = new ResultMetadata.Cache();
     private final CostPredictor costPredictor = new CostPredictor();
 
@@ -49,6 +53,9 @@ final class PlannedStatement {
             keyspace = sessionKeyspace;
             resultColumns = List.of();
         }
+        Responses.checkMetadataSize(resultColumns);
+        scope.addDerivedColumns(resultColumns.size());
+        derivedBytes = scope.getDerivedBytes();
         requiredGrants = Grant.getRequired(parsed.statement(), scope);
         tables = scope.getUsedTables();
         if (isWrite() && tables.stream().anyMatch(table -> SystemSchema.isSystemKeyspace(table.keyspace()))) {
@@ -74,6 +81,19 @@ final class PlannedStatement {
     @Nullable
     String getKeyspace() {
         return keyspace;
+    }
+
+    /** The heap that the plan takes beyond {@link ParsedStatement#estimateHeapBytes}. */
+    long getDerivedBytes() {
+        return derivedBytes;
+    }
+
+    /** The heap that a cache entry takes for this statement and its text. */
+    int estimateCachedBytes(int textLength) {
+        return Math.toIntExact(HEAP_BYTES_PER_STATEMENT
+                + HEAP_BYTES_PER_CHARACTER * textLength
+                + parsed.estimateHeapBytes()
+                + derivedBytes);
     }
 
     long getSchemaVersion() {

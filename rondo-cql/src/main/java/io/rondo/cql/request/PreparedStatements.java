@@ -3,6 +3,7 @@ package io.rondo.cql.request;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.rondo.cql.StoredValue;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.schema.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -12,17 +13,18 @@ final class PreparedStatements {
 
     private static final long MAX_HEAP_BYTES =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
-    private static final int HEAP_BYTES_PER_STATEMENT = 2048;
-    private static final int HEAP_BYTES_PER_CHARACTER = 24;
 
     private final Cache<PreparedStatement.Key, PreparedStatement> entries = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(MAX_HEAP_BYTES)
             .<PreparedStatement.Key, PreparedStatement>weigher(
-                    (_, statement) -> HEAP_BYTES_PER_STATEMENT + HEAP_BYTES_PER_CHARACTER * statement.getTextLength())
+                    (_, statement) -> statement.getPlanned().estimateCachedBytes(statement.getTextLength()))
             .build();
 
     PreparedStatement add(String text, PlannedStatement planned, Schema schema) {
+        // It would be evicted at once, and the driver would prepare it forever.
+        Limits.check("size in bytes of the prepared statement", planned.estimateCachedBytes(text.length()), (int)
+                MAX_HEAP_BYTES);
         return store(new PreparedStatement(text, planned, schema, entries::getIfPresent));
     }
 

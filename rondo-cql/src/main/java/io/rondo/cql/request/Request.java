@@ -34,7 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One request, from its frame to its response. One thread at a time works on it. */
-final class Request extends MeteredExecution {
+final class Request extends BoundedExecution {
     private static final Logger LOG = LoggerFactory.getLogger(Request.class);
 
     private static final int UUID_BYTES = 16;
@@ -55,6 +55,7 @@ final class Request extends MeteredExecution {
     private Set<Table> tables = Set.of();
     private int restartCount;
     private boolean mayHaveWritten;
+    private boolean isWriteSubmitted;
     private boolean isAnswered;
 
     /** @param dispatcher plans and runs the request, again each time its schema turns out to be stale */
@@ -64,7 +65,7 @@ final class Request extends MeteredExecution {
             Session.Snapshot arrival,
             RequestFrame frame,
             Consumer<Request> dispatcher) {
-        super(environment.lowPriority(), session);
+        super(environment.lowPriority(), session, frame.byteCount());
         this.environment = environment;
         this.frame = frame;
         this.dispatcher = dispatcher;
@@ -208,6 +209,9 @@ final class Request extends MeteredExecution {
             isAnswered = true;
             finishMetering();
             getSession().getResponder().respond(frame.streamId(), response, warnings);
+            if (holdsWorkingMemory()) {
+                getSession().getResponder().runAfterResponses(this::releaseWorkingBytes);
+            }
             if (readReservation != null) {
                 getSession().getResponder().runAfterResponses(readReservation::release);
             }
@@ -247,7 +251,11 @@ final class Request extends MeteredExecution {
 
     @Override
     public void fail(CqlException error) {
-        if (error instanceof StaleSchemaException || isStaleRead()) {
+        if (error instanceof LongComputationException) {
+            JobKind kind = mayHaveWritten ? JobKind.COMPUTED_WRITE : JobKind.COMPUTED_READ;
+            resetAttempt();
+            runInNewJob(kind, () -> dispatcher.accept(this));
+        } else if (error instanceof StaleSchemaException || isStaleRead()) {
             restart();
         } else {
             respondWithError(error);
@@ -261,15 +269,24 @@ final class Request extends MeteredExecution {
 
     /** Fetches the schema of the fence, and runs the request again. Nothing has been applied. */
     private void restart() {
-        schemaVersion = Command.ANY_SCHEMA_VERSION;
-        mayHaveWritten = false;
-        values = StatementMessage.NO_VALUES;
+        resetAttempt();
         if (++restartCount > MAX_RESTART_COUNT) {
             respondWithError(new StaleSchemaException());
         } else {
             continueAfter(
                     environment.schema().refreshIfBelow(environment.cluster().getSchemaFence()),
                     _ -> dispatcher.accept(this));
+        }
+    }
+
+    private void resetAttempt() {
+        schemaVersion = Command.ANY_SCHEMA_VERSION;
+        mayHaveWritten = false;
+        isWriteSubmitted = false;
+        values = StatementMessage.NO_VALUES;
+        releaseWorkingBytes();
+        if (readReservation != null) {
+            readReservation.release();
         }
     }
 
@@ -353,6 +370,7 @@ final class Request extends MeteredExecution {
             if (!isGranted || isCancelled()) {
                 throw new OverloadedException(Failure.RESULT_MEMORY);
             }
+            recordRowReservation(getReadReservation().getHeldBytes());
             if (isExpensive()) {
                 runAtLowPriority(fetch);
             } else {
@@ -363,7 +381,9 @@ final class Request extends MeteredExecution {
 
     @Override
     public boolean tryReserveReadBytes(long byteCount) {
-        return isOnSystemTable() || getReadReservation().tryResize(byteCount);
+        boolean isGranted = isOnSystemTable() || getReadReservation().tryResize(byteCount);
+        recordRowReservation(getReadReservation().getHeldBytes());
+        return isGranted;
     }
 
     @Override
@@ -384,7 +404,18 @@ final class Request extends MeteredExecution {
     }
 
     @Override
+    boolean isWrite() {
+        return mayHaveWritten;
+    }
+
+    @Override
+    boolean isWriteSubmitted() {
+        return isWriteSubmitted;
+    }
+
+    @Override
     public Database getDatabase() {
+        isWriteSubmitted = mayHaveWritten;
         return database;
     }
 

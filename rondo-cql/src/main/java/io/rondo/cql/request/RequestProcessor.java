@@ -37,7 +37,9 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.host.Clock;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -224,7 +226,7 @@ public final class RequestProcessor {
             throw CqlException.invalid("The statement has " + text.length()
                     + " characters; the limit for a prepared statement is " + PreparedStatements.MAX_TEXT_LENGTH);
         }
-        ParsedStatement parsed = StatementParser.parse(text);
+        ParsedStatement parsed = request.parseStatement(text);
         request.resolve(
                 schema -> preparedStatements.add(
                         text, new PlannedStatement(parsed, request.getKeyspace(), schema), schema.value()),
@@ -247,12 +249,18 @@ public final class RequestProcessor {
                         ? request.getSession().getCostPredictor()
                         : bound.planned().getCostPredictor());
         if (bound == null) {
-            ParsedStatement parsed = StatementParser.parse(query.text);
-            request.resolve(
-                    schema -> new PlannedStatement(parsed, keyspace, schema), planned -> execute(request, planned));
+            ParsedStatement parsed = request.parseStatement(query.text);
+            request.resolve(schema -> planUnprepared(request, parsed, schema), planned -> execute(request, planned));
         } else {
             execute(request, bound.planned());
         }
+    }
+
+    private static PlannedStatement planUnprepared(
+            Request request, ParsedStatement parsed, StoredValue.Snapshot<Schema> schema) {
+        PlannedStatement planned = new PlannedStatement(parsed, request.getKeyspace(), schema);
+        request.addWorkingBytes(planned.getDerivedBytes());
+        return planned;
     }
 
     private void execute(Request request, PlannedStatement statement) {
@@ -338,7 +346,7 @@ public final class RequestProcessor {
     }
 
     private void executeBatch(Request request, BatchMessage batch) {
-        String keyspace = request.getKeyspace();
+        IdentityHashMap<PreparedStatement, PreparedStatement> replanned = new IdentityHashMap<>(1);
         List<Function<StoredValue.Snapshot<Schema>, PlannedStatement>> planners = new ArrayList<>();
         for (BatchMessage.Entry entry : batch.entries) {
             LowPriorityThread.pauseIfDue();
@@ -346,11 +354,17 @@ public final class RequestProcessor {
             if (id != null) {
                 PreparedStatement statement = getPreparedStatement(id);
                 long preparedVersion = request.getPreparedVersion(statement);
-                planners.add(schema ->
-                        checkCurrent(request, id, preparedVersion, preparedStatements.replan(statement, schema)));
+                planners.add(schema -> checkCurrent(
+                        request,
+                        id,
+                        preparedVersion,
+                        replanned.compute(
+                                statement,
+                                (_, latest) -> preparedStatements.replan(
+                                        Objects.requireNonNullElse(latest, statement), schema))));
             } else {
-                ParsedStatement parsed = StatementParser.parse(entry.text());
-                planners.add(schema -> new PlannedStatement(parsed, keyspace, schema));
+                ParsedStatement parsed = request.parseStatement(entry.text());
+                planners.add(schema -> planUnprepared(request, parsed, schema));
             }
         }
         request.resolve(
@@ -360,12 +374,13 @@ public final class RequestProcessor {
     }
 
     private void executeBatch(Request request, BatchMessage batch, List<PlannedStatement> statements) {
-        PlannedBatch planned = PlannedBatch.combine(batch.kind, statements);
+
         for (int index = 0; index < statements.size(); index++) {
             BoundValues.checkCount(
                     statements.get(index).getVariables(),
                     batch.entries.get(index).values().length);
         }
+        PlannedBatch planned = PlannedBatch.combine(batch.kind, statements);
         if (isPermitted(request, planned.requiredGrants())) {
             request.executeBatch(planned, batch.concatenateValues());
         } else {

@@ -12,9 +12,12 @@ import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.OverloadedException;
 import io.rondo.cql.ddl.AlreadyExistsException;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.system.ClusterView;
 import io.rondo.cql.term.FunctionFailureException;
 import io.rondo.cql.type.ColumnSpec;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.UserType;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class Responses {
     /** Error messages quote the client's input, and have a 16-bit length on the wire. */
     private static final int MAX_MESSAGE_LENGTH = 4096;
+
+    private static final int TYPE_COMPONENT_BYTES = 16;
 
     private Responses() {}
 
@@ -54,6 +59,7 @@ final class Responses {
     }
 
     static RowsMetadata toMetadata(List<ColumnSpec> columns, int @Nullable [] partitionKeyIndexes) {
+        checkMetadataSize(columns);
         var specs = new ArrayList<com.datastax.oss.protocol.internal.response.result.ColumnSpec>(columns.size());
         for (ColumnSpec column : columns) {
             specs.add(new com.datastax.oss.protocol.internal.response.result.ColumnSpec(
@@ -64,6 +70,31 @@ final class Responses {
                     column.type().toRawType()));
         }
         return new RowsMetadata(specs, null, partitionKeyIndexes, null);
+    }
+
+    /** Each column repeats the description of its type, which can have megabytes. */
+    static void checkMetadataSize(List<ColumnSpec> columns) {
+        long byteCount = 0;
+        for (ColumnSpec column : columns) {
+            byteCount += column.name().length() + estimateDescriptionBytes(column.type());
+            Limits.check(
+                    "size in bytes of the description of the columns or bind markers",
+                    byteCount,
+                    Limits.MAX_REQUEST_BYTES);
+        }
+    }
+
+    private static long estimateDescriptionBytes(DataType type) {
+        long byteCount = TYPE_COMPONENT_BYTES;
+        for (DataType subtype : type.getSubtypes()) {
+            byteCount += estimateDescriptionBytes(subtype);
+        }
+        if (type instanceof UserType user) {
+            byteCount += user.keyspace().length()
+                    + user.name().length()
+                    + user.fieldNames().stream().mapToLong(String::length).sum();
+        }
+        return byteCount;
     }
 
     private static String getMessage(CqlException error) {

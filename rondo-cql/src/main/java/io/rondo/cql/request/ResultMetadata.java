@@ -20,12 +20,12 @@ final class ResultMetadata {
             ResultMetadata metadata = first;
             if (metadata == null) {
                 metadata = new ResultMetadata(columns);
-                first = metadata;
+                first = metadata.isSmall() ? metadata : null;
             } else if (metadata.columns != columns) {
                 metadata = second;
                 if (metadata == null || metadata.columns != columns) {
                     metadata = new ResultMetadata(columns);
-                    second = metadata;
+                    second = metadata.isSmall() ? metadata : null;
                 }
             }
             return metadata;
@@ -34,6 +34,8 @@ final class ResultMetadata {
 
     private static final int HAS_MORE_PAGES = 2;
     private static final int NO_METADATA = 4;
+    private static final int MAX_CACHED_BYTES = 4096;
+    private static final int MAX_CACHED_BYTES_PER_COLUMN = 64;
 
     private final List<ColumnSpec> columns;
     private final int flags;
@@ -46,6 +48,15 @@ final class ResultMetadata {
                 .encode(encoded, ByteBufPrimitives.INSTANCE, false, ProtocolConstants.Version.V4);
         flags = encoded.readInt();
         encodedColumns = ByteBufUtil.getBytes(encoded.skipBytes(Integer.BYTES));
+    }
+
+    int getByteCount() {
+        return encodedColumns.length;
+    }
+
+    /** Whether the weight of a cached plan allows for the encoding. */
+    private boolean isSmall() {
+        return encodedColumns.length <= MAX_CACHED_BYTES + MAX_CACHED_BYTES_PER_COLUMN * columns.size();
     }
 
     void writeTo(ByteBuf output, boolean omitsColumns, byte @Nullable [] pagingState) {

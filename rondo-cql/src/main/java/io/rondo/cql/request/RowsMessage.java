@@ -22,9 +22,9 @@ public final class RowsMessage extends Message {
         this.isWriteResult = isWriteResult;
     }
 
-    /** The encoded size of the rows, without the metadata. */
+    /** The encoded size of the rows and of their metadata. */
     public int countValueBytes() {
-        return page.rows().getByteCount();
+        return page.rows().getByteCount() + (omitsColumns ? 0 : metadata.getByteCount());
     }
 
     /** The error for a client that cannot be sent these rows. Only a read may be reported as not applied. */

@@ -33,6 +33,7 @@ public final class Session {
     private final Map<PreparedStatement.Key, Preparation> preparations = new ConcurrentHashMap<>();
     private final LowPriorityScheduler.Flow dataFlow = new LowPriorityScheduler.Flow();
     private final LowPriorityScheduler.Flow metadataFlow = new LowPriorityScheduler.Flow();
+    private final LowPriorityScheduler.Flow computationFlow = new LowPriorityScheduler.Flow();
     private final CostPredictor costPredictor = new CostPredictor();
     private volatile Snapshot snapshot = new Snapshot(null, 0);
     private volatile @Nullable Identity identity;
@@ -93,7 +94,11 @@ public final class Session {
     }
 
     LowPriorityScheduler.Flow getFlow(JobKind kind) {
-        return kind == JobKind.METADATA ? metadataFlow : dataFlow;
+        return switch (kind) {
+            case METADATA -> metadataFlow;
+            case COMPUTED_READ, COMPUTED_WRITE -> computationFlow;
+            default -> dataFlow;
+        };
     }
 
     /** The predictor for batches, and for statements whose plan is not kept. */

@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class TextStatements {
     private static final int MAX_TEXT_LENGTH = 2048;
     private static final int MAX_LITERAL_TEXT_LENGTH = 8192;
-    private static final int MAX_STATEMENT_COUNT = 256;
+    private static final int MAX_HEAP_BYTES = 4 << 20;
 
     private record Key(String text, @Nullable String sessionKeyspace) {}
 
     private final Cache<Key, PlannedStatement> entries = Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumSize(MAX_STATEMENT_COUNT)
+            .maximumWeight(MAX_HEAP_BYTES)
+            .<Key, PlannedStatement>weigher(
+                    (key, planned) -> planned.estimateCachedBytes(key.text().length()))
             .build();
 
     /** A plan, and the values of its variables. */

@@ -12,10 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of one statement, and records what they referred to. Not thread-safe. */
 public final class SchemaScope {
+
+    private static final int MAX_DERIVED_BYTES = 64 << 20;
+
+    private static final int DERIVED_BYTES_PER_COLUMN = 256;
+
     private final Function<String, @Nullable Keyspace> findKeyspace;
     private final @Nullable String sessionKeyspace;
     private final Set<Table> usedTables = new HashSet<>();
     private final Set<Table> revealedTables = new LinkedHashSet<>();
+    private final Set<Integer> expandedTableIds = new HashSet<>();
+    private long derivedBytes;
     private boolean usesSessionKeyspace;
 
     public SchemaScope(Function<String, @Nullable Keyspace> findKeyspace, @Nullable String sessionKeyspace) {
@@ -65,6 +72,30 @@ public final class SchemaScope {
     /** Records that the result or the error of a write can show what {@code table} holds. */
     public void addRevealedTable(Table table) {
         revealedTables.add(table);
+    }
+
+    /** Counts heap that the plan takes for what it derives from the schema, and refuses a plan that is too large. */
+    public void addDerivedBytes(long byteCount) {
+        derivedBytes += byteCount;
+        if (derivedBytes > MAX_DERIVED_BYTES) {
+            throw CqlException.invalid("The columns and types of the statement exceed the limit of " + MAX_DERIVED_BYTES
+                    + " bytes for its plan");
+        }
+    }
+
+    public void addDerivedColumns(int columnCount) {
+        addDerivedBytes((long) columnCount * DERIVED_BYTES_PER_COLUMN);
+    }
+
+    /** Records that the plan has an entry for each column of {@code table}, which all of its statements share. */
+    public void addExpandedTable(Table table) {
+        if (expandedTableIds.add(table.id())) {
+            addDerivedColumns(table.columns().size());
+        }
+    }
+
+    public long getDerivedBytes() {
+        return derivedBytes;
     }
 
     public Set<Table> getRevealedTables() {

@@ -1,19 +1,24 @@
 package io.rondo.cql.select;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.cql.command.ReadCommand;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
+import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Reads in whose result the expiry of every cell is settled by {@link ReadResult#committedMicros}.
@@ -25,13 +30,27 @@ import java.util.List;
 final class ConsistentReads {
     private ConsistentReads() {}
 
-    /** Reads a span of one range. Each row of {@code tableId} is read linearizably, but not all at one instant. */
-    static void scan(Database database, Span span, int tableId, Callback<ReadResult> callback) {
+    /**
+     * Reads a span of one range. Each row of {@code tableId} is read linearizably, but not all at one instant.
+     *
+     * @param readsStaticRows whether the rows of one partition must be of one instant, because each result row combines two
+     */
+    static void scan(
+            Database database, Span span, int tableId, boolean readsStaticRows, Callback<ReadResult> callback) {
         database.read(List.of(span), Callbacks.then(callback, result -> {
-            List<Span> unsettled = result.pages().getFirst().rows().stream()
-                    .filter(row -> Partition.getTableId(row.key()) == tableId && isUnsettled(row, result))
-                    .map(row -> Span.ofKey(row.key()))
-                    .toList();
+            Page page = result.pages().getFirst();
+            List<Span> unsettled = new ArrayList<>();
+            for (Row row : page.rows()) {
+                if (Partition.getTableId(row.key()) == tableId
+                        && isUnsettled(row, result)
+                        && (unsettled.isEmpty() || !containsKey(unsettled.getLast(), row.key()))) {
+                    unsettled.add(
+                            readsStaticRows
+                                    ? getPartitionSpan(
+                                            row.key(), span.start(), page.getEndKey(requireNonNull(span.end())))
+                                    : Span.ofKey(row.key()));
+                }
+            }
             if (unsettled.isEmpty()) {
                 callback.onSuccess(result);
             } else {
@@ -39,6 +58,17 @@ final class ConsistentReads {
                         database,
                         unsettled,
                         Callbacks.map(callback, settled -> replaceRows(result, unsettled, settled)));
+            }
+        }));
+    }
+
+    /** Reads spans of one partition at one instant. The result may lack the pages of the last spans. */
+    static void readPartition(Database database, List<Span> spans, Callback<ReadResult> callback) {
+        database.read(spans, Callbacks.then(callback, result -> {
+            if (hasUnsettledRow(result)) {
+                readByCommand(database, spans, callback);
+            } else {
+                callback.onSuccess(result);
             }
         }));
     }
@@ -80,27 +110,48 @@ final class ConsistentReads {
         return StoredRow.expiresBetween(row.value(), result.committedMicros(), result.observedMicros());
     }
 
-    /** Replaces the rows at {@code keys} by their unexpired cells in {@code settled}. */
-    private static ReadResult replaceRows(ReadResult original, List<Span> keys, ReadResult settled) {
+    /** The part of the partition of {@code key} that lies between {@code start} and {@code end}. */
+    private static Span getPartitionSpan(byte[] key, byte[] start, byte[] end) {
+        Slice part =
+                requireNonNull(Slice.ofPrefix(Partition.ofKey(key).prefix()).intersect(new Slice(start, end)));
+        return Span.ofInterval(part.start(), requireNonNull(part.end()));
+    }
+
+    private static boolean containsKey(Span span, byte[] key) {
+        return new Slice(span.start(), span.end()).contains(key);
+    }
+
+    /** Replaces the rows in {@code spans} by the unexpired cells in {@code settled}, and ends the page where that is incomplete. */
+    private static ReadResult replaceRows(ReadResult original, List<Span> spans, ReadResult settled) {
         Page page = original.pages().getFirst();
-        List<Row> rows = new ArrayList<>(page.rows().size());
-        int index = 0;
-        for (Row row : page.rows()) {
-            if (index == keys.size()
-                    || !Arrays.equals(row.key(), keys.get(index).start())) {
-                rows.add(row);
-            } else if (index == settled.pages().size()) {
-                return new ReadResult(
-                        List.of(new Page(rows, true)), original.committedMicros(), original.observedMicros());
-            } else {
-                List<Row> found = settled.pages().get(index++).rows();
-                byte[] value = found.isEmpty() ? null : found.getFirst().value();
-                rows.add(new Row(
+        NavigableMap<byte[], byte[]> rows = new TreeMap<>(Keys.ORDER);
+        page.rows().forEach(row -> rows.put(row.key(), row.value()));
+        byte[] end = settled.pages().size() < spans.size()
+                ? spans.get(settled.pages().size()).start()
+                : null;
+        for (int index = 0; index < settled.pages().size(); index++) {
+            Page replacement = settled.pages().get(index);
+            // A deleted row stays as an empty one, because a truncated page ends at its last key.
+            spans.get(index)
+                    .selectFrom(rows)
+                    .replaceAll((_, _) -> StoredRow.decode(null, 0).encode());
+            for (Row row : replacement.rows()) {
+                rows.put(
                         row.key(),
-                        StoredRow.decode(value, settled.committedMicros()).encode()));
+                        StoredRow.decode(row.value(), settled.committedMicros()).encode());
+            }
+            if (replacement.isTruncated()) {
+                end = Keys.getSuccessor(replacement.rows().getLast().key());
+                break;
             }
         }
+        List<Row> kept = (end == null ? rows : rows.headMap(end))
+                .entrySet().stream()
+                        .map(entry -> new Row(entry.getKey(), entry.getValue()))
+                        .toList();
         return new ReadResult(
-                List.of(new Page(rows, page.isTruncated())), original.committedMicros(), original.observedMicros());
+                List.of(new Page(kept, end != null || page.isTruncated())),
+                original.committedMicros(),
+                original.observedMicros());
     }
 }

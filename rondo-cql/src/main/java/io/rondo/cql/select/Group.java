@@ -1,6 +1,7 @@
 package io.rondo.cql.select;
 
 import io.rondo.cql.command.Comparison;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.syntax.Relation;
@@ -16,6 +17,7 @@ final class Group {
     private final RowView firstRow;
     private final int ordinalInPartition;
     private byte @Nullable [] lastKey;
+    private long stateBytes;
 
     Group(List<Aggregate> aggregates, RowView firstRow, int ordinalInPartition) {
         this.accumulators = aggregates.stream().map(Aggregate.Accumulator::new).toList();
@@ -45,7 +47,15 @@ final class Group {
     void add(RowView row, Bindings bindings, long timeMicros) {
         lastKey = row.getKey();
         bindings.setRow(row, timeMicros);
-        accumulators.forEach(accumulator -> accumulator.add(bindings));
+        for (Aggregate.Accumulator accumulator : accumulators) {
+            long outerBytes = bindings.getLiveBytes();
+            stateBytes -= accumulator.getStateLength();
+            accumulator.add(bindings);
+            stateBytes += accumulator.getStateLength();
+            Limits.check("size in bytes of the aggregates of a row", stateBytes, Limits.MAX_RESULT_BYTES);
+            bindings.setLiveBytes(outerBytes);
+            bindings.reserveBuffer(stateBytes);
+        }
     }
 
     /** Prepares {@code bindings} for evaluating the selectors. */

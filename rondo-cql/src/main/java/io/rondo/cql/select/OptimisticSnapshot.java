@@ -2,6 +2,7 @@ package io.rondo.cql.select;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.cql.plan.PeakBytes;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.ReadResult;
@@ -9,8 +10,10 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.txn.Timestamp;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -31,24 +34,30 @@ final class OptimisticSnapshot {
 
     private final Database database;
     private final List<Span> spans;
+    private final PeakBytes rowBytes;
     private final Callback<ReadResult> callback;
     private final Map<Long, List<Span>> spansByToken;
+
+    /** In the order of the spans. */
     private final List<Long> tokens;
+
     private final Map<Long, ReadResult> resultsByToken = new HashMap<>();
     private int attemptCount;
 
-    private OptimisticSnapshot(Database database, List<Span> spans, Callback<ReadResult> callback) {
+    private OptimisticSnapshot(Database database, List<Span> spans, PeakBytes rowBytes, Callback<ReadResult> callback) {
+        this.rowBytes = rowBytes;
         this.database = database;
         this.spans = spans;
         this.callback = callback;
-        this.spansByToken = spans.stream().collect(Collectors.groupingBy(Span::getFirstToken));
-        this.tokens = List.copyOf(spansByToken.keySet());
+        this.spansByToken = spans.stream()
+                .collect(Collectors.groupingBy(Span::getFirstToken, LinkedHashMap::new, Collectors.toList()));
+        this.tokens = new ArrayList<>(spansByToken.keySet());
     }
 
     /** As {@link ConsistentReads#readByCommand}, to which it falls back if the tokens keep changing. */
-    static void read(Database database, List<Span> spans, Callback<ReadResult> callback) {
-        OptimisticSnapshot snapshot = new OptimisticSnapshot(database, spans, callback);
-        snapshot.readRows(snapshot.tokens);
+    static void read(Database database, List<Span> spans, PeakBytes rowBytes, Callback<ReadResult> callback) {
+        OptimisticSnapshot snapshot = new OptimisticSnapshot(database, spans, rowBytes, callback);
+        snapshot.readRows(List.copyOf(snapshot.tokens));
     }
 
     private void readRows(List<Long> staleTokens) {
@@ -60,8 +69,23 @@ final class OptimisticSnapshot {
             for (int index = 0; index < results.size(); index++) {
                 resultsByToken.put(staleTokens.get(index), results.get(index));
             }
+            removeExcessTokens(
+                    results.size() < staleTokens.size()
+                            ? tokens.indexOf(staleTokens.get(results.size()))
+                            : tokens.size());
             readTokens(tokens, token -> List.of(Span.ofKey(Keys.getTokenStart(token))), this::validateFrontiers);
         });
+    }
+
+    /** Keeps at most the first {@code maxCount} tokens, and none after the one with which the rows reach the size limit. */
+    private void removeExcessTokens(int maxCount) {
+        int count = 0;
+        for (long byteCount = 0; count < maxCount && byteCount < SnapshotReader.MAX_PARTITION_BYTES; count++) {
+            byteCount += ParallelReads.countBytes(resultsByToken.get(tokens.get(count)));
+        }
+        while (tokens.size() > count) {
+            resultsByToken.remove(tokens.removeLast());
+        }
     }
 
     private void validateFrontiers(List<ReadResult> current) {
@@ -78,6 +102,7 @@ final class OptimisticSnapshot {
                 (token, result) -> pagesByToken.put(token, result.pages().iterator()));
         callback.onSuccess(new ReadResult(
                 spans.stream()
+                        .takeWhile(span -> pagesByToken.containsKey(span.getFirstToken()))
                         .map(span -> requireNonNull(pagesByToken.get(span.getFirstToken()))
                                 .next())
                         .toList(),
@@ -101,9 +126,11 @@ final class OptimisticSnapshot {
 
     private void readTokens(
             List<Long> selected, Function<Long, List<Span>> getSpans, Consumer<List<ReadResult>> consumer) {
-        List<Callback<ReadResult>> callbacks = Callbacks.join(selected.size(), Callbacks.then(callback, consumer));
-        for (int index = 0; index < selected.size(); index++) {
-            database.read(getSpans.apply(selected.get(index)), callbacks.get(index));
-        }
+        ParallelReads.run(
+                selected.size(),
+                SnapshotReader.MAX_PARTITION_BYTES,
+                rowBytes,
+                (index, next) -> database.read(getSpans.apply(selected.get(index)), next),
+                Callbacks.then(callback, consumer));
     }
 }

@@ -4,6 +4,7 @@ import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.term.Bindings;
+import io.rondo.cql.where.KeyBytes;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
@@ -12,12 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The slices of named partitions that a query selects. */
 final class PartitionSpans {
+    private static final int SPAN_OVERHEAD_BYTES = 32;
+
     private PartitionSpans() {}
 
     /** The spans that {@code query} selects after {@code state}, in result order. */
     static List<Span> bindSpans(Query query, Bindings bindings, @Nullable PagingState state) {
+        KeyBytes keyBytes = new KeyBytes();
         if (query.where().namesOneRow() && !query.readsStaticRow() && state == null) {
-            return List.of(Span.ofKey(query.where().bindRowKey(bindings)));
+            byte[] key = query.where().bindRowKey(bindings);
+            keyBytes.addBounds(key, null);
+            return List.of(Span.ofKey(key));
         }
         List<Partition> partitions = query.where().bindPartitions(bindings);
         List<Slice> slices = query.where().getClustering().bindSlices(bindings);
@@ -46,12 +52,14 @@ final class PartitionSpans {
                 Slice unread = remaining == null ? slice : slice.intersect(remaining);
                 if (unread != null) {
                     spans.add(partition.getSpan(unread));
+                    keyBytes.addBounds(spans.getLast().start(), spans.getLast().end());
                 }
             }
         }
         if (isBeforeState) {
             throw PagingState.createError();
         }
+        bindings.reserveBuffer(keyBytes.getByteCount() + (long) SPAN_OVERHEAD_BYTES * spans.size());
         return spans;
     }
 

@@ -17,7 +17,6 @@ import io.rondo.protocol.row.Row;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns stored rows into one page of a result. In each partition, the static row must come first. */
@@ -27,11 +26,13 @@ final class ResultBuilder {
 
     private static final ThreadCache<ResultBuilder> CACHE = new ThreadCache<>(ResultBuilder::new);
 
+    private record SortKey(byte[] encoding, int startOffset, int endOffset) {}
+
     private final ResultRows rows = new ResultRows();
     private final RowView view = new RowView();
 
     /** The ordered encoding of the merge key of each row, if the query merges partitions. */
-    private final List<byte[]> sortKeys = new ArrayList<>();
+    private final List<SortKey> sortKeys = new ArrayList<>();
 
     @SuppressWarnings("NullAway.Init") // Set by take.
     private BoundQuery bound;
@@ -218,11 +219,12 @@ final class ResultBuilder {
 
     /** Appends the result row of the current bindings, which covers the table up to {@code coveredKey}. */
     private void appendRow(byte @Nullable [] coveredKey, int ordinalInPartition) {
+        int startOffset = rows.getByteCount();
         query.selection().appendRow(bound.bindings(), rows);
         lastKey = coveredKey;
         lastPartitionCount = ordinalInPartition;
         if (query.mergesPartitions()) {
-            sortKeys.add(getSortKey(bound.bindings().getRow()));
+            sortKeys.add(new SortKey(getSortKey(bound.bindings().getRow()), startOffset, rows.getByteCount()));
         }
     }
 
@@ -237,14 +239,11 @@ final class ResultBuilder {
 
     private ResultRows getSortedRows() {
         Comparator<byte[]> order = query.isReversed() ? Keys.ORDER.reversed() : Keys.ORDER;
-        List<byte[] @Nullable []> unsorted =
-                rows.decode(query.selection().columns().size());
         ResultRows sorted = new ResultRows();
-        IntStream.range(0, unsorted.size())
-                .boxed()
-                .sorted(Comparator.comparing(sortKeys::get, order))
+        sortKeys.stream()
+                .sorted(Comparator.comparing(SortKey::encoding, order))
                 .limit(bound.limit())
-                .forEachOrdered(index -> sorted.addRow(unsorted.get(index)));
+                .forEachOrdered(key -> sorted.copyRow(rows, key.startOffset(), key.endOffset()));
         return sorted;
     }
 }

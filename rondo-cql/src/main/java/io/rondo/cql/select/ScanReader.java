@@ -62,13 +62,14 @@ final class ScanReader implements Callback<List<ReadResult>> {
     @Override
     public void onSuccess(List<ReadResult> results) {
         long costNanos = results.stream()
-                .mapToLong(result -> Costs.estimateScan(result.pages().getFirst()))
+                .flatMap(result -> result.pages().stream())
+                .mapToLong(Costs::estimateScan)
                 .sum();
         rangeCostNanos = Costs.estimateLookups(1) + costNanos / results.size();
         boolean isExpensive = execution.addCost(costNanos);
         if (!hasReservation) {
             for (ReadResult result : results) {
-                unreservedBytes += result.pages().getFirst().byteCount();
+                unreservedBytes += ParallelReads.countBytes(result);
             }
             if (unreservedBytes >= SMALL_SCAN_BYTES) {
                 reserveAndFetch();
@@ -114,8 +115,12 @@ final class ScanReader implements Callback<List<ReadResult>> {
             isReclaiming = true;
             List<ReclaimCommand> commands = new ArrayList<>();
             for (int index = 0; index < results.size(); index++) {
+                ReadResult result = results.get(index);
                 commands.addAll(ExpiredRows.createCommands(
-                        List.of(source.getFetchedSpan(index)), results.get(index), ReclaimCommand.MIN_INTERVAL_ROWS));
+                        List.of(source.getFetchedSpan(index)),
+                        new ReadResult(
+                                List.of(result.pages().getLast()), result.committedMicros(), result.observedMicros()),
+                        ReclaimCommand.MIN_INTERVAL_ROWS));
             }
             ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), isDone -> isReclaiming = !isDone);
         }

@@ -1,9 +1,13 @@
 package io.rondo.cql.select;
 
+import static io.rondo.cql.CqlException.invalid;
+
 import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.PeakBytes;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.Slice;
+import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.where.TokenRange;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
@@ -32,13 +36,18 @@ final class ScanSource {
     private static final int MAX_SPAN_ROWS = Limits.MAX_REQUEST_PARTITIONS;
 
     private final Ranges ranges;
+    private final PeakBytes rowBytes;
     private final int tableId;
     private final int group;
+    private final boolean readsStaticRows;
     private final long lastToken;
     private final byte[] end;
     private final List<Span> fetched = new ArrayList<>();
     private byte[] position;
-    private @Nullable Span staticRow;
+
+    /** The partition in which {@link #position} lies, if the rest of its rows must be read together with its static row. */
+    private @Nullable Partition resumedPartition;
+
     private int readCount = 1;
     private int maxReadCount = MAX_PARALLEL_READS;
 
@@ -47,8 +56,10 @@ final class ScanSource {
 
     ScanSource(Query query, TokenRange tokens, Execution execution, @Nullable PagingState state) {
         this.ranges = execution.getRanges();
+        this.rowBytes = new PeakBytes(execution::addWorkingBytes);
         this.tableId = query.layout().table().id();
         this.group = execution.isUpgradeComplete() ? tableId : Keys.NO_GROUP;
+        this.readsStaticRows = query.readsStaticRow();
         this.lastToken = tokens.last();
         end = Keys.getTokenEnd(tokens.last());
         position = Keys.getTokenStart(tokens.first());
@@ -57,7 +68,7 @@ final class ScanSource {
                 throw PagingState.createError();
             }
             position = Keys.getSuccessor(state.lastKey());
-            staticRow = query.readsStaticRow() ? state.getPartition().getSpan(Slice.STATIC_ROW) : null;
+            resumedPartition = readsStaticRows ? state.getPartition() : null;
         }
     }
 
@@ -78,14 +89,20 @@ final class ScanSource {
         return Keys.ORDER.compare(position, end) >= 0;
     }
 
-    /** Reads the next rows, and passes them on as results to consume in order. */
+    /** Reads the next rows, and passes them on as results to consume in order. The last page of each is that of {@link #getFetchedSpan}. */
     void fetch(Database database, int rowDemand, int maxSpanBytes, Callback<List<ReadResult>> callback) {
         fetched.clear();
-        if (staticRow != null) {
-            fetched.add(staticRow);
-        }
+
         int rowLimit = Math.clamp(rowDemand, minRowLimit, MAX_SPAN_ROWS);
         int byteLimit = Math.min(maxSpanBytes, FETCH_BYTES / readCount);
+        if (resumedPartition != null) {
+            fetched.add(new Span(position, Slice.getPrefixEnd(resumedPartition.prefix()), false, rowLimit, byteLimit));
+            ConsistentReads.readPartition(
+                    database,
+                    List.of(resumedPartition.getSpan(Slice.STATIC_ROW), fetched.getFirst()),
+                    Callbacks.map(callback, List::of));
+            return;
+        }
         byte[] start = position;
         for (int index = 0; index < readCount && Keys.ORDER.compare(start, end) < 0; index++) {
             long spanLastToken = Math.min(lastToken, ranges.getLastToken(ranges.getRange(Keys.getToken(start))));
@@ -93,10 +110,12 @@ final class ScanSource {
             start = getStartAfter(spanLastToken);
         }
         List<Span> spans = List.copyOf(fetched);
-        List<Callback<ReadResult>> callbacks = Callbacks.join(spans.size(), callback);
-        for (int index = 0; index < spans.size(); index++) {
-            ConsistentReads.scan(database, spans.get(index), tableId, callbacks.get(index));
-        }
+        ParallelReads.run(
+                spans.size(),
+                FETCH_BYTES,
+                rowBytes,
+                (index, next) -> ConsistentReads.scan(database, spans.get(index), tableId, readsStaticRows, next),
+                callback);
     }
 
     Span getFetchedSpan(int index) {
@@ -115,7 +134,9 @@ final class ScanSource {
 
     /** Feeds the last fetch to {@code builder}. Returns false if that became full while rows may remain. */
     boolean consume(List<ReadResult> results, ResultBuilder builder) {
-        staticRow = null;
+        if (resumedPartition != null) {
+            return consumeResumedPartition(resumedPartition, results.getFirst(), builder);
+        }
         int rowCount = results.stream()
                 .mapToInt(result -> result.pages().getFirst().rows().size())
                 .sum();
@@ -128,17 +149,50 @@ final class ScanSource {
                     return false;
                 }
             }
-            Span span = fetched.get(index);
-            if (span.end() != null && page.isTruncated()) {
-                position = getResumeKey(page.rows().getLast().key(), builder);
-                readCount = 1;
-                minRowLimit = Math.min(MAX_SPAN_ROWS, 2 * minRowLimit);
+            if (page.isTruncated()) {
+                resumeAfter(page.rows().getLast().key(), builder);
                 break;
-            } else if (span.end() != null) {
-                position = getStartAfter(span.getLastToken());
             }
+            position = getStartAfter(fetched.get(index).getLastToken());
+        }
+        if (results.size() < fetched.size()) {
+            readCount = 1;
         }
         return true;
+    }
+
+    private boolean consumeResumedPartition(Partition partition, ReadResult result, ResultBuilder builder) {
+        if (result.pages().size() < 2) {
+            throw invalid("A static row with expiring cells exceeds the limit of %d bytes for one snapshot"
+                    .formatted(Limits.MAX_REQUEST_BYTES));
+        }
+        List<Row> staticRows = result.pages().getFirst().rows();
+        // An empty row replaces the static cells of the previous fetch.
+        Row staticRow = staticRows.isEmpty()
+                ? new Row(
+                        partition.getKey(Slice.STATIC_ROW.start()),
+                        StoredRow.decode(null, 0).encode())
+                : staticRows.getFirst();
+        Page page = result.pages().getLast();
+        if (!builder.add(staticRow, result) || !page.rows().stream().allMatch(row -> builder.add(row, result))) {
+            return false;
+        }
+        if (page.isTruncated()) {
+            resumeAfter(page.rows().getLast().key(), builder);
+        } else {
+            position = Slice.getPrefixEnd(partition.prefix());
+            resumedPartition = null;
+        }
+        return true;
+    }
+
+    private void resumeAfter(byte[] lastKey, ResultBuilder builder) {
+        position = getResumeKey(lastKey, builder);
+        boolean isInPartition =
+                readsStaticRows && Partition.getTableId(lastKey) == tableId && !builder.isPartitionComplete(lastKey);
+        resumedPartition = isInPartition ? Partition.ofKey(lastKey) : null;
+        readCount = 1;
+        minRowLimit = Math.min(MAX_SPAN_ROWS, 2 * minRowLimit);
     }
 
     /** Skips what remains of a complete partition, of another table or of the outcomes, any of which can be large. */

@@ -13,18 +13,18 @@ import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.DataType;
-import io.rondo.cql.type.Json;
 import io.rondo.cql.type.NativeType;
-import io.rondo.cql.type.Values;
+import io.rondo.protocol.bytes.ByteView;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The SELECT clause: how a result row is computed from a table row and the aggregates of its group. */
 record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> aggregates, Set<Column> sourceColumns) {
+    /** Copying a value is this many times cheaper than computing one. */
+    private static final int COPY_COST_DIVISOR = 4;
+
     static Selection compile(TermCompiler statementCompiler, DataStatement.Select select) {
         TableLayout layout = statementCompiler.getLayout();
         List<Aggregate> aggregates = new ArrayList<>();
@@ -44,22 +44,17 @@ record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> agg
 
     /** Appends the result row for the current row of {@code bindings}. */
     void appendRow(Bindings bindings, ResultRows rows) {
+        long outerBytes = bindings.getLiveBytes();
+        int startBytes = rows.getByteCount();
         for (int index = 0; index < terms.size(); index++) {
-            rows.addValue(terms.get(index).evaluateToView(bindings));
+            ByteView value = terms.get(index).evaluateToView(bindings);
+            bindings.setLiveBytes(outerBytes);
+            bindings.reserveResult(
+                    Math.min(Limits.MAX_RESULT_BYTES, rows.getByteCount() + (value == null ? 0 : value.getLength())));
+            rows.addValue(value);
         }
+        bindings.addComputation((rows.getByteCount() - startBytes) / COPY_COST_DIVISOR);
         rows.finishRow();
-    }
-
-    private byte[] @Nullable [] evaluate(Bindings bindings) {
-        byte[] @Nullable [] values = new byte[terms.size()][];
-        long byteCount = 0;
-        for (int index = 0; index < values.length; index++) {
-            byte[] value = terms.get(index).evaluate(bindings);
-            values[index] = value;
-            byteCount += value == null ? 0 : value.length;
-            Limits.check("size in bytes of a result row", byteCount, Limits.MAX_RESULT_BYTES);
-        }
-        return values;
     }
 
     static List<DataStatement.Selector> getSelectors(DataStatement.Select select, Table table) {
@@ -85,9 +80,15 @@ record Selection(List<ColumnSpec> columns, List<Term> terms, List<Aggregate> agg
     private Selection toJson(TableLayout layout) {
         List<String> names = columns.stream().map(ColumnSpec::name).toList();
         List<DataType> types = columns.stream().map(ColumnSpec::type).toList();
-        Term json = new Term(
-                NativeType.TEXT,
-                bindings -> Values.ofText(Json.formatObject(names, types, Arrays.asList(evaluate(bindings)))));
+        Term json = new Term(NativeType.TEXT, bindings -> {
+            long outerBytes = bindings.getLiveBytes();
+            return bindings.createJsonWriter("size in bytes of a result row", Limits.MAX_RESULT_BYTES)
+                    .writeObject(names, types, index -> {
+                        bindings.setLiveBytes(outerBytes);
+                        return terms.get(index).evaluate(bindings);
+                    })
+                    .toArray();
+        });
         return new Selection(
                 List.of(layout.describe("[json]", NativeType.TEXT)), List.of(json), aggregates, sourceColumns);
     }

@@ -4,6 +4,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.command.InputSizeCheck;
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.PeakBytes;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.reclaim.ExpiredRows;
@@ -45,11 +46,12 @@ final class SnapshotReader implements Callback<ReadResult> {
 
     private static final int MAX_RECLAIM_COUNT = 1024;
 
-    private static final int MAX_PARTITION_BYTES =
+    static final int MAX_PARTITION_BYTES =
             Math.clamp(Runtime.getRuntime().maxMemory() / 16, Limits.MAX_REQUEST_BYTES, 128 << 20);
 
     private final Execution execution;
     private final BoundQuery query;
+    private final PeakBytes rowBytes;
 
     /** Without limits, in result order. */
     private final List<Span> spans;
@@ -64,6 +66,7 @@ final class SnapshotReader implements Callback<ReadResult> {
     SnapshotReader(Execution execution, BoundQuery query, List<Span> spans) {
         this.execution = execution;
         this.query = query;
+        this.rowBytes = new PeakBytes(execution::addWorkingBytes);
         this.spans = spans;
     }
 
@@ -87,11 +90,22 @@ final class SnapshotReader implements Callback<ReadResult> {
                 result.pages().stream().mapToLong(page -> page.byteCount()).sum();
         // The rows wait for their turn, so those of a small fetch need a reservation too.
         if (hasReservation || byteCount <= MIN_SPAN_BYTES || execution.tryReserveReadBytes(byteCount)) {
-            execution.runAtLowPriority(() -> consumeResult(result));
+            enqueueResult(result, byteCount);
         } else {
             hasReservation = true;
             execution.reserveReadBytes(byteCount, this::readSpans);
         }
+    }
+
+    /** The rows can be far larger than their reservation, because each span returns at least one. */
+    private void enqueueResult(ReadResult result, long byteCount) {
+        try {
+            rowBytes.raiseTo(byteCount);
+        } catch (CqlException e) {
+            execution.fail(e);
+            return;
+        }
+        execution.runAtLowPriority(() -> consumeResult(result));
     }
 
     private void consumeResult(ReadResult result) {
@@ -209,7 +223,7 @@ final class SnapshotReader implements Callback<ReadResult> {
             // That takes one round trip, and a small result delays no other transaction.
             ConsistentReads.readByCommand(execution.getDatabase(), fetchedSpans, this);
         } else {
-            OptimisticSnapshot.read(execution.getDatabase(), fetchedSpans, this);
+            OptimisticSnapshot.read(execution.getDatabase(), fetchedSpans, rowBytes, this);
         }
     }
 

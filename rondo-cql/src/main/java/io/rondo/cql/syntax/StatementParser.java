@@ -2,6 +2,7 @@ package io.rondo.cql.syntax;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.priority.LowPriorityThread;
+import java.util.function.IntConsumer;
 import org.antlr.v4.runtime.BaseErrorListener;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
@@ -42,13 +43,20 @@ public final class StatementParser {
 
     /** Parses {@code text}, or throws a {@link CqlException} that gives the position of the first error. */
     public static ParsedStatement parse(String text) {
+        return parse(text, _ -> {});
+    }
+
+    /** As {@link #parse(String)}. {@code tokenCountCheck} gets the number of tokens before the parse tree is built, and throws to refuse it */
+    public static ParsedStatement parse(String text, IntConsumer tokenCountCheck) {
         CqlParser parser = createParser(text);
+        int tokenCount = parser.getTokenStream().size();
+        tokenCountCheck.accept(tokenCount);
         Statement statement = StatementBuilder.build(parser.root().statement());
         if (parser.markerCount > MAX_MARKER_COUNT) {
             throw CqlException.invalid(
                     "The statement has " + parser.markerCount + " bind markers; the limit is " + MAX_MARKER_COUNT);
         }
-        return new ParsedStatement(statement, parser.markerCount);
+        return new ParsedStatement(statement, parser.markerCount, tokenCount);
     }
 
     public static Expression parseExpression(String text) {
@@ -61,6 +69,7 @@ public final class StatementParser {
                     "The statement has " + text.length() + " characters; the limit is " + MAX_STATEMENT_LENGTH);
         }
         CqlParser parser = new CqlParser(readTokens(text));
+        PredictionCache.attachTo(parser);
         parser.removeErrorListeners();
         parser.addErrorListener(ERROR_LISTENER);
         return parser;

@@ -47,6 +47,10 @@ public record Aggregate(Kind kind, Term argument) {
             };
         }
 
+        public int getStateLength() {
+            return state == null ? 0 : state.length;
+        }
+
         public byte @Nullable [] getResult() {
             return switch (aggregate.kind) {
                 case COUNT -> Values.ofLong(count);

@@ -4,7 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.PeakBytes;
+import io.rondo.cql.priority.Costs;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.RowView;
+import io.rondo.cql.type.JsonWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +19,24 @@ public final class Bindings {
         void addError(CqlException error);
     }
 
+    /** Most statements stay below this, and count no memory. */
+    private static final int MIN_COUNTED_BYTES = 16 << 10;
+
+    /** A buffer doubles as it grows, and is copied at the end. */
+    private static final int BUFFER_COPY_COUNT = 3;
+
     private final Execution execution;
     private final int markerOffset;
     private final @Nullable ErrorCollector errorCollector;
     private @Nullable RowView row;
     private long rowTimeMicros;
     private List<byte @Nullable []> computedValues = List.of();
+
+    /** The size of the evaluated values that are still in use. A term releases those of its operands. */
+    private long liveBytes;
+
+    private long resultBytes;
+    private @Nullable PeakBytes peakBytes;
 
     /** The statement's first marker is at {@code markerOffset} in the values of {@code execution}. */
     public Bindings(Execution execution, int markerOffset) {
@@ -65,6 +81,49 @@ public final class Bindings {
     /** Overflow is an error in a write. In a query, numbers wrap around as in Cassandra. */
     boolean isOverflowChecked() {
         return errorCollector != null;
+    }
+
+    public long getLiveBytes() {
+        return liveBytes;
+    }
+
+    /** Declares the size of the evaluated values that are still in use. */
+    public void setLiveBytes(long byteCount) {
+        liveBytes = byteCount;
+        Limits.check(
+                "size in bytes of the values that the statement holds at once", byteCount, Limits.MAX_RESULT_BYTES);
+        reserveBuffer(0);
+    }
+
+    /** Counts the memory of a result that is about to have {@code byteCount} bytes. */
+    public void reserveResult(long byteCount) {
+        resultBytes = byteCount;
+        reserveBuffer(0);
+    }
+
+    /** Counts the memory of a value that is about to have {@code byteCount} bytes. */
+    public void reserveBuffer(long byteCount) {
+        long totalBytes = liveBytes + BUFFER_COPY_COUNT * (resultBytes + byteCount);
+        if (totalBytes >= MIN_COUNTED_BYTES) {
+            if (peakBytes == null) {
+                peakBytes = new PeakBytes(execution::addWorkingBytes);
+            }
+            peakBytes.raiseTo(totalBytes - totalBytes % MIN_COUNTED_BYTES);
+        }
+    }
+
+    /** Counts the time to compute or test a value of {@code byteCount} bytes. */
+    public void addComputation(long byteCount) {
+        execution.addComputation(Costs.estimateTerm(byteCount));
+    }
+
+    /** A writer that counts its memory, and names {@code quantity} in the error for more than {@code maxBytes}. */
+    public JsonWriter createJsonWriter(String quantity, int maxBytes) {
+        return new JsonWriter(length -> {
+            Limits.check(quantity, length, maxBytes);
+            reserveBuffer(length);
+            addComputation(0);
+        });
     }
 
     public RowView getRow() {

@@ -11,8 +11,12 @@ import io.rondo.cql.type.SetType;
 import io.rondo.cql.type.StructType;
 import io.rondo.cql.type.TupleType;
 import io.rondo.cql.type.UserType;
+import io.rondo.cql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,14 +49,7 @@ final class CompositeLiterals {
                         compiler.compile(part, name + "[" + terms.size() + "]", tuple.getFieldType(terms.size()))));
             case UserType user
             when literal instanceof Expression.MapLiteral fields -> {
-                user.fieldTypes().forEach(fieldType -> terms.add(Term.ofConstant(fieldType, null)));
-                for (Expression.MapLiteral.Entry entry : fields.entries()) {
-                    if (!(entry.key() instanceof Expression.Identifier(String field))) {
-                        throw invalid("Invalid map literal for \"%s\" of type %s".formatted(name, type));
-                    }
-                    int index = user.getFieldIndex(field);
-                    terms.set(index, compiler.compile(entry.value(), name + "." + field, user.getFieldType(index)));
-                }
+                return compileFields(compiler, fields, name, user);
             }
             default -> throw invalid("The literal for \"%s\" does not match its type %s".formatted(name, type));
         }
@@ -77,6 +74,7 @@ final class CompositeLiterals {
                                     name,
                                     terms.get(terms.size() % inferredCount).type()));
         }
+        terms.subList(0, inferredCount).forEach(term -> compiler.recordTypeCopy(term.type()));
         DataType first = terms.getFirst().type().freeze();
         return assemble(
                 switch (literal) {
@@ -101,18 +99,52 @@ final class CompositeLiterals {
         };
     }
 
+    /** Keeps no term for an omitted field, because a short literal can omit thousands. */
+    private static Term compileFields(
+            TermCompiler compiler, Expression.MapLiteral literal, String name, UserType type) {
+        Map<Integer, Term> termsByIndex = new TreeMap<>();
+        for (Expression.MapLiteral.Entry entry : literal.entries()) {
+            if (!(entry.key() instanceof Expression.Identifier(String field))) {
+                throw invalid("Invalid map literal for \"%s\" of type %s".formatted(name, type));
+            }
+            int index = type.getFieldIndex(field);
+            termsByIndex.put(index, compiler.compile(entry.value(), name + "." + field, type.getFieldType(index)));
+        }
+        return new Term(
+                type,
+                bindings -> StructType.pack(CompositeLiterals.<byte @Nullable []>evaluateParts(
+                        bindings, type.fieldTypes().size(), index -> {
+                            Term term = termsByIndex.get(index);
+                            return term == null ? null : term.evaluate(bindings);
+                        })));
+    }
+
     private static Term assemble(DataType type, List<Term> terms) {
         if (type instanceof CollectionType collection) {
             return new Term(
                     type,
-                    bindings -> collection.sortAndPack(terms.stream()
-                            .map(term -> term.evaluateNonNull(bindings, "an element of a collection"))
-                            .toList()));
+                    bindings -> collection.sortAndPack(evaluateParts(
+                            bindings,
+                            terms.size(),
+                            index -> terms.get(index).evaluateNonNull(bindings, "an element of a collection"))));
         }
-        return new Term(type, bindings -> {
-            List<byte @Nullable []> fields = new ArrayList<>(terms.size());
-            terms.forEach(term -> fields.add(term.evaluate(bindings)));
-            return StructType.pack(fields);
-        });
+        return new Term(
+                type,
+                bindings -> StructType.pack(CompositeLiterals.<byte @Nullable []>evaluateParts(
+                        bindings, terms.size(), index -> terms.get(index).evaluate(bindings))));
+    }
+
+    private static <T extends @Nullable Object> List<T> evaluateParts(
+            Bindings bindings, int count, IntFunction<T> evaluator) {
+        long outerBytes = bindings.getLiveBytes();
+        long byteCount = 0;
+        List<T> parts = new ArrayList<>(count);
+        while (parts.size() < count) {
+            parts.add(evaluator.apply(parts.size()));
+            byteCount = bindings.getLiveBytes() - outerBytes + (long) Integer.BYTES * parts.size();
+            Values.checkComputedLength(byteCount);
+        }
+        bindings.reserveBuffer(byteCount);
+        return parts;
     }
 }

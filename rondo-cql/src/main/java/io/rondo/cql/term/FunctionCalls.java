@@ -71,11 +71,11 @@ final class FunctionCalls {
             case "ttl", "writetime", "maxwritetime" -> compileCellMetadata();
             case "tojson" -> {
                 Term argument = compileArgument(null);
-                yield new Term(NativeType.TEXT, bindings -> {
-                    byte[] json = Values.ofText(Json.format(argument.type(), argument.evaluate(bindings)));
-                    Limits.check("size in bytes of a JSON value", json.length, Limits.MAX_REQUEST_BYTES);
-                    return json;
-                });
+                yield new Term(
+                        NativeType.TEXT,
+                        bindings -> bindings.createJsonWriter("size in bytes of a JSON value", Limits.MAX_REQUEST_BYTES)
+                                .writeValue(argument.type(), argument.evaluate(bindings))
+                                .toArray());
             }
             case "fromjson" -> {
                 if (hint == null) {
@@ -125,6 +125,7 @@ final class FunctionCalls {
                 if (value == null) {
                     return null;
                 }
+                Limits.check("length of the partition key", value.length, Limits.MAX_KEY_BYTES);
                 values.add(value);
             }
             return Values.ofLong(Murmur3Partitioner.getToken(Partition.serializeKey(values)));

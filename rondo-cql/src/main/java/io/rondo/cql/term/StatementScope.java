@@ -41,6 +41,7 @@ public final class StatementScope {
     }
 
     void defineVariable(int index, ColumnSpec variable) {
+        schema.addDerivedBytes((long) Character.BYTES * variable.name().length());
         variables[index] = variable;
     }
 }

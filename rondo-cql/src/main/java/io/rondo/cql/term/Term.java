@@ -5,6 +5,7 @@ import static io.rondo.cql.CqlException.invalid;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.Values;
 import io.rondo.protocol.bytes.ByteView;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -61,11 +62,16 @@ public record Term(DataType type, int markerIndex, Evaluator evaluator) {
     }
 
     public byte @Nullable [] evaluateOrUnset(Bindings bindings) {
-        return evaluator.evaluate(bindings);
+        long outerBytes = bindings.getLiveBytes();
+        byte[] result = evaluator.evaluate(bindings);
+        int length = result == null ? 0 : result.length;
+        bindings.setLiveBytes(outerBytes + length);
+        bindings.addComputation(length);
+        return result;
     }
 
     public byte @Nullable [] evaluate(Bindings bindings) {
-        byte[] value = evaluator.evaluate(bindings);
+        byte[] value = evaluateOrUnset(bindings);
         if (isUnset(value)) {
             throw invalid("Invalid unset value of type " + type + " in an expression");
         }
@@ -80,7 +86,7 @@ public record Term(DataType type, int markerIndex, Evaluator evaluator) {
     }
 
     public byte[] evaluateNonNull(Bindings bindings, String subject) {
-        return checkPresent(evaluator.evaluate(bindings), subject);
+        return checkPresent(evaluateOrUnset(bindings), subject);
     }
 
     /** A term that applies {@code function} to the value of this one, and is null if that is. */
@@ -96,7 +102,11 @@ public record Term(DataType type, int markerIndex, Evaluator evaluator) {
         return new Term(resultType, bindings -> {
             byte[] left = evaluate(bindings);
             byte[] right = other.evaluate(bindings);
-            return left == null || right == null ? null : function.apply(left, right);
+            if (left == null || right == null) {
+                return null;
+            }
+            Values.checkComputedLength((long) left.length + right.length);
+            return function.apply(left, right);
         });
     }
 }

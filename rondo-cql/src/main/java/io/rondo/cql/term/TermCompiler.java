@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the expressions of a statement on one table into {@link Term}s. */
 public final class TermCompiler {
+    private static final int HEAP_BYTES_PER_COMPONENT = 24;
+
     private final StatementScope scope;
     private final TableLayout layout;
 
@@ -146,7 +148,14 @@ public final class TermCompiler {
     }
 
     private DataType resolveType(TypeName typeName) {
-        return scope.getSchema().resolveType(typeName, layout.table().keyspace());
+        DataType type = scope.getSchema().resolveType(typeName, layout.table().keyspace());
+        recordTypeCopy(type);
+        return type;
+    }
+
+    /** Freezing a type copies it. */
+    void recordTypeCopy(DataType type) {
+        scope.getSchema().addDerivedBytes(HEAP_BYTES_PER_COMPONENT * type.countComponents());
     }
 
     private Term compileMarker(Expression.Marker marker, String name, DataType type) {

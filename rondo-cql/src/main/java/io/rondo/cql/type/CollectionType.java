@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +107,13 @@ public sealed interface CollectionType extends DataType permits ListType, SetTyp
 
     @Override
     default byte[] normalize(byte[] value) {
-        return sortAndPack(unpack(value, (type, element) -> type.normalize(requireElement(element))));
+        // An element grows by its absent fields.
+        AtomicLong byteCount = new AtomicLong();
+        return sortAndPack(unpack(value, (type, element) -> {
+            byte[] normalized = type.normalize(requireElement(element));
+            Values.checkComputedLength(byteCount.addAndGet(normalized.length));
+            return normalized;
+        }));
     }
 
     /** The CQL name of this type, given the name of its kind. */

@@ -37,6 +37,16 @@ public sealed interface DataType permits NativeType, CollectionType, StructType 
         return predicate.test(this) || getSubtypes().stream().anyMatch(subtype -> subtype.contains(predicate));
     }
 
+    /** The number of types in this one, itself included, counting each use of a user-defined type in full. */
+    default long countComponents() {
+        List<DataType> subtypes = getSubtypes();
+        long count = 1;
+        for (int index = 0; index < subtypes.size(); index++) {
+            count += subtypes.get(index).countComponents();
+        }
+        return count;
+    }
+
     /** Compares two valid values in clustering order. */
     default int compare(byte[] first, byte[] second) {
         return compare(ByteView.of(first), ByteView.of(second));

@@ -2,179 +2,180 @@ package io.rondo.cql.type;
 
 import static io.rondo.cql.CqlException.invalid;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import io.rondo.cql.CqlException;
 import io.rondo.cql.priority.LowPriorityThread;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.StringJoiner;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Converts values to and from JSON. */
+/** Converts values to and from JSON. It parses a stream, because a tree takes up to fifty times the size of its text. */
 public final class Json {
-    private static final JsonMapper MAPPER = JsonMapper.builder()
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+    /** Canonical names would stay in a table of the factory. The limits on values apply in place of Jackson's. */
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(Values.MAX_COMPUTED_BYTES)
+                    .maxNumberLength(3 * NativeType.MAX_NUMBER_BYTES)
+                    .build())
             .build();
 
-    private static final int QUOTED_PART_LENGTH = 8192;
+    private interface Reader<T extends @Nullable Object> {
+        T read(JsonParser parser) throws IOException;
+    }
+
+    /** The serialized size of the values so far. An omitted field takes four bytes, so it can far exceed that of the text. */
+    private long byteCount;
 
     private Json() {}
 
     public static String format(DataType type, byte @Nullable [] value) {
-        if (value == null) {
-            return "null";
-        }
-        LowPriorityThread.pauseIfDue();
-        return switch (type) {
-            case NativeType scalar -> formatScalar(scalar, value);
-            case UserType user -> formatObject(user.fieldNames(), user.fieldTypes(), user.unpack(value));
-            case TupleType tuple -> {
-                List<byte @Nullable []> fields = tuple.unpack(value);
-                yield IntStream.range(0, fields.size())
-                        .mapToObj(index -> format(tuple.getFieldType(index), fields.get(index)))
-                        .collect(Collectors.joining(", ", "[", "]"));
-            }
-            case MapType map -> {
-                List<byte[]> elements = map.unpack(value);
-                StringJoiner entries = new StringJoiner(", ", "{", "}");
-                for (int index = 0; index < elements.size(); index += 2) {
-                    String key = format(map.key(), elements.get(index));
-                    entries.add((key.startsWith("\"") ? key : quote(key)) + ": "
-                            + format(map.value(), elements.get(index + 1)));
-                }
-                yield entries.toString();
-            }
-            case CollectionType collection ->
-                collection.unpack(value).stream()
-                        .map(element -> format(collection.getElementType(0), element))
-                        .collect(Collectors.joining(", ", "[", "]"));
-        };
-    }
-
-    /** Formats a row or a user-defined value. A name with capitals is quoted as in CQL. */
-    public static String formatObject(List<String> names, List<DataType> types, List<byte @Nullable []> values) {
-        StringJoiner members = new StringJoiner(", ", "{", "}");
-        for (int index = 0; index < names.size(); index++) {
-            String name = names.get(index);
-            String key = name.equals(name.toLowerCase(Locale.ROOT)) ? name : '"' + name + '"';
-            members.add(quote(key) + ": " + format(types.get(index), values.get(index)));
-        }
-        return members.toString();
+        return Values.toText(new JsonWriter(_ -> {}).writeValue(type, value).toArray());
     }
 
     public static byte @Nullable [] parse(DataType type, String json) {
-        return convert(type, readTree(json));
+        return Json.<byte @Nullable []>readDocument(json, parser -> new Json().readValue(type, parser));
     }
 
     /** Parses an object into one value for each of {@code names}; an omitted member becomes {@code omitted}. */
     public static List<byte @Nullable []> parseObject(
             List<String> names, List<DataType> types, String json, byte @Nullable [] omitted) {
-        return convertObject(names, types, readTree(json), omitted);
+        return Json.<List<byte @Nullable []>>readDocument(
+                json, parser -> new Json().readObject(names, types, parser, omitted));
     }
 
-    private static String formatScalar(NativeType type, byte[] value) {
-        String text = ValueText.format(type, value);
-        if (type.isNumeric() || type == NativeType.BOOLEAN) {
-            return text.equals("NaN") || text.endsWith("Infinity") ? "null" : text;
-        }
-        return quote(type == NativeType.TIMESTAMP ? text.replace('T', ' ') : text);
-    }
-
-    private static String quote(String text) {
-        StringBuilder quoted = new StringBuilder(text.length() + 2).append('"');
-        for (int start = 0; start < text.length(); start += QUOTED_PART_LENGTH) {
-            LowPriorityThread.pauseIfDue();
-            quoted.append(JsonStringEncoder.getInstance()
-                    .quoteAsString(text.substring(start, Math.min(text.length(), start + QUOTED_PART_LENGTH))));
-        }
-        return quoted.append('"').toString();
-    }
-
-    private static JsonNode readTree(String json) {
-        try {
-            return MAPPER.readTree(json);
-        } catch (JsonProcessingException | NumberFormatException e) {
+    private static <T extends @Nullable Object> T readDocument(String json, Reader<T> reader) {
+        try (JsonParser parser = FACTORY.createParser(json)) {
+            parser.nextToken();
+            T result = reader.read(parser);
+            if (parser.nextToken() != null) {
+                throw invalid("Could not decode JSON: unexpected %.100s after the value".formatted(parser.getText()));
+            }
+            return result;
+        } catch (IOException | NumberFormatException e) {
             throw invalid("Could not decode JSON: " + e.getMessage());
         }
     }
 
-    private static byte @Nullable [] convert(DataType type, JsonNode node) {
-        if (node.isNull()) {
+    private byte @Nullable [] readValue(DataType type, JsonParser parser) throws IOException {
+        LowPriorityThread.pauseIfDue();
+        if (parser.hasToken(JsonToken.VALUE_NULL)) {
             return null;
         }
-        if (type instanceof NativeType scalar) {
-            return convertScalar(scalar, node);
+        if (parser.hasToken(JsonToken.VALUE_STRING)) {
+            return convertString(type, parser.getText());
         }
-        JsonNode container = node.isTextual() ? readTree(node.textValue()) : node;
+        if (!(type instanceof NativeType scalar)) {
+            return readContainer(type, parser);
+        }
+        if (scalar == NativeType.BOOLEAN) {
+            checkShape(parser.hasToken(JsonToken.VALUE_TRUE) || parser.hasToken(JsonToken.VALUE_FALSE), type, parser);
+            return convertString(type, parser.getText());
+        }
+        boolean isNumber = parser.hasCurrentToken() && parser.currentToken().isNumeric();
+        checkShape(isNumber && (scalar.isNumeric() || scalar == NativeType.TIMESTAMP), type, parser);
+        return convertString(type, parser.getDecimalValue().toString());
+    }
+
+    private byte[] convertString(DataType type, String text) {
+        if (!(type instanceof NativeType scalar)) {
+            return readDocument(text, parser -> readContainer(type, parser));
+        }
+        if (scalar == NativeType.BLOB && !text.startsWith("0x")) {
+            throw createShapeError(type, text);
+        }
+        byte[] value = Literals.parse(scalar, scalar == NativeType.BLOB ? text.substring(2) : text);
+        addBytes(value.length);
+        return value;
+    }
+
+    private byte[] readContainer(DataType type, JsonParser parser) throws IOException {
+        addBytes(Integer.BYTES
+                * (type instanceof StructType struct ? struct.fieldTypes().size() : 1));
         if (type instanceof UserType user) {
-            return StructType.pack(convertObject(user.fieldNames(), user.fieldTypes(), container, null));
+            return StructType.pack(readObject(user.fieldNames(), user.fieldTypes(), parser, null));
         }
-        checkShape(type instanceof MapType ? container.isObject() : container.isArray(), type, container);
-        if (type instanceof TupleType tuple) {
-            checkShape(container.size() == tuple.fieldTypes().size(), type, container);
-            List<byte @Nullable []> fields = new ArrayList<>();
-            container.forEach(field -> fields.add(convert(tuple.getFieldType(fields.size()), field)));
-            return StructType.pack(fields);
+        checkShape(
+                parser.hasToken(type instanceof MapType ? JsonToken.START_OBJECT : JsonToken.START_ARRAY),
+                type,
+                parser);
+        return type instanceof TupleType tuple
+                ? readTuple(tuple, parser)
+                : readCollection((CollectionType) type, parser);
+    }
+
+    private byte[] readTuple(TupleType type, JsonParser parser) throws IOException {
+        List<byte @Nullable []> fields = new ArrayList<>();
+        for (DataType fieldType : type.fieldTypes()) {
+            if (parser.nextToken() == JsonToken.END_ARRAY) {
+                throw createShapeError(type, "an array of " + fields.size() + " elements");
+            }
+            fields.add(readValue(fieldType, parser));
         }
-        CollectionType collection = (CollectionType) type;
+        if (parser.nextToken() != JsonToken.END_ARRAY) {
+            throw createShapeError(type, "an array of more than " + fields.size() + " elements");
+        }
+        return StructType.pack(fields);
+    }
+
+    private byte[] readCollection(CollectionType type, JsonParser parser) throws IOException {
         List<byte[]> elements = new ArrayList<>();
-        Consumer<JsonNode> append = element -> {
-            byte[] value = convert(collection.getElementType(elements.size()), element);
+        while (!parser.nextToken().isStructEnd()) {
+            DataType elementType = type.getElementType(elements.size());
+            byte[] value = parser.hasToken(JsonToken.FIELD_NAME)
+                    ? convertString(elementType, parser.getText())
+                    : readValue(elementType, parser);
             if (value == null) {
                 throw invalid("null is not supported inside collections");
             }
+            addBytes(Integer.BYTES);
             elements.add(value);
-        };
-        if (type instanceof MapType) {
-            container.forEachEntry(
-                    (key, value) -> List.of(TextNode.valueOf(key), value).forEach(append));
-        } else {
-            container.forEach(append);
         }
-        return collection.sortAndPack(elements);
+        return type.sortAndPack(elements);
     }
 
-    private static byte[] convertScalar(NativeType type, JsonNode node) {
-        boolean acceptsNumber = type.isNumeric() || type == NativeType.TIMESTAMP;
-        checkShape(
-                node.isTextual()
-                        || (node.isNumber() && acceptsNumber)
-                        || (node.isBoolean() && type == NativeType.BOOLEAN),
-                type,
-                node);
-        checkShape(type != NativeType.BLOB || node.asText().startsWith("0x"), type, node);
-        return Literals.parse(type, type == NativeType.BLOB ? node.asText().substring(2) : node.asText());
-    }
-
-    private static List<byte @Nullable []> convertObject(
-            List<String> names, List<DataType> types, JsonNode node, byte @Nullable [] omitted) {
-        checkShape(node.isObject(), "object", node);
+    private List<byte @Nullable []> readObject(
+            List<String> names, List<DataType> types, JsonParser parser, byte @Nullable [] omitted) throws IOException {
+        checkShape(parser.hasToken(JsonToken.START_OBJECT), "object", parser);
         List<byte @Nullable []> values = new ArrayList<>(Collections.<byte @Nullable []>nCopies(names.size(), omitted));
-        node.forEachEntry((key, value) -> {
+        while (parser.nextToken() == JsonToken.FIELD_NAME) {
+            String key = parser.getText();
             boolean isQuoted = key.length() > 1 && key.startsWith("\"") && key.endsWith("\"");
             int index = names.indexOf(isQuoted ? key.substring(1, key.length() - 1) : key.toLowerCase(Locale.ROOT));
             if (index < 0) {
                 throw invalid("The JSON object has the unknown column or field " + key);
             }
-            values.set(index, convert(types.get(index), value));
-        });
+            parser.nextToken();
+            values.set(index, readValue(types.get(index), parser));
+        }
         return values;
     }
 
-    private static void checkShape(boolean isValid, Object expectedType, JsonNode node) {
+    private void addBytes(int length) {
+        byteCount += length;
+        Values.checkComputedLength(byteCount);
+    }
+
+    private static void checkShape(boolean isValid, Object expectedType, JsonParser parser) throws IOException {
         if (!isValid) {
-            throw invalid("Expected JSON for a value of type %s, got %.100s".formatted(expectedType, node));
+            throw createShapeError(
+                    expectedType,
+                    switch (parser.currentToken()) {
+                        case null -> "an empty text";
+                        case START_ARRAY -> "an array";
+                        case START_OBJECT -> "an object";
+                        default -> parser.getText();
+                    });
         }
+    }
+
+    private static CqlException createShapeError(Object expectedType, String actual) {
+        return invalid("Expected JSON for a value of type %s, got %.100s".formatted(expectedType, actual));
     }
 }

@@ -1,5 +1,7 @@
 package io.rondo.cql.type;
 
+import static io.rondo.cql.CqlException.invalid;
+
 import io.rondo.cql.bytes.Writers;
 import io.rondo.protocol.bytes.ByteReader;
 import java.math.BigDecimal;
@@ -9,7 +11,18 @@ import java.util.UUID;
 
 /** Conversions between Java values and serialized scalars. */
 public final class Values {
+    /** No row can store a longer value. */
+    static final int MAX_COMPUTED_BYTES = 16 << 20;
+
     private Values() {}
+
+    /** Refuses a value that an expression is about to make longer than any stored one. */
+    public static void checkComputedLength(long byteCount) {
+        if (byteCount > MAX_COMPUTED_BYTES) {
+            throw invalid("The size in bytes of a computed value is %d, above the limit of %d"
+                    .formatted(byteCount, MAX_COMPUTED_BYTES));
+        }
+    }
 
     public static byte[] ofBoolean(boolean value) {
         return new byte[] {(byte) (value ? 1 : 0)};

@@ -9,9 +9,16 @@ import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.term.Bindings;
+import io.rondo.cql.type.OrderedEncoding;
 import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * The restrictions that select slices of a partition.
@@ -63,12 +70,8 @@ public record ClusteringRestrictions(
         for (int index = 0; index < enumerations.size(); index++) {
             slices = extendPrefixes(slices, enumerations.get(index), bindings);
         }
-        if (!namesRows()) {
-            List<Slice> prefixes = slices;
-            slices = new ArrayList<>(prefixes.size());
-            for (int index = 0; index < prefixes.size(); index++) {
-                slices.addAll(bindBounds(prefixes.get(index).start(), bindings));
-            }
+        if (!namesRows() && !slices.isEmpty()) {
+            slices = bindBounds(slices, bindings);
         }
         if (slices.size() > 1) {
             slices.sort(Slice.ORDER);
@@ -76,24 +79,31 @@ public record ClusteringRestrictions(
         return slices;
     }
 
-    /** The value of {@link Cell#EXACT_CLUSTERING} for the row {@code key}, which is in one of {@link #bindSlices}. */
-    public byte[] bindExactValues(Bindings bindings, byte[] key, List<Column> clusteringKey) {
-        List<byte[]> values = new ArrayList<>();
-        Slice.readClustering(clusteringKey, new ByteReader(key, Partition.getPrefixLength(key)), values);
+    /** Returns the function from the key of a row in {@link #bindSlices} to its value of {@link Cell#EXACT_CLUSTERING}. */
+    public UnaryOperator<byte[]> bindExactValues(Bindings bindings) {
+        List<NavigableMap<byte[], byte[]>> operandsByEncoding = new ArrayList<>(enumerations.size());
         for (Restriction restriction : enumerations) {
-            for (byte[] operand : restriction.evaluate(bindings)) {
-                List<byte[]> parts = restriction.split(operand);
-                for (int index = 0; index < parts.size(); index++) {
-                    Column column = restriction.columns().get(index);
-                    if (column.type().compare(values.get(column.position()), parts.get(index)) == 0) {
-                        values.set(column.position(), parts.get(index));
-                    }
-                }
-            }
+            NavigableMap<byte[], byte[]> operands = new TreeMap<>(Keys.ORDER);
+            restriction
+                    .evaluate(bindings)
+                    .forEach(operand -> operands.put(append(new byte[0], restriction, operand), operand));
+            operandsByEncoding.add(operands);
         }
-        return Writers.create(32)
-                .writeList(values, (writer, value) -> writer.writeBytes(value))
-                .toArray();
+        return key -> {
+            ByteReader reader = new ByteReader(key, Partition.getPrefixLength(key) + Slice.ALL_ROWS.start().length);
+            ByteWriter writer = Writers.create(32).writeVarint(columnCount);
+            for (int index = 0; index < enumerations.size(); index++) {
+                Restriction restriction = enumerations.get(index);
+                int offset = reader.getOffset();
+                List<byte[]> decoded = restriction.columns().stream()
+                        .map(column -> OrderedEncoding.read(column.type(), column.isDescending(), reader))
+                        .toList();
+                // An operand such as now() has another value at each evaluation.
+                byte[] operand = operandsByEncoding.get(index).get(Arrays.copyOfRange(key, offset, reader.getOffset()));
+                (operand == null ? decoded : restriction.split(operand)).forEach(writer::writeBytes);
+            }
+            return writer.toArray();
+        };
     }
 
     private static List<Slice> extendPrefixes(List<Slice> prefixes, Restriction restriction, Bindings bindings) {
@@ -101,29 +111,47 @@ public record ClusteringRestrictions(
         Limits.check(
                 "number of rows that IN selects", (long) prefixes.size() * operands.size(), Limits.MAX_REQUEST_ROWS);
         List<Slice> extended = new ArrayList<>(prefixes.size() * operands.size());
+        KeyBytes keyBytes = new KeyBytes();
         for (int prefixIndex = 0; prefixIndex < prefixes.size(); prefixIndex++) {
             for (int index = 0; index < operands.size(); index++) {
-                extended.add(
-                        new Slice(append(prefixes.get(prefixIndex).start(), restriction, operands.get(index)), null));
+                byte[] prefix = append(prefixes.get(prefixIndex).start(), restriction, operands.get(index));
+                keyBytes.addBounds(prefix, null);
+                extended.add(new Slice(prefix, null));
             }
         }
         return extended;
     }
 
     private static byte[] append(byte[] prefix, Restriction restriction, byte[] operand) {
-        byte[] extended = prefix;
         List<byte[]> values = restriction.split(operand);
+        ByteWriter writer = Writers.takeScratch().writeRaw(prefix);
         for (int index = 0; index < values.size(); index++) {
-            extended = Slice.append(extended, restriction.columns().get(index), values.get(index));
+            Slice.writeClusteringValue(restriction.columns().get(index), values.get(index), writer);
         }
-        return extended;
+        return Writers.releaseToArray(writer);
     }
 
-    private List<Slice> bindBounds(byte[] prefix, Bindings bindings) {
-        List<Slice> slices = List.of(Slice.ofPrefix(prefix));
+    private List<Slice> bindBounds(List<Slice> prefixes, Bindings bindings) {
+        List<List<byte[]>> operands = new ArrayList<>(bounds.size());
         for (Restriction bound : bounds) {
+            operands.add(bound.split(bound.evaluateSingle(bindings)));
+        }
+        List<Slice> slices = new ArrayList<>(prefixes.size());
+        KeyBytes keyBytes = new KeyBytes();
+        for (int index = 0; index < prefixes.size(); index++) {
+            for (Slice slice : applyBounds(prefixes.get(index).start(), operands)) {
+                keyBytes.addBounds(slice.start(), slice.end());
+                slices.add(slice);
+            }
+        }
+        return slices;
+    }
+
+    private List<Slice> applyBounds(byte[] prefix, List<List<byte[]>> operands) {
+        List<Slice> slices = List.of(Slice.ofPrefix(prefix));
+        for (int index = 0; index < bounds.size(); index++) {
             List<Slice> intersections = new ArrayList<>(1);
-            for (Slice allowed : expandBound(prefix, bound, bound.split(bound.evaluateSingle(bindings)))) {
+            for (Slice allowed : expandBound(prefix, bounds.get(index), operands.get(index))) {
                 for (Slice slice : slices) {
                     Slice intersection = slice.intersect(allowed);
                     if (intersection != null) {
@@ -143,6 +171,7 @@ public record ClusteringRestrictions(
     private static List<Slice> expandBound(byte[] prefix, Restriction bound, List<byte[]> values) {
         List<Slice> slices = new ArrayList<>(values.size());
         Slice outer = Slice.ofPrefix(prefix);
+        KeyBytes keyBytes = new KeyBytes();
         for (int index = 0; index < values.size(); index++) {
             Column column = bound.columns().get(index);
             Slice equal = Slice.ofPrefix(Slice.append(outer.start(), column, values.get(index)));
@@ -152,6 +181,7 @@ public record ClusteringRestrictions(
             } else {
                 slices.add(new Slice(outer.start(), includesEqual ? equal.end() : equal.start()));
             }
+            keyBytes.addBounds(equal.start(), null);
             outer = equal;
         }
         return slices;

@@ -17,13 +17,16 @@ import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Elements;
 import io.rondo.cql.type.MapType;
+import io.rondo.cql.type.OrderedEncoding;
 import io.rondo.cql.type.StructType;
 import io.rondo.cql.type.TupleType;
 import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.row.Keys;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -101,11 +104,15 @@ public record Restriction(
         if (operator != Operator.IN) {
             return List.of(evaluateSingle(bindings));
         }
-        Set<byte[]> values = new TreeSet<>(type::compare);
+        // A comparison of most types would encode both values again.
+        Map<byte[], byte[]> valuesByEncoding = new TreeMap<>(Keys.ORDER);
         for (byte[] value : operands.evaluate(bindings, name)) {
-            values.add(Term.checkPresent(value, name));
+            byte[] present = Term.checkPresent(value, name);
+            byte[] encoding = OrderedEncoding.encode(type, present);
+            bindings.setLiveBytes(bindings.getLiveBytes() + encoding.length);
+            valuesByEncoding.putIfAbsent(encoding, present);
         }
-        return List.copyOf(values);
+        return List.copyOf(valuesByEncoding.values());
     }
 
     /** The operand of any operator but IN. */
@@ -129,13 +136,17 @@ public record Restriction(
 
     /** This restriction as a test of rows. */
     Predicate<RowView> bindFilter(Bindings bindings) {
-        List<ByteView> candidates =
-                evaluate(bindings).stream().map(ByteView::of).toList();
+        List<byte[]> candidates = evaluate(bindings);
         byte[] key = mapKey == null ? null : mapKey.evaluateNonNull(bindings, "a map key");
         return row -> {
-            ByteView actual = ByteView.ofNullable(getActualValue(row, key));
-            return actual != null
-                    && candidates.stream().anyMatch(expected -> Comparison.test(type, actual, operator, expected));
+            byte[] actual = getActualValue(row, key);
+            bindings.addComputation(actual == null ? 0 : actual.length);
+            if (actual == null) {
+                return false;
+            }
+            return operator == Operator.IN
+                    ? Collections.binarySearch(candidates, actual, type::compare) >= 0
+                    : Comparison.test(type, ByteView.of(actual), operator, ByteView.of(candidates.getFirst()));
         };
     }
 

@@ -160,7 +160,9 @@ public final class WhereClause {
         List<byte[]> keys = bindPartitionKeys(bindings);
         checkPartitionCount(keys);
         List<Partition> partitions = new ArrayList<>(keys.size());
+        KeyBytes keyBytes = new KeyBytes();
         for (int index = 0; index < keys.size(); index++) {
+            keyBytes.addBounds(keys.get(index), null);
             partitions.add(Partition.create(tableId, keys.get(index)));
         }
         if (hasTokenBounds()) {
@@ -190,28 +192,35 @@ public final class WhereClause {
     }
 
     private List<byte[]> bindPartitionKeys(Bindings bindings) {
-        return partitionKey.size() == 1
-                ? partitionKey.getFirst().evaluate(bindings)
-                : addCompositeKeys(bindings, new ArrayList<>(partitionKey.size()), new ArrayList<>(1));
-    }
-
-    /** Adds to {@code keys} the serialized keys that start with {@code keyValues}, and returns that list. */
-    private List<byte[]> addCompositeKeys(Bindings bindings, List<byte[]> keyValues, List<byte[]> keys) {
-        if (keyValues.size() == partitionKey.size()) {
-            keys.add(Partition.serializeKey(keyValues));
-            checkPartitionCount(keys);
-            return keys;
+        if (partitionKey.size() == 1) {
+            return partitionKey.getFirst().evaluate(bindings);
         }
-        for (byte[] value : partitionKey.get(keyValues.size()).evaluate(bindings)) {
-            keyValues.add(value);
-            addCompositeKeys(bindings, keyValues, keys);
-            keyValues.removeLast();
-            if (keys.isEmpty()) {
-                // A later column has an empty IN list, so no other value yields a partition either.
-                break;
+        List<List<byte[]>> operands = new ArrayList<>(partitionKey.size());
+        for (Restriction restriction : partitionKey) {
+            operands.add(restriction.evaluate(bindings));
+            if (operands.getLast().isEmpty()) {
+                return List.of();
             }
         }
+        List<byte[]> keys = new ArrayList<>(1);
+        addCompositeKeys(operands, new ArrayList<>(operands.size()), keys, new KeyBytes());
         return keys;
+    }
+
+    /** Adds to {@code keys} the serialized keys that start with {@code keyValues}. {@code operands} has the values of each column. */
+    private static void addCompositeKeys(
+            List<List<byte[]>> operands, List<byte[]> keyValues, List<byte[]> keys, KeyBytes keyBytes) {
+        if (keyValues.size() == operands.size()) {
+            keys.add(Partition.serializeKey(keyValues));
+            checkPartitionCount(keys);
+            keyBytes.addBounds(keys.getLast(), null);
+            return;
+        }
+        for (byte[] value : operands.get(keyValues.size())) {
+            keyValues.add(value);
+            addCompositeKeys(operands, keyValues, keys, keyBytes);
+            keyValues.removeLast();
+        }
     }
 
     private static void checkPartitionCount(List<byte[]> keys) {

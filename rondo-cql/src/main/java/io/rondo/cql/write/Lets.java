@@ -53,8 +53,7 @@ final class Lets {
         if (!namesOneRow || where.findFilteredColumn() != null || where.hasTokenBounds() || hasOtherClauses) {
             throw invalid("LET " + name + " must select one row, by = on every primary key column and nothing else");
         }
-        List<Column> columns =
-                new ArrayList<>(select.selectors().isEmpty() ? layout.table().columns() : List.of());
+        List<Column> columns = select.selectors().isEmpty() ? layout.table().columns() : new ArrayList<>();
         for (DataStatement.Selector selector : select.selectors()) {
             if (!(selector.expression() instanceof Expression.Identifier(String columnName))
                     || selector.alias() != null) {

@@ -1,17 +1,23 @@
 package io.rondo.cql.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.ThreadCache;
 import io.rondo.cql.command.Check;
+import io.rondo.cql.command.ColumnReference;
 import io.rondo.cql.command.Mutation;
+import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.Operation;
 import io.rondo.cql.command.ReadCommand;
 import io.rondo.cql.command.RowTarget;
 import io.rondo.cql.command.WriteProgram;
+import io.rondo.cql.plan.Execution;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.TableLayout;
 import io.rondo.cql.term.Bindings;
+import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -24,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class ProgramBuilder implements Bindings.ErrorCollector {
     private static final ThreadCache<ProgramBuilder> CACHE = new ThreadCache<>(ProgramBuilder::new);
 
+    /** About the heap size of a row, an operation or an operand, without its keys and values. */
+    private static final int PART_HEAP_BYTES = 64;
+
+    private static final int MIN_COUNTED_BYTES = 16 << 10;
+
     private final LongArrayList tokens = new LongArrayList();
     private final List<RowTarget> rows = new ArrayList<>();
     private final List<Check> checks = new ArrayList<>();
@@ -31,11 +42,19 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     private ReadCommand selection = ReadCommand.EMPTY;
     private @Nullable CqlException firstError;
 
+    /** A lower bound on the encoded size of the program. */
+    private long encodedBytes;
+
+    private long uncountedHeapBytes;
+    private @Nullable Execution execution;
+
     private ProgramBuilder() {}
 
     /** An empty builder, valid until {@link #build}. */
-    static ProgramBuilder take() {
-        return CACHE.take();
+    static ProgramBuilder take(Execution execution) {
+        ProgramBuilder builder = CACHE.take();
+        builder.execution = execution;
+        return builder;
     }
 
     @Override
@@ -48,12 +67,17 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     /** Adds a row to read, and returns its index. */
     int addRow(TableLayout layout, byte[] key, boolean isReturned) {
         addToken(Keys.getToken(key));
+        addPart((long) key.length + layout.droppedColumnIds().length);
         rows.add(new RowTarget(key, layout.droppedColumnIds(), isReturned));
 
         return rows.size() - 1;
     }
 
     void addCheck(Check check) {
+        addPart(countBytes(check.subject()));
+        for (int index = 0; index < check.operands().size(); index++) {
+            addPart(countBytes(check.operands().get(index)));
+        }
         checks.add(check);
     }
 
@@ -79,11 +103,19 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
     }
 
     void addUpdate(int rowIndex, int ttlSeconds, List<Operation> operations) {
+        for (int index = 0; index < operations.size(); index++) {
+            Operation operation = operations.get(index);
+            addPart(2
+                    + operation.type().countComponents()
+                    + getLength(operation.key())
+                    + countBytes(operation.operand()));
+        }
         addMutation(new Mutation.Update(rowIndex, ttlSeconds, operations));
     }
 
     void addDelete(Span span) {
         addToken(span.getFirstToken());
+        addPart(span.start().length + getLength(span.end()));
         addMutation(new Mutation.Delete(span.start(), span.end()));
     }
 
@@ -117,6 +149,9 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
                 selection,
                 firstError);
         firstError = null;
+        execution = null;
+        encodedBytes = 0;
+        uncountedHeapBytes = 0;
         tokens.clear();
         selection = ReadCommand.EMPTY;
         CACHE.release(this);
@@ -127,6 +162,31 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         List<T> copy = elements.size() == 1 ? List.of(elements.getFirst()) : List.copyOf(elements);
         elements.clear();
         return copy;
+    }
+
+    /** Refuses the request as soon as it is too large, because IN and batches repeat keys and values thousands of times. */
+    private void addPart(long byteCount) {
+        encodedBytes += byteCount;
+        Limits.check("size in bytes of the request", encodedBytes, Limits.MAX_REQUEST_BYTES);
+        uncountedHeapBytes += PART_HEAP_BYTES + byteCount;
+        if (uncountedHeapBytes >= MIN_COUNTED_BYTES) {
+            requireNonNull(execution).addWorkingBytes(uncountedHeapBytes);
+            uncountedHeapBytes = 0;
+        }
+    }
+
+    private static long countBytes(Operand operand) {
+        ColumnReference reference = operand.reference();
+        ByteView constant = operand.constant();
+        return 2 + (reference != null ? countBytes(reference) : constant == null ? 0 : constant.getLength());
+    }
+
+    private static long countBytes(ColumnReference reference) {
+        return 2 + reference.columnType().countComponents() + getLength(reference.key());
+    }
+
+    private static long getLength(byte @Nullable [] bytes) {
+        return bytes == null ? 0 : bytes.length;
     }
 
     private void addMutation(Mutation mutation) {

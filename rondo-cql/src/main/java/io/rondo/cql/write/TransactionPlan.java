@@ -15,6 +15,7 @@ import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.plan.ResultRows;
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.schema.Column;
@@ -33,8 +34,11 @@ import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.Elements;
 import io.rondo.cql.where.RightOperands;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.bytes.ByteView;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -115,7 +119,7 @@ public final class TransactionPlan implements Plan {
 
     @Override
     public void execute(Execution execution) {
-        ProgramBuilder program = ProgramBuilder.take();
+        ProgramBuilder program = ProgramBuilder.take(execution);
         Bindings bindings = new Bindings(execution, 0, program);
         lets.bind(bindings, program, !references.isEmpty());
         Formatter formatter = bindFormatter(execution, program);
@@ -148,15 +152,22 @@ public final class TransactionPlan implements Plan {
         List<byte @Nullable []> elementKeys = new ArrayList<>(references.size());
         references.forEach(reference -> elementKeys.add(reference.path().bindKey(bindings)));
         return (result, targets) -> {
-            byte[] @Nullable [] values = new byte[references.size()][];
-            for (int index = 0; index < values.length; index++) {
+            ResultRows rows = new ResultRows();
+            Map<Integer, RowView> views = new HashMap<>();
+            for (int index = 0; index < references.size(); index++) {
                 Lets.Reference reference = references.get(index);
                 Column column = reference.path().column();
-                byte[] value = createView(reference.let(), result, targets).getValue(column);
+                byte[] value = views.computeIfAbsent(
+                                reference.let().rowIndex(), _ -> createView(reference.let(), result, targets))
+                        .getValue(column);
                 byte[] key = elementKeys.get(index);
-                values[index] = key == null ? value : Elements.find(column.type(), value, key);
+                int length = value == null ? 0 : value.length;
+                bindings.addComputation(length);
+                bindings.reserveResult((long) rows.getByteCount() + length);
+                rows.addValue(ByteView.ofNullable(key == null ? value : Elements.find(column.type(), value, key)));
             }
-            return Result.Rows.ofRow(resultColumns, values);
+            rows.finishRow();
+            return new Result.Rows(resultColumns, rows, null);
         };
     }
 

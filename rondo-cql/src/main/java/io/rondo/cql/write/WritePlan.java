@@ -94,7 +94,7 @@ public final class WritePlan implements Plan {
     @Override
     public void execute(Execution execution) {
         ConditionalResults results = conditionalResults;
-        ProgramBuilder builder = ProgramBuilder.take();
+        ProgramBuilder builder = ProgramBuilder.take(execution);
         for (int index = 0; index < entries.size(); index++) {
             LowPriorityThread.pauseIfDue();
             Entry entry = entries.get(index);

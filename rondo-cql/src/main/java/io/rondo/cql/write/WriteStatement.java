@@ -22,6 +22,7 @@ import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,10 +73,11 @@ record WriteStatement(
         int ttlSeconds = bindTtlSeconds(bindings);
         List<Operation> staticOperations = bindOperations(bindings, staticUpdates, false);
         List<Operation> rowOperations = bindOperations(bindings, rowUpdates, kind == Kind.INSERT);
+        Function<byte[], List<Operation>> operationsOfRow = bindExactClustering(rowOperations, bindings);
         boolean usesStaticRow = !staticUpdates.isEmpty() || hasCondition(true);
         if (where.namesOneRow() && !usesStaticRow) {
-            int rowIndex = addSpan(
-                    Span.ofKey(where.bindRowKey(bindings)), rowOperations, ttlSeconds, returnsRows, bindings, program);
+            int rowIndex =
+                    addSpan(Span.ofKey(where.bindRowKey(bindings)), operationsOfRow, ttlSeconds, returnsRows, program);
             addChecks(bindings, program, statementIndex, NO_ROW, rowIndex, earlierMutationCount);
             return;
         }
@@ -92,7 +94,7 @@ record WriteStatement(
             }
             int rowIndex = staticIndex;
             for (Slice slice : slices) {
-                rowIndex = addSpan(partition.getSpan(slice), rowOperations, ttlSeconds, returnsRows, bindings, program);
+                rowIndex = addSpan(partition.getSpan(slice), operationsOfRow, ttlSeconds, returnsRows, program);
             }
             addChecks(bindings, program, statementIndex, staticIndex, rowIndex, earlierMutationCount);
         }
@@ -101,16 +103,16 @@ record WriteStatement(
     /** Adds the mutation of the clustered rows in {@code span}, and returns the index of the row that is read for it, if any. */
     private int addSpan(
             Span span,
-            List<Operation> operations,
+            Function<byte[], List<Operation>> operationsOfRow,
             int ttlSeconds,
             boolean returnsRows,
-            Bindings bindings,
             ProgramBuilder program) {
+        List<Operation> operations = operationsOfRow.apply(span.start());
         boolean testsRow = conditionKind == Condition.Kind.COLUMNS ? hasCondition(false) : isConditional();
         boolean updatesRow = kind != Kind.DELETE_ROWS && !operations.isEmpty();
         int rowIndex = updatesRow || testsRow ? program.addRow(layout, span.start(), returnsRows && testsRow) : NO_ROW;
         if (updatesRow) {
-            program.addUpdate(rowIndex, ttlSeconds, addExactClustering(operations, bindings, span.start()));
+            program.addUpdate(rowIndex, ttlSeconds, operations);
         } else if (kind == Kind.DELETE_ROWS) {
             program.addDelete(span);
         }
@@ -166,14 +168,17 @@ record WriteStatement(
         return false;
     }
 
-    private List<Operation> addExactClustering(List<Operation> operations, Bindings bindings, byte[] key) {
-        if (!layout.needsExactClustering()) {
-            return operations;
+    /** Returns the function from the key of a row to its operations. */
+    private Function<byte[], List<Operation>> bindExactClustering(List<Operation> operations, Bindings bindings) {
+        if (!layout.needsExactClustering() || operations.isEmpty()) {
+            return _ -> operations;
         }
-        List<Operation> extended = new ArrayList<>(operations);
-        extended.add(Operation.ofCell(
-                Cell.EXACT_CLUSTERING, where.getClustering().bindExactValues(bindings, key, layout.clusteringKey())));
-        return extended;
+        UnaryOperator<byte[]> exactValues = where.getClustering().bindExactValues(bindings);
+        return key -> {
+            List<Operation> extended = new ArrayList<>(operations);
+            extended.add(Operation.ofCell(Cell.EXACT_CLUSTERING, exactValues.apply(key)));
+            return extended;
+        };
     }
 
     private static List<Operation> bindOperations(Bindings bindings, List<ColumnUpdate> updates, boolean marksRow) {

@@ -14,11 +14,7 @@ import io.rondo.cql.syntax.Relation;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
-import io.rondo.cql.type.DataType;
-import io.rondo.cql.type.Json;
 import io.rondo.cql.type.NativeType;
-import io.rondo.cql.type.Values;
-import io.rondo.cql.where.Restriction;
 import io.rondo.cql.where.WhereClause;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +31,7 @@ final class WriteStatementCompiler {
     private final TableLayout layout;
     private final Lets lets;
     private final List<ColumnUpdate> updates = new ArrayList<>();
+    private @Nullable JsonColumns jsonColumns;
     private @Nullable Function<Bindings, List<byte @Nullable []>> jsonParser;
 
     private WriteStatementCompiler(TermCompiler compiler, Lets lets) {
@@ -66,10 +63,12 @@ final class WriteStatementCompiler {
         List<ColumnCondition> conditions = statement.condition().relations().stream()
                 .map(relation -> ColumnCondition.compile(compiler, relation))
                 .toList();
-        List<ColumnUpdate> staticUpdates =
-                updates.stream().filter(update -> update.target().isStatic()).toList();
-        List<ColumnUpdate> rowUpdates =
-                updates.stream().filter(update -> !update.target().isStatic()).toList();
+        List<ColumnUpdate> staticUpdates = jsonColumns != null
+                ? jsonColumns.staticUpdates()
+                : updates.stream().filter(update -> update.target().isStatic()).toList();
+        List<ColumnUpdate> rowUpdates = jsonColumns != null
+                ? jsonColumns.rowUpdates()
+                : updates.stream().filter(update -> !update.target().isStatic()).toList();
         boolean isStaticOnly = !staticUpdates.isEmpty()
                 && rowUpdates.isEmpty()
                 && conditions.stream().allMatch(condition -> condition.subject().isStatic())
@@ -91,6 +90,9 @@ final class WriteStatementCompiler {
         checkKeys(compiled);
         if (compiled.isConditional() || updates.stream().anyMatch(ColumnUpdate::revealsStoredValue)) {
             compiler.getSchema().addRevealedTable(layout.table());
+        }
+        if (compiled.isConditional() && conditions.isEmpty()) {
+            compiler.getSchema().addExpandedTable(layout.table());
         }
         if (compiled.isOnCounterTable()
                 && (kind == WriteStatement.Kind.INSERT || compiled.isConditional() || ttl != null)) {
@@ -121,24 +123,13 @@ final class WriteStatementCompiler {
     }
 
     private WhereClause compileInsertJson(DataStatement.InsertJson insert) {
-        List<Column> columns = layout.table().columns();
-        List<String> names = columns.stream().map(Column::name).toList();
-        List<DataType> types = columns.stream().map(Column::type).toList();
+        JsonColumns columns = JsonColumns.of(layout);
+        compiler.getSchema().addExpandedTable(layout.table());
         Term json = compiler.compile(insert.json(), "[json]", NativeType.TEXT);
         byte[] omitted = insert.isDefaultUnset() ? Execution.UNSET : null;
-        jsonParser = bindings ->
-                Json.parseObject(names, types, Values.toText(json.evaluateNonNull(bindings, "JSON")), omitted);
-        List<Restriction> key = new ArrayList<>();
-        for (int index = 0; index < columns.size(); index++) {
-            Column column = columns.get(index);
-            Term value = Term.ofComputedValue(column.type(), index);
-            if (column.isPrimaryKey()) {
-                key.add(Restriction.ofEquality(column, value));
-            } else {
-                updates.add(ColumnUpdate.ofValue(ColumnPath.of(column), value));
-            }
-        }
-        return WhereClause.of(layout, key);
+        jsonColumns = columns;
+        jsonParser = bindings -> columns.parseValues(json.evaluateNonNull(bindings, "JSON"), omitted);
+        return columns.key();
     }
 
     private WhereClause compileUpdate(DataStatement.Update update) {

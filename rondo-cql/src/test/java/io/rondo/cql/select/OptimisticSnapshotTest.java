@@ -3,6 +3,7 @@ package io.rondo.cql.select;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.command.ReadCommand;
+import io.rondo.cql.plan.PeakBytes;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.Callback;
@@ -63,7 +64,7 @@ final class OptimisticSnapshotTest {
         List<Span> spans = List.of(Span.ofKey(Keys.getTokenStart(1)), Span.ofKey(Keys.getTokenStart(2)));
         List<Long> boundsMicros = new ArrayList<>();
 
-        OptimisticSnapshot.read(new FixedDatabase(resultsByToken), spans, new Callback<>() {
+        OptimisticSnapshot.read(new FixedDatabase(resultsByToken), spans, new PeakBytes(_ -> {}), new Callback<>() {
             @Override
             public void onSuccess(ReadResult result) {
                 boundsMicros.add(Timestamp.toClusterMicros(result.committedMicros()));

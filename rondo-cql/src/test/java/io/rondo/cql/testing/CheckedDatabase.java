@@ -45,6 +45,7 @@ public final class CheckedDatabase implements Database, Clock {
     private long lossMicros;
     private int readCount;
     private IntConsumer readListener = _ -> {};
+    private Runnable beforeNextCommand = () -> {};
     private Failure failure;
     private boolean isNextCommandDropped;
 
@@ -117,6 +118,10 @@ public final class CheckedDatabase implements Database, Clock {
         readListener = listener;
     }
 
+    public void runBeforeNextCommand(Runnable action) {
+        beforeNextCommand = action;
+    }
+
     public int getReadCount() {
         return readCount;
     }
@@ -141,6 +146,9 @@ public final class CheckedDatabase implements Database, Clock {
             callback.onFailure(failure);
             return;
         }
+        Runnable action = beforeNextCommand;
+        beforeNextCommand = () -> {};
+        action.run();
         Command command = Commands.decode(submitted.encode());
         commands.add(command);
         assertThat(command.getTokens())

@@ -2,6 +2,7 @@ package io.rondo.server.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.cql.CqlException;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
@@ -44,6 +45,13 @@ public final class RoutingDatabase implements Database {
 
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
+        try {
+            // Inside the engine, the same exception would be fatal.
+            command.encode();
+        } catch (CqlException e) {
+            callback.onFailure(Failure.REQUEST_MEMORY);
+            return;
+        }
         long[] tokens = command.getTokens();
         long homeToken = tokens.length == 1
                 ? tokens[0]

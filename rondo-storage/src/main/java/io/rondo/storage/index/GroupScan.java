@@ -63,7 +63,10 @@ final class GroupScan {
 
     private void runStep() {
         if (isFull() || Keys.ORDER.compare(position, end) >= 0) {
-            callback.accept(List.of(new Page(rows, isFull())));
+            Page page = new Page(List.copyOf(rows), isFull());
+            // This object stays reachable from the row reader while an older read is pending.
+            rows.clear();
+            callback.accept(List.of(page));
             return;
         }
         long token = Keys.getToken(position);
