@@ -56,7 +56,7 @@ public record ColumnReference(int rowIndex, int columnId, DataType columnType, b
 
     /** Whether {@link #getValue} is not null, without serializing a collection. */
     boolean isPresent(StoredRow row, InitialRows rows) {
-        return key == null && columnType.isMultiCell() ? row.findCell(columnId) != null : getValue(row, rows) != null;
+        return (key == null && columnType.isMultiCell()) ? row.findCell(columnId) != null : getValue(row, rows) != null;
     }
 
     /** The {@link ElementCells} of {@link #getValue}. */
