@@ -64,8 +64,8 @@ public final class Membership {
     /** How long the engines' repetitions of one hint are ignored. */
     private static final long HINT_INTERVAL_MICROS = 20_000;
 
-    /** A request from an engine for the topology of {@code epoch}, or for a probe if that is 0. */
-    private record Hint(int nodeId, int epoch) {}
+    /** A request from an engine for {@code version} of {@code register}, or for a probe if that is null. */
+    private record Hint(int nodeId, @Nullable RegisterName register, long version) {}
 
     private final Context context;
     private final Registers registers;
@@ -147,13 +147,22 @@ public final class Membership {
 
     /** A hint that a connection to {@code nodeId} was refused. Thread-safe. */
     public void onPeerUnreachable(int nodeId) {
-        handleHint(new Hint(nodeId, 0), () -> gossiper.probe(nodeId));
+        handleHint(new Hint(nodeId, null, 0), () -> gossiper.probe(nodeId));
     }
 
     /** Implements {@code Host.TopologyRequests}. Thread-safe. */
     public void requestTopology(int nodeId, int epoch) {
-        handleHint(new Hint(nodeId, epoch), () -> {
+        handleHint(new Hint(nodeId, RegisterName.CLUSTER, epoch), () -> {
             if (context.getState().getEpoch() < epoch) {
+                gossiper.fetchFrom(nodeId);
+            }
+        });
+    }
+
+    /** Fetches the schema from {@code nodeId}, which has {@code version}, unless any node has just been asked. Thread-safe. */
+    public void requestSchema(int nodeId, long version) {
+        handleHint(new Hint(0, RegisterName.SCHEMA, version), () -> {
+            if (getRegister(RegisterName.SCHEMA).getCached().version() < version) {
                 gossiper.fetchFrom(nodeId);
             }
         });
@@ -321,7 +330,7 @@ public final class Membership {
                 } else {
                     context.scheduler.schedule(HINT_INTERVAL_MICROS, () -> recentHints.remove(hint));
                 }
-                if (context.isReady() && (!isRemoved || hint.epoch() > 0)) {
+                if (context.isReady() && (!isRemoved || hint.register() != null)) {
                     task.run();
                 }
             });

@@ -213,7 +213,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         ownNodeId = nodeId;
         Progress run = new Progress(incarnation, new SecureRandom().nextLong(), storage.getRecoveredOffset());
         Register schema = membership.getRegister(RegisterName.SCHEMA);
-        SchemaFence schemaFence = new SchemaFence(() -> SchemaCodec.readFenceVersion(schema.getCached()));
+        SchemaFence schemaFence =
+                new SchemaFence(() -> SchemaCodec.readFenceVersion(schema.getCached()), membership::requestSchema);
         LocalMember localMember;
         try {
             Identity updated = identity.addRun(membership.getHostId(), run);

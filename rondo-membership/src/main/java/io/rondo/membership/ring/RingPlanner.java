@@ -7,6 +7,7 @@ import io.rondo.protocol.ring.NodeSet;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -320,25 +321,37 @@ public final class RingPlanner {
         return requireNonNull(deficits.get(nodeId));
     }
 
-    /** Takes nodes from the zones in turn, current replicas first. */
+    /** Prefers the smaller number of replicas if only that survives the loss of any zone. */
     private static NodeSet selectMetadataReplicas(List<Node> owners, int replicationFactor, NodeSet current) {
-        int preferredCount =
-                owners.size() >= METADATA_REPLICA_COUNT ? METADATA_REPLICA_COUNT : SMALL_METADATA_REPLICA_COUNT;
-        int replicaCount = Math.min(owners.size(), Math.max(replicationFactor, preferredCount));
+        List<Node> large = selectFromZones(owners, Math.max(replicationFactor, METADATA_REPLICA_COUNT), current);
+        List<Node> small = selectFromZones(owners, Math.max(replicationFactor, SMALL_METADATA_REPLICA_COUNT), current);
+        boolean isSmall =
+                owners.size() < METADATA_REPLICA_COUNT || (survivesZoneLoss(small) && !survivesZoneLoss(large));
+        return toNodeSet((isSmall ? small : large).stream().map(Node::id).toList());
+    }
+
+    private static boolean survivesZoneLoss(List<Node> replicas) {
+        List<String> zones = replicas.stream().map(Node::getZone).toList();
+        return zones.stream().allMatch(zone -> 2 * Collections.frequency(zones, zone) < zones.size());
+    }
+
+    /** Takes up to {@code maxCount} nodes from the zones in turn, current replicas first. */
+    private static List<Node> selectFromZones(List<Node> owners, int maxCount, NodeSet current) {
+        int replicaCount = Math.min(owners.size(), maxCount);
         Map<String, Integer> zoneCounts = new HashMap<>();
         Comparator<Node> order = Comparator.<Node>comparingInt(node -> zoneCounts.getOrDefault(node.getZone(), 0))
                 .thenComparing(node -> !current.contains(node.id()))
                 .thenComparingInt(Node::id);
-        List<Integer> replicas = new ArrayList<>();
+        List<Node> replicas = new ArrayList<>();
         while (replicas.size() < replicaCount) {
             Node next = owners.stream()
-                    .filter(node -> !replicas.contains(node.id()))
+                    .filter(node -> !replicas.contains(node))
                     .min(order)
                     .orElseThrow();
-            replicas.add(next.id());
+            replicas.add(next);
             zoneCounts.merge(next.getZone(), 1, Integer::sum);
         }
-        return toNodeSet(replicas);
+        return replicas;
     }
 
     private static NodeSet toNodeSet(List<Integer> nodeIds) {

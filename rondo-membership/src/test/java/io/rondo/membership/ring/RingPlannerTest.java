@@ -25,6 +25,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RingPlannerTest {
+    @Test
+    void noZoneHoldsTheMetadataMajority() {
+        PlannedRing ring = PlannedRing.create(7, 3, 3).removeNode(5).removeNode(6);
+
+        assertThat(ring.goals().getLast().stream()
+                        .mapToObj(ring.toState()::getNode)
+                        .map(Node::getZone))
+                .containsExactlyInAnyOrder("z0", "z1", "z2");
+    }
+
     @Property(tries = 50)
     void everyChangeIsBalancedAndMovesLittle(@ForAll long seed) {
         // The planner is a heuristic, and about one change in a thousand comes close to 1.2.

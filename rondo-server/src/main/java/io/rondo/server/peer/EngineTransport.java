@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The connections of one event loop. Loop {@code i} sends to loop {@code i % loopCount} of each peer, through one
  * connection for both directions where the loop counts allow it, so that TCP acknowledgements travel with replies. A
  * frame holds the sender's durable journal offset and schema fence, then each message after its destination loop.
- * Confined to its loop.
+ * A negated fence is one whose schema the sender lacks. Confined to its loop.
  *
  * <p>An idle connection ends with a frame without messages in each direction. The node that opened it sends the first.
  * The acceptor answers and sends nothing more, so the opener can close it without losing a message. Release 0.3.0
@@ -44,6 +44,9 @@ public final class EngineTransport implements Network {
 
     private static final long IDLE_TIMEOUT_SECONDS = 30;
     private static final int FRAME_PREFIX_BYTES = 2 * Long.BYTES;
+
+    /** The first message version whose frames tell whether the sender holds the schema of their fence. */
+    private static final int STORED_FENCE_VERSION = 6;
 
     private final EventLoop loop;
     private final int loopIndex;
@@ -142,7 +145,9 @@ public final class EngineTransport implements Network {
         closeConnections(other -> other.nodeId() == nodeId && other.incarnation() < handshake.incarnation());
         connections.put(connection, handshake);
         connection.addCloseListener(() -> connections.remove(connection));
-        connection.setFrameReader(payload -> readFrame(connection, handshake, payload));
+        FencedFrames frames = new FencedFrames(
+                connection, nodeId, member.schemaFence(), payload -> readFrame(connection, handshake, payload));
+        connection.setFrameReader(payload -> frames.addFrame(readFenceVersion(handshake, payload), payload));
         Peer peer = findPeer(nodeId);
         if (peer != null
                 && handshake.loopIndex() == loopIndex % handshake.loopCount()
@@ -160,9 +165,18 @@ public final class EngineTransport implements Network {
                 .forEach(Connection::close);
     }
 
+    /** A fence whose schema the sender may lack applies at once, because fetching that schema can need this connection. */
+    private long readFenceVersion(Handshake sender, ByteBuf payload) {
+        long signedVersion = payload.getLong(payload.readerIndex() + Long.BYTES);
+        if (signedVersion < 0 || sender.messageVersion() < STORED_FENCE_VERSION) {
+            member.schemaFence().recordPeerVersion(Math.abs(signedVersion));
+        }
+        return Math.abs(signedVersion);
+    }
+
     private void readFrame(Connection connection, Handshake sender, ByteBuf payload) {
         Progress progress = new Progress(sender.incarnation(), sender.runId(), payload.readLong());
-        member.schemaFence().recordPeerVersion(payload.readLong());
+        payload.skipBytes(Long.BYTES);
         if (!payload.isReadable()) {
             handleClosingFrame(connection, sender.nodeId());
         }
@@ -188,13 +202,13 @@ public final class EngineTransport implements Network {
 
     private void sendClosingFrame(Connection connection) {
         ByteBuf frame = FrameCodec.startFrame(FRAME_PREFIX_BYTES).writeZero(FRAME_PREFIX_BYTES);
-        setFramePrefix(frame, FrameCodec.HEADER_BYTES);
+        setFramePrefix(frame, FrameCodec.HEADER_BYTES, 0);
         connection.send(FrameCodec.finishFrame(frame));
     }
 
-    private void setFramePrefix(ByteBuf frame, int index) {
+    private void setFramePrefix(ByteBuf frame, int index, long signedFenceVersion) {
         frame.setLong(index, member.durableOffset().getAsLong());
-        frame.setLong(index + Long.BYTES, member.schemaFence().getVersion());
+        frame.setLong(index + Long.BYTES, signedFenceVersion);
     }
 
     private @Nullable Peer findPeer(int nodeId) {
@@ -242,7 +256,9 @@ public final class EngineTransport implements Network {
 
         @Override
         public void writeFramePrefix(ByteBuf frame, int index) {
-            setFramePrefix(frame, index);
+            long signedVersion = member.schemaFence().getSignedVersion();
+            setFramePrefix(
+                    frame, index, messageVersion >= STORED_FENCE_VERSION ? signedVersion : Math.abs(signedVersion));
         }
 
         @Override

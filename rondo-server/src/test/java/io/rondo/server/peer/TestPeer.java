@@ -39,7 +39,9 @@ final class TestPeer implements EngineTransport.Receiver {
     final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     final AtomicLong durableOffset = new AtomicLong();
-    final SchemaFence schemaFence = new SchemaFence(() -> 0);
+    final AtomicLong storedFenceVersion = new AtomicLong();
+    final Map<Integer, Long> requestedSchemaVersions = new ConcurrentHashMap<>();
+    final SchemaFence schemaFence = new SchemaFence(storedFenceVersion::get, requestedSchemaVersions::put);
     final Map<Integer, Progress> observations = new ConcurrentHashMap<>();
 
     private final EventLoop controlLoop = new EventLoop("control", failure::complete);

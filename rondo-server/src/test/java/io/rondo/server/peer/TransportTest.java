@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -225,6 +226,23 @@ class TransportTest {
 
         await().until(() -> !second.deliveries.isEmpty());
         assertThat(second.schemaFence.getVersion()).isEqualTo(9);
+    }
+
+    @Test
+    void frameWaitsForTheSchemaOfItsFenceAndDoesNotRaiseTheFence() {
+        joinBoth();
+        first.storedFenceVersion.set(9);
+
+        first.send(1, 2, List.of(PING));
+
+        await().until(() -> !second.requestedSchemaVersions.isEmpty() || !second.deliveries.isEmpty());
+        assertThat(second.schemaFence.getVersion()).isZero();
+        assertThat(second.deliveries).isEmpty();
+        assertThat(second.requestedSchemaVersions).isEqualTo(Map.of(1, 9L));
+
+        second.storedFenceVersion.set(9);
+
+        await().until(() -> second.deliveries.size() == 1);
     }
 
     @Test
