@@ -8,6 +8,7 @@ import io.rondo.membership.change.MoveDriver;
 import io.rondo.membership.change.ProgressReporter;
 import io.rondo.membership.change.RangeRecovery;
 import io.rondo.membership.clock.ClockEstimator;
+import io.rondo.membership.clock.StepMode;
 import io.rondo.membership.gossip.Gossiper;
 import io.rondo.membership.gossip.NodeHealth;
 import io.rondo.membership.host.MembershipHost;
@@ -20,6 +21,7 @@ import io.rondo.membership.message.ControlMessage.InitRequest;
 import io.rondo.membership.message.ControlMessage.JoinRefusal;
 import io.rondo.membership.message.ControlMessage.JoinRequest;
 import io.rondo.membership.message.ControlMessage.Ping;
+import io.rondo.membership.message.ControlMessage.PingRequest;
 import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.message.ControlMessage.ProgressReply;
 import io.rondo.membership.message.ControlMessage.ProgressRequest;
@@ -245,9 +247,9 @@ public final class Membership {
         rangeRecovery.recoverRanges(lostIds, acceptedLoss, callback);
     }
 
-    /** Describes a step of cluster time to {@code targetMicros}, or to calendar time. With {@code isExpiryAccepted}, takes it. */
-    public AdminResult stepClock(OptionalLong targetMicros, boolean isExpiryAccepted) {
-        return estimator.stepClock(targetMicros, isExpiryAccepted);
+    /** Describes or takes a step of cluster time to {@code targetMicros}, or to calendar time. */
+    public void stepClock(OptionalLong targetMicros, StepMode mode, Consumer<AdminResult> callback) {
+        estimator.getStepper().stepClock(targetMicros, mode, gossiper::exchangePings, callback);
     }
 
     /** Runs with the first input, so that the constructor calls no listener. */
@@ -363,6 +365,7 @@ public final class Membership {
         switch (envelope.message()) {
             case Ping _ when context.findState() == null -> founder.onEarlyPing(envelope);
             case Ping ping -> gossiper.onPing(envelope, ping);
+            case PingRequest _ -> gossiper.sendPing(envelope.address());
             case Pong pong -> gossiper.onPong(envelope, pong);
             case Announcement announcement -> gossiper.onAnnouncement(envelope, announcement);
             case RevisionRequest request -> context.send(envelope.address(), registers.createReply(request.versions()));

@@ -4,6 +4,7 @@ import static io.rondo.membership.fake.FakeCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.rondo.membership.clock.StepMode;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.runtime.Files;
@@ -163,9 +164,9 @@ class ClusterClockTest {
     }
 
     @Test
-    void stepReachesMajorityThatWasCutOffAndSurvivesFullStop() {
+    void stepReachesNodeThatWasCutOffAndSurvivesFullStop() {
         startNineNodes();
-        cluster.isolatedNodes.add(cluster.getNode(2));
+        cluster.isolatedNodes.add(cluster.getNode(3));
         assertThat(stepClock(OptionalLong.of(cluster.getTrueMicros() + HOUR), true)
                         .isAccepted())
                 .isTrue();
@@ -449,7 +450,8 @@ class ClusterClockTest {
     private AdminResult stepClock(OptionalLong targetMicros, boolean isExpiryAccepted) {
         return cluster.request(
                 cluster.getNode(2),
-                (membership, callback) -> callback.accept(membership.stepClock(targetMicros, isExpiryAccepted)));
+                (membership, callback) -> membership.stepClock(
+                        targetMicros, isExpiryAccepted ? StepMode.WITH_MAJORITY : StepMode.PREVIEW, callback));
     }
 
     /** Asserts that all nodes agree on cluster time, and bounds how far that is ahead of the true time. */

@@ -3,6 +3,7 @@ package io.rondo.membership;
 import static io.rondo.membership.fake.FakeCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.membership.clock.StepMode;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.runtime.ClusterClock;
@@ -129,7 +130,8 @@ class UncountedOutageTest {
 
         cluster.request(
                 cluster.getNode(1),
-                (membership, callback) -> callback.accept(membership.stepClock(OptionalLong.empty(), true)));
+                (membership, callback) ->
+                        membership.stepClock(OptionalLong.empty(), StepMode.WITHOUT_MAJORITY, callback));
         cluster.events.runFor(2 * SECOND);
 
         assertThat(cluster.getRunningNodes()).allMatch(UncountedOutageTest::canStartTtl);

@@ -18,6 +18,8 @@ final class Settlement {
     /** A ballot is a counter, followed by this many bits of its proposer's node ID. */
     private static final int NODE_ID_BITS = 24;
 
+    private static final long NO_STEP = Long.MIN_VALUE;
+
     private final Context context;
     private final ClusterClock clock;
     private final Samples samples;
@@ -29,6 +31,8 @@ final class Settlement {
 
     /** The monotonic time at which a resumed clock has passed every time that this node confirmed before it stopped. */
     private long waitDeadlineMicros;
+    /** The origin that a step requires, or {@link #NO_STEP}. */
+    private long stepOriginMicros = NO_STEP;
 
     Settlement(Context context, Samples samples) {
         this.context = context;
@@ -55,7 +59,23 @@ final class Settlement {
 
     /** Whether this node needs the answers of all others. */
     boolean isProposing() {
-        return status != Status.SETTLED && ownBallot == promisedBallot;
+        return needsBallot() && ownBallot == promisedBallot;
+    }
+
+    /** Whether this node lacks a settled time, or one that includes the requested step. */
+    boolean needsBallot() {
+        return status != Status.SETTLED || stepOriginMicros > clock.getOriginMicros() + Samples.AGREEMENT_MICROS;
+    }
+
+    /** Runs ballots until a time with at least {@code originMicros} is settled, or until {@link #endStep}. */
+    void requestStep(long originMicros) {
+        stepOriginMicros = originMicros;
+        ownBallot = -1;
+        nextBallotMicros = 0;
+    }
+
+    void endStep() {
+        stepOriginMicros = NO_STEP;
     }
 
     /** Takes a first time from the node's own disk or from the wall clocks. */
@@ -66,7 +86,7 @@ final class Settlement {
         setTime(choice.originMicros(), choice.state().ballot(), choice.state().status());
     }
 
-    /** Replaces the time of all nodes on an operator's word. */
+    /** Replaces the time of all nodes on an operator's word that those which do not answer are stopped. */
     void forceTime(long originMicros) {
         setTime(originMicros, promiseNextBallot(), Status.SETTLED);
     }
@@ -110,17 +130,18 @@ final class Settlement {
 
     /** Starts a ballot if none is under way, and takes this node's ballot to the phase that the samples allow. */
     void advanceBallot() {
-        if (status == Status.SETTLED || getRemainingWaitMicros() > 0) {
+        if (!needsBallot() || getRemainingWaitMicros() > 0) {
             return;
         }
         if (!isProposing() && context.getNowMicros() >= nextBallotMicros) {
             ownBallot = promiseNextBallot();
         }
         if (isProposing() && ballot < ownBallot && hasQuorum(_ -> true)) {
-            setTime(chooseOriginMicros(), ownBallot, Status.PROPOSED);
+            setTime(Math.max(chooseOriginMicros(), stepOriginMicros), ownBallot, Status.PROPOSED);
         }
         if (isProposing() && ballot == ownBallot && hasQuorum(peer -> peer.ballot() == ownBallot)) {
             setTime(clock.getOriginMicros(), ownBallot, Status.SETTLED);
+            ownBallot = -1;
         }
     }
 

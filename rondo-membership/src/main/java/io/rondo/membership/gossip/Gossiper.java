@@ -3,6 +3,7 @@ package io.rondo.membership.gossip;
 import io.rondo.membership.clock.ClockEstimator;
 import io.rondo.membership.message.ControlMessage.Announcement;
 import io.rondo.membership.message.ControlMessage.Ping;
+import io.rondo.membership.message.ControlMessage.PingRequest;
 import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.message.ControlMessage.RevisionRequest;
 import io.rondo.membership.message.Envelope;
@@ -108,6 +109,12 @@ public final class Gossiper {
         context.sendToAll(node == null ? getNeighbors() : List.of(node), new RevisionRequest(registers.getVersions()));
     }
 
+    /** Makes this node and {@code node} ping each other now. */
+    public void exchangePings(Node node) {
+        context.send(node.getAddress(), new PingRequest());
+        sendPing(node.getAddress());
+    }
+
     public void onPing(Envelope envelope, Ping ping) {
         List<Long> versions = registers.getVersions();
         context.send(envelope.address(), estimator.createPong(ping, versions));
@@ -190,7 +197,7 @@ public final class Gossiper {
     }
 
     /** A new address goes with each ping until it is registered, because no peer can ask this node for it. */
-    private void sendPing(Address address) {
+    public void sendPing(Address address) {
         if (!context.isAddressRegistered()) {
             context.send(address, new Announcement(registers.getVersions(), List.of(table.getOwnStatus())));
         }

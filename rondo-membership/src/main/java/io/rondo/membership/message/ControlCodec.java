@@ -9,6 +9,7 @@ import io.rondo.membership.message.ControlMessage.InitRequest;
 import io.rondo.membership.message.ControlMessage.JoinRefusal;
 import io.rondo.membership.message.ControlMessage.JoinRequest;
 import io.rondo.membership.message.ControlMessage.Ping;
+import io.rondo.membership.message.ControlMessage.PingRequest;
 import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.message.ControlMessage.ProgressReply;
 import io.rondo.membership.message.ControlMessage.ProgressRequest;
@@ -169,7 +170,8 @@ public final class ControlCodec {
                     buffer -> new SurveyReply(
                             buffer.readLong(),
                             readVersions(buffer),
-                            Wire.readList(buffer, ControlCodec::readRangeStatus))));
+                            Wire.readList(buffer, ControlCodec::readRangeStatus))),
+            new Format<>(PingRequest.class, (_, _) -> {}, _ -> new PingRequest()));
 
     private static final List<Class<?>> TYPES =
             FORMATS.stream().<Class<?>>map(Format::type).toList();

@@ -37,6 +37,9 @@ public sealed interface ControlMessage {
         }
     }
 
+    /** Asks the receiver to ping the sender now, because only a {@link Pong} gives it the sender's cluster time. */
+    record PingRequest() implements ControlMessage {}
+
     /** Floods changes through the overlay, or repairs a status table whose digest differs. */
     record Announcement(List<Long> versions, List<NodeStatus> statuses) implements ControlMessage {}
 
