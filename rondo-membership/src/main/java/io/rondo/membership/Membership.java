@@ -73,6 +73,7 @@ public final class Membership {
     private final Registers registers;
     private final ClockEstimator estimator;
     private final Gossiper gossiper;
+    private final CloneFilter cloneFilter;
     private final Joiner joiner;
     private final InitClient initClient;
     private final Founder founder;
@@ -118,6 +119,7 @@ public final class Membership {
             context.setRegisteredState(state);
             context.setState(state);
         }
+        cloneFilter = new CloneFilter(context, registers, gossiper.getTable());
         ClusterState cached = context.findState();
         Node owner = cached == null ? null : cached.findNode(config.descriptor().address());
         hasTakenAddress = owner != null && !owner.hostId().equals(getHostId());
@@ -137,7 +139,9 @@ public final class Membership {
         } catch (IllegalArgumentException e) {
             return;
         }
-        if ((!isRemoved || envelope.message() instanceof RevisionReply) && isAcceptable(envelope)) {
+        if ((!isRemoved || envelope.message() instanceof RevisionReply)
+                && isAcceptable(envelope)
+                && cloneFilter.admitMessage(envelope)) {
             dispatch(envelope);
         }
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class RegisterCache {
     public static final int MAX_VALUE_BYTES = 16 << 20;
 
-    private static final Register.Value EMPTY = new Register.Value(0, new byte[0]);
+    static final Register.Value EMPTY = new Register.Value(0, new byte[0]);
     private static final int MAX_HISTORY_LENGTH = 64;
 
     private final Files files;
@@ -71,9 +71,9 @@ public final class RegisterCache {
         }
     }
 
-    /** The value that {@link #advance} would store. */
-    Register.Value computeValueAfter(List<Revision> revisions) {
-        Register.Value newest = value;
+    /** The value that {@link #advance} would store in a cache that holds {@code base}. */
+    static Register.Value computeValueAfter(Register.Value base, List<Revision> revisions) {
+        Register.Value newest = base;
         for (Revision revision : revisions) {
             byte[] bytes = applyRevision(newest, revision);
             newest = bytes == null ? newest : new Register.Value(revision.version(), bytes);

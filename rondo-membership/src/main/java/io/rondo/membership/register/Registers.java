@@ -1,6 +1,7 @@
 package io.rondo.membership.register;
 
 import io.rondo.membership.message.ControlMessage.RevisionReply;
+import io.rondo.membership.message.ControlMessage.RevisionRequest;
 import io.rondo.membership.message.Revision;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.ClusterState;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All registers of a node. Lists of versions and revisions follow the order of {@link RegisterName}.
@@ -62,6 +64,21 @@ public final class Registers {
                 .toList());
     }
 
+    /** Asks for the peer's whole cluster state, and for whatever is newer of the other registers. */
+    public RevisionRequest createWholeStateRequest() {
+        List<Long> versions = new ArrayList<>(getVersions());
+        versions.set(RegisterName.CLUSTER.ordinal(), 0L);
+        return new RevisionRequest(versions);
+    }
+
+    /** The sender's cluster state, or null if {@code reply} has at most patches for it. */
+    public static @Nullable ClusterState findWholeState(RevisionReply reply) {
+        List<Revision> revisions =
+                reply.revisions().isEmpty() ? List.of() : reply.revisions().get(RegisterName.CLUSTER.ordinal());
+        Register.Value value = RegisterCache.computeValueAfter(RegisterCache.EMPTY, revisions);
+        return value.version() == 0 ? null : ClusterStateCodec.decode(value);
+    }
+
     /** Applies {@code reply}. A node that has not joined accepts it only if it contains a state that lists the node. */
     public void apply(RevisionReply reply) {
         List<List<Revision>> revisions = reply.revisions();
@@ -75,7 +92,8 @@ public final class Registers {
     }
 
     private boolean listsThisNode(List<Revision> clusterRevisions) {
-        Register.Value value = caches.get(RegisterName.CLUSTER.ordinal()).computeValueAfter(clusterRevisions);
+        Register.Value value =
+                RegisterCache.computeValueAfter(get(RegisterName.CLUSTER).getCached(), clusterRevisions);
         return value.version() > 0 && ClusterStateCodec.decode(value).findNode(context.identity.hostId()) != null;
     }
 

@@ -38,6 +38,9 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     /** Runs while a write of a file is not yet durable. */
     public Runnable beforeWrite = () -> {};
 
+    /** Whether the node can use the database while it is not isolated. */
+    public boolean hasDatabase = true;
+
     public boolean isRemoved;
     /** Keeps the node running after its removal. */
     public boolean isDraining;
@@ -73,7 +76,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
                 cluster.random.split(),
                 (address, message) -> cluster.send(this, address, message),
                 this,
-                cluster.database.connect(() -> !cluster.isolatedNodes.contains(this)),
+                cluster.database.connect(() -> hasDatabase && !cluster.isolatedNodes.contains(this)),
                 callback -> callback.accept(engines.getStatuses(isStalled, hasPartialCopies)),
                 this);
         process[0] = new Membership(

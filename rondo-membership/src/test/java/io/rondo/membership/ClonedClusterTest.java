@@ -1,0 +1,61 @@
+package io.rondo.membership;
+
+import static io.rondo.membership.fake.FakeCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.membership.fake.Answer;
+import io.rondo.membership.fake.FakeCluster;
+import io.rondo.membership.fake.FakeNode;
+import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.Node;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClonedClusterTest {
+    @ParameterizedTest
+    @CsvSource({"3, true", "3, false", "9, true", "9, false"})
+    void clusterAndItsCloneStaySeparateDespiteWrongSeeds(int nodeCount, boolean isCloneMisconfigured) {
+        FakeCluster cluster = FakeCluster.start(nodeCount);
+        List<FakeNode> originals = List.copyOf(cluster.nodes);
+        originals.forEach(FakeNode::kill);
+        List<FakeNode> clones = cluster.addNodes(nodeCount, 3);
+        for (int index = 0; index < nodeCount; index++) {
+            clones.get(index).wipe();
+            clones.get(index).files.putAll(originals.get(index).files);
+            clones.get(index).seeds = listAddresses(clones);
+            originals.get(index).hasDatabase = false;
+        }
+        clones.forEach(FakeNode::start);
+        cluster.events.runFor(30 * SECOND);
+        clones.getFirst().membership.getRegister(RegisterName.SCHEMA).compareAndSet(0, new byte[] {1}, new Answer<>());
+        originals.forEach(FakeNode::start);
+        cluster.events.runFor(10 * SECOND);
+
+        List<FakeNode> callers = isCloneMisconfigured ? clones : originals;
+        callers.getFirst().seeds = listAddresses(isCloneMisconfigured ? originals : clones);
+        callers.getFirst().start();
+        callers.getLast().kill();
+        cluster.events.runFor(120 * SECOND);
+
+        for (FakeNode node : cluster.getRunningNodes()) {
+            boolean isClone = clones.contains(node);
+            assertThat(node.membership.getState().nodes())
+                    .map(Node::getAddress)
+                    .isEqualTo(listAddresses(isClone ? clones : originals));
+            assertThat(node.membership
+                            .getRegister(RegisterName.SCHEMA)
+                            .getCached()
+                            .version())
+                    .isEqualTo(isClone ? 1 : 0);
+        }
+        assertThat(originals)
+                .flatMap(node -> node.warnings)
+                .anyMatch(warning -> warning.contains("a copy of this node"));
+    }
+
+    private static List<Address> listAddresses(List<FakeNode> nodes) {
+        return nodes.stream().map(FakeNode::getAddress).toList();
+    }
+}
