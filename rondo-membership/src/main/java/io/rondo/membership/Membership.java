@@ -66,6 +66,8 @@ public final class Membership {
     /** How long the engines' repetitions of one hint are ignored. */
     private static final long HINT_INTERVAL_MICROS = 20_000;
 
+    private static final long DRAIN_PING_INTERVAL_MICROS = 250_000;
+
     /** A request from an engine for {@code version} of {@code register}, or for a probe if that is null. */
     private record Hint(int nodeId, @Nullable RegisterName register, long version) {}
 
@@ -84,6 +86,7 @@ public final class Membership {
     private final Set<Hint> recentHints = ConcurrentHashMap.newKeySet();
     private final boolean hasTakenAddress;
     private Scheduler.Timer addressUpdate = Scheduler.Timer.NONE;
+    private long nextDrainPingMicros;
     private boolean isStarted;
     private boolean isRemoved;
 
@@ -109,6 +112,10 @@ public final class Membership {
         driver = new MoveDriver(context, cluster, gossiper.getTable(), config.maxLearnersPerNode());
         cluster.addListener(value -> installState(ClusterStateCodec.decode(value)));
         if (cluster.getCached().version() > 0) {
+            if (context.identity.incarnation() == 1) {
+                // The file was missing. Under its new host ID, the node would conclude that it has been removed.
+                throw new CorruptFileException(Identity.FILE_NAME);
+            }
             ClusterState state = ClusterStateCodec.decode(cluster.getCached());
             Node self = state.findNode(getHostId());
             if (self != null && !self.getZone().equals(config.descriptor().zone())) {
@@ -139,7 +146,7 @@ public final class Membership {
         } catch (IllegalArgumentException e) {
             return;
         }
-        if ((!isRemoved || envelope.message() instanceof RevisionReply)
+        if ((!isRemoved || isNeededWhileDraining(envelope))
                 && isAcceptable(envelope)
                 && cloneFilter.admitMessage(envelope)) {
             dispatch(envelope);
@@ -184,7 +191,23 @@ public final class Membership {
         if (!isRemoved) {
             context.scheduler.runDueTasks();
         }
-        return isRemoved ? Long.MAX_VALUE : context.scheduler.getNextDeadlineMicros();
+        return isRemoved ? keepTimeConfirmed() : context.scheduler.getNextDeadlineMicros();
+    }
+
+    /** A removed node runs no timers, but coordinates the writes of its remaining clients. Returns the next deadline. */
+    private long keepTimeConfirmed() {
+        if (!context.isReady()) {
+            return Long.MAX_VALUE;
+        }
+        if (context.getNowMicros() >= nextDrainPingMicros) {
+            nextDrainPingMicros = context.getNowMicros() + DRAIN_PING_INTERVAL_MICROS;
+            estimator.getAwaitedNodes().forEach(node -> gossiper.sendPing(node.getAddress()));
+        }
+        return nextDrainPingMicros;
+    }
+
+    private boolean isNeededWhileDraining(Envelope envelope) {
+        return envelope.message() instanceof RevisionReply || (envelope.message() instanceof Pong && context.isReady());
     }
 
     /** Thread-safe. */
@@ -278,6 +301,7 @@ public final class Membership {
         gossiper.onStateChange(registered);
         ClusterState state = gossiper.getTable().applyNewAddresses(registered);
         context.setState(state);
+        estimator.onStateChange(state);
         if (isRemoved) {
             // While the node drains its clients, its engines still coordinate, which a stale epoch would prevent.
             if (context.isReady()) {
@@ -285,7 +309,6 @@ public final class Membership {
             }
             return;
         }
-        estimator.onStateChange(state);
         if (context.isReady()) {
             context.host.listener().onStateChange(state);
             driver.onStateChange(state);

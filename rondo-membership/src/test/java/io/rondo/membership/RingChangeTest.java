@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.fake.TransitionChecker;
+import io.rondo.membership.host.CorruptFileException;
 import io.rondo.membership.message.ControlCodec;
 import io.rondo.membership.message.ControlMessage.JoinRequest;
 import io.rondo.membership.message.Envelope;
@@ -179,6 +180,28 @@ class RingChangeTest {
             departed.membership.requestTopology(peer.nodeId, epoch);
             cluster.waitUntil(SECOND, () -> departed.installedEpoch >= epoch);
         }
+    }
+
+    @Test
+    void departedNodeKeepsItsTimeConfirmedWhileItDrainsItsClients() {
+        FakeCluster cluster = FakeCluster.start(4);
+        FakeNode departed = cluster.getNode(4);
+        departed.isDraining = true;
+        decommission(cluster, cluster.getNode(1), departed);
+        cluster.waitUntil(300 * SECOND, () -> departed.isRemoved);
+
+        for (int step = 0; step < 600; step++) {
+            cluster.events.runFor(SECOND / 10);
+            assertThat(departed.membership.getClock()).matches(clock -> clock.isConfirmed() && clock.mayStartTtl());
+        }
+    }
+
+    @Test
+    void memberWithoutItsIdentityFileReportsDamage() {
+        FakeNode node = FakeCluster.start(3).getNode(3);
+        node.files.remove("identity");
+
+        assertThatThrownBy(node::start).isInstanceOf(CorruptFileException.class).hasMessageContaining("identity");
     }
 
     @Test

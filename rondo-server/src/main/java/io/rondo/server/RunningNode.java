@@ -9,6 +9,7 @@ import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.system.StatementWarmUp;
 import io.rondo.membership.Membership;
 import io.rondo.membership.MembershipConfig;
+import io.rondo.membership.host.CorruptFileException;
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.host.MembershipListener;
 import io.rondo.membership.register.RegisterName;
@@ -157,6 +158,9 @@ final class RunningNode implements MembershipListener, AdministeredNode {
                         this::collectRangeStatuses,
                         this),
                 config.membership());
+        if (identity.hostId() != null && !identity.hostId().equals(membership.getHostId())) {
+            throw new CorruptFileException(io.rondo.membership.runtime.Identity.FILE_NAME);
+        }
         peerDirectory = new PeerDirectory(membership.getState());
         handshaker = new Handshaker(peerDirectory::findState, observations, termination::completeExceptionally);
         acceptor = new Acceptor(tls == null ? null : tls.peerServer(), handshaker, controlTransport);

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  * @param incarnation starts at 1
  */
 public record Identity(UUID hostId, int incarnation) {
-    private static final String FILE_NAME = "identity";
+    public static final String FILE_NAME = "identity";
 
     /** Loads or creates the identity, and makes its next incarnation durable. */
     public static Identity startIncarnation(Files files, RandomGenerator random) {
