@@ -9,8 +9,10 @@ import io.rondo.membership.change.ProgressReporter;
 import io.rondo.membership.change.RangeRecovery;
 import io.rondo.membership.clock.ClockEstimator;
 import io.rondo.membership.clock.StepMode;
+import io.rondo.membership.gossip.CloneFilter;
 import io.rondo.membership.gossip.Gossiper;
 import io.rondo.membership.gossip.NodeHealth;
+import io.rondo.membership.host.CorruptFileException;
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.message.ControlCodec;
 import io.rondo.membership.message.ControlMessage.Announcement;
@@ -207,7 +209,9 @@ public final class Membership {
     }
 
     private boolean isNeededWhileDraining(Envelope envelope) {
-        return envelope.message() instanceof RevisionReply || (envelope.message() instanceof Pong && context.isReady());
+        return envelope.message() instanceof RevisionRequest
+                || envelope.message() instanceof RevisionReply
+                || (envelope.message() instanceof Pong && context.isReady());
     }
 
     /** Thread-safe. */

@@ -50,9 +50,10 @@ class ClonedClusterTest {
                             .version())
                     .isEqualTo(isClone ? 1 : 0);
         }
-        assertThat(originals)
-                .flatMap(node -> node.warnings)
-                .anyMatch(warning -> warning.contains("a copy of this node"));
+        assertThat(originals.stream()
+                        .flatMap(node -> node.warnings.stream())
+                        .anyMatch(warning -> warning.contains("a copy of this node")))
+                .isEqualTo(isCloneMisconfigured);
     }
 
     private static List<Address> listAddresses(List<FakeNode> nodes) {

@@ -204,10 +204,18 @@ public final class AdminCommand {
                     @Nullable
                     Instant targetTime,
             @Option(names = "--accept-expiry", description = "Without it, the command only describes the step.")
-                    boolean isExpiryAccepted)
+                    boolean isExpiryAccepted,
+            @Option(
+                            names = "--without-majority",
+                            description =
+                                    "Steps although a range has no majority. The nodes that do not answer must be stopped, not cut off.")
+                    boolean isWithoutMajority)
             throws IOException {
         long targetSeconds = targetTime == null ? StepClockRequest.CALENDAR_TIME : targetTime.getEpochSecond();
-        runOperation("step-clock", target, new StepClockRequest(targetSeconds, isExpiryAccepted));
+        runOperation(
+                isWithoutMajority ? "step-clock-without-majority" : "step-clock",
+                target,
+                new StepClockRequest(targetSeconds, isExpiryAccepted));
     }
 
     @Command(name = "superuser", description = "Creates a superuser for CQL login, or resets its password.")

@@ -6,12 +6,10 @@ import io.rondo.membership.message.ControlMessage.Ping;
 import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
-import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +36,7 @@ public final class ClockEstimator {
     private final CalendarEstimator calendar;
     private final Confirmation confirmation;
     private final Settlement settlement;
+    private final ClockStepper stepper;
     private @Nullable SavedTime saved;
     private long lastUpdateMicros;
     private long startDeadlineMicros = Long.MAX_VALUE;
@@ -52,6 +51,7 @@ public final class ClockEstimator {
         this.confirmation = new Confirmation(context, samples);
         this.settlement = new Settlement(context, samples);
         this.calendar = new CalendarEstimator(context, samples);
+        this.stepper = new ClockStepper(context, samples, calendar, settlement, this::update);
         startClock(firstEstimate.resumeSavedTime());
     }
 
@@ -125,35 +125,8 @@ public final class ClockEstimator {
         }
     }
 
-    /** Runs {@code admin step-clock}: advances cluster time to {@code targetMicros}, or without one to calendar time. */
-    public AdminResult stepClock(OptionalLong targetMicros, boolean isExpiryAccepted) {
-        if (!clock.isTrusted()) {
-            return AdminResult.refuse("this node has no cluster time yet");
-        } else if (samples.stream().anyMatch(Sample::isLegacy)) {
-            return AdminResult.refuse("some nodes run release 0.4.0; finish the upgrade first");
-        } else if (targetMicros.isEmpty() && !calendar.isUnanimous()) {
-            return AdminResult.refuse("the wall clocks of the zones differ by more than 1 s, or no second zone answers;"
-                    + " correct them, or name the time with --to");
-        }
-        long nowMicros = context.getNowMicros();
-        long fromMicros = clock.getOriginMicros() + nowMicros;
-        long toMicros = targetMicros.orElse(clock.getCalendarOriginMicros() + nowMicros);
-        if (toMicros <= fromMicros + Samples.AGREEMENT_MICROS && clock.isSettled()) {
-            return AdminResult.accept(
-                    "cluster time is already " + TimeFormat.formatInstant(fromMicros) + ", and never steps back");
-        }
-        toMicros = Math.max(toMicros, fromMicros);
-        String description = " by " + TimeFormat.formatDuration(toMicros - fromMicros) + ", from "
-                + TimeFormat.formatInstant(fromMicros) + " to " + TimeFormat.formatInstant(toMicros);
-        if (!isExpiryAccepted) {
-            return AdminResult.refuse("cluster time would advance" + description
-                    + ". Every cell with less TTL left would expire, however recently it was written."
-                    + " Nothing was changed; --accept-expiry takes the step, which cannot be undone");
-        }
-        settlement.forceTime(toMicros - nowMicros);
-        extendLimit(toMicros + Confirmation.LIFETIME_MICROS);
-        context.host.listener().onWarning("an operator has advanced cluster time" + description);
-        return AdminResult.accept("cluster time has advanced" + description);
+    public ClockStepper getStepper() {
+        return stepper;
     }
 
     private void startClock(FirstEstimate.@Nullable Choice choice) {

@@ -198,7 +198,7 @@ public final class Gossiper {
 
     /** A new address goes with each ping until it is registered, because no peer can ask this node for it. */
     public void sendPing(Address address) {
-        if (!context.isAddressRegistered()) {
+        if (!context.isAddressRegistered() && table.isUp(context.getNodeId())) {
             context.send(address, new Announcement(registers.getVersions(), List.of(table.getOwnStatus())));
         }
         context.send(address, createPing());

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.membership.Membership;
+import io.rondo.membership.clock.StepMode;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
@@ -105,7 +106,9 @@ public final class AdminApi {
             case "POST /admin/remove" -> changeNode(body, membership::remove);
             case "POST /admin/cancel" -> changeNode(body, membership::cancel);
             case "POST /admin/recover-range" -> recoverRanges(parseBody(body, RecoverRangeRequest.class));
-            case "POST /admin/step-clock" -> stepClock(parseBody(body, StepClockRequest.class));
+            case "POST /admin/step-clock" -> stepClock(parseBody(body, StepClockRequest.class), StepMode.WITH_MAJORITY);
+            case "POST /admin/step-clock-without-majority" ->
+                stepClock(parseBody(body, StepClockRequest.class), StepMode.WITHOUT_MAJORITY);
             case "POST /admin/superuser" -> setSuperuser(parseBody(body, SuperuserRequest.class));
             case "POST /admin/reload-faults" -> reloadFaults();
             case "GET /admin/backup/metadata" -> runBackupOperation(BackupService::readMetadata);
@@ -188,10 +191,10 @@ public final class AdminApi {
                         .join());
     }
 
-    private HttpAnswer stepClock(StepClockRequest request) {
+    private HttpAnswer stepClock(StepClockRequest request, StepMode mode) {
         OptionalLong targetMicros = request.toTargetMicros();
-        return runOperation(
-                callback -> callback.accept(membership.stepClock(targetMicros, request.isExpiryAccepted())));
+        return runOperation(callback ->
+                membership.stepClock(targetMicros, request.isExpiryAccepted() ? mode : StepMode.PREVIEW, callback));
     }
 
     private static Node getNode(ClusterState state, String name) {
