@@ -183,7 +183,9 @@ final class Link {
 
     private void sendHeldFrame(ByteBuf frame) {
         heldBytes -= frame.capacity();
-        send(frame);
+        // The prefix depends on the peer's message version, which only the handshake has told.
+        owner.writeFramePrefix(frame, FrameCodec.HEADER_BYTES);
+        send(FrameCodec.finishFrame(frame));
     }
 
     private void send(ByteBuf frame) {
