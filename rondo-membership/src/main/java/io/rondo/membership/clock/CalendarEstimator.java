@@ -1,17 +1,29 @@
 package io.rondo.membership.clock;
 
+import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Derives calendar time from the wall clocks, and warns if this node's is wrong. */
 final class CalendarEstimator {
     private static final long WARNING_OFFSET_MICROS = 100_000;
     private static final long UNANIMITY_MICROS = 1_000_000;
+    /** Twice as far as a day of wrong wall clocks slews cluster time. */
+    private static final long MAX_SLEWED_MICROS = 2 * 86_400_000_000L / ClockEstimator.SLEW_DIVISOR;
+
+    private static final int MAX_FORMER_ORIGIN_COUNT = 16;
 
     private final Context context;
     private final ClusterClock clock;
     private final Samples samples;
+    /** The calendar times from which all zones have jumped away, oldest first. A majority can return to one. */
+    private final List<Long> formerOrigins = new ArrayList<>();
+    /** Whether calendar time is more than a starting node's choice among zones that disagree. */
+    private boolean isEstablished;
+
     private boolean isWallClockWrong;
 
     CalendarEstimator(Context context, Samples samples) {
@@ -20,20 +32,61 @@ final class CalendarEstimator {
         this.samples = samples;
     }
 
-    /**
-     * Takes the median of the zones. A zone that agrees with cluster time, or else with the calendar time so far, has not jumped,
-     * and outweighs any number of zones that have.
-     */
+    /** Takes the median of the zones. A zone that has not jumped outweighs any number of zones that have. */
     void updateEstimate() {
         if (samples.coversZones(2)) {
             List<Long> zones = computeZoneMedians();
-            List<Long> voters = selectAgreeing(zones, clock.getOriginMicros());
-            if (voters.isEmpty()) {
-                voters = selectAgreeing(zones, clock.getCalendarOriginMicros());
+            List<Long> voters = selectVoters(zones);
+            if (voters.isEmpty() && isEstablished && formerOrigins.size() < MAX_FORMER_ORIGIN_COUNT) {
+                formerOrigins.add(clock.getCalendarOriginMicros());
             }
             clock.setCalendarOrigin(Samples.selectMedian(voters.isEmpty() ? zones : voters, clock.getOriginMicros()));
+            isEstablished = !voters.isEmpty()
+                    || selectAgreeing(zones, clock.getCalendarOriginMicros()).size() > 1;
             checkWallClock();
         }
+    }
+
+    /** The value of {@link Pong#wallOffsetMillis}. */
+    OptionalLong findWallOffsetMillis() {
+        return isEstablished ? OptionalLong.of(clock.getOffsetMicros() / 1000) : OptionalLong.empty();
+    }
+
+    /** The zones that agree with the best reference that any zone agrees with. Empty if all zones have jumped. */
+    private List<Long> selectVoters(List<Long> zones) {
+        List<Long> voters = selectAgreeing(zones, clock.getOriginMicros());
+        if (voters.isEmpty() && Math.abs(clock.getLagMicros()) > MAX_SLEWED_MICROS) {
+            voters = selectMajority(zones, clock.getOriginMicros(), MAX_SLEWED_MICROS / 2);
+        }
+        if (!voters.isEmpty()) {
+            formerOrigins.clear();
+            return voters;
+        }
+        for (int index = 0; index < formerOrigins.size(); index++) {
+            voters = selectMajority(zones, formerOrigins.get(index), Samples.AGREEMENT_MICROS);
+            if (!voters.isEmpty()) {
+                formerOrigins.subList(index, formerOrigins.size()).clear();
+                return voters;
+            }
+        }
+        return isEstablished
+                ? selectAgreeing(zones, clock.getCalendarOriginMicros())
+                : zones.stream().filter(this::isCalendarOfPeer).toList();
+    }
+
+    private boolean isCalendarOfPeer(long originMicros) {
+        return samples.stream()
+                .anyMatch(sample -> sample.pong().wallOffsetMillis().stream()
+                        .anyMatch(offsetMillis ->
+                                Samples.isAgreement(originMicros, sample.wallOriginMicros() - 1000 * offsetMillis)));
+    }
+
+    /** The origins within {@code toleranceMicros} of {@code referenceMicros} if they are a majority, and otherwise none. */
+    private static List<Long> selectMajority(List<Long> origins, long referenceMicros, long toleranceMicros) {
+        List<Long> selected = origins.stream()
+                .filter(origin -> Math.abs(origin - referenceMicros) <= toleranceMicros)
+                .toList();
+        return 2 * selected.size() > origins.size() ? selected : List.of();
     }
 
     /** Whether at least two zones answer, and all that answer confirm calendar time. */

@@ -89,7 +89,13 @@ public final class ClockEstimator {
                 settlement.getStatus(),
                 settlement.getRemainingWaitMicros() > 0 ? 0 : settlement.getPromisedBallot(),
                 clock.getLimitMicros());
-        return new Pong(ping.sentMicros(), context.host.clock().getWallMicros(), clusterMicros, versions, state);
+        return new Pong(
+                ping.sentMicros(),
+                context.host.clock().getWallMicros(),
+                clusterMicros,
+                versions,
+                state,
+                calendar.findWallOffsetMillis());
     }
 
     public void addSample(Node peer, Pong pong) {

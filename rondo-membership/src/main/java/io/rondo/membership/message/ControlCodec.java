@@ -23,8 +23,10 @@ import io.rondo.membership.state.Encoding;
 import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.ring.RangeStatus;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -62,6 +64,9 @@ public final class ControlCodec {
                         writeVersions(buffer, pong.versions());
                         if (pong.clockState() != null) {
                             pong.clockState().writeTo(buffer);
+                            pong.wallOffsetMillis()
+                                    .ifPresent(offset -> Wire.writeBytes(
+                                            buffer, BigInteger.valueOf(offset).toByteArray()));
                         }
                     },
                     buffer -> new Pong(
@@ -69,7 +74,10 @@ public final class ControlCodec {
                             buffer.readLong(),
                             buffer.readLong(),
                             readVersions(buffer),
-                            buffer.isReadable() ? ClockState.readFrom(buffer) : null)),
+                            buffer.isReadable() ? ClockState.readFrom(buffer) : null,
+                            buffer.isReadable()
+                                    ? OptionalLong.of(new BigInteger(Wire.readBytes(buffer)).longValueExact())
+                                    : OptionalLong.empty())),
             new Format<>(
                     Announcement.class,
                     (buffer, announcement) -> {

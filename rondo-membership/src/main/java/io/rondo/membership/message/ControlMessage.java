@@ -6,6 +6,7 @@ import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.protocol.ring.RangeStatus;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +25,18 @@ public sealed interface ControlMessage {
      *
      * @param clusterMicros 0 while the sender has no cluster time
      * @param clockState null from release 0.4.0, whose message ends before that field
+     * @param wallOffsetMillis how far {@code wallMicros} is ahead of the sender's calendar time, if it has established one
      */
     record Pong(
             long pingSentMicros,
             long wallMicros,
             long clusterMicros,
             List<Long> versions,
-            @Nullable ClockState clockState)
+            @Nullable ClockState clockState,
+            OptionalLong wallOffsetMillis)
             implements ControlMessage {
         public Pong withPingSentMicros(long micros) {
-            return new Pong(micros, wallMicros, clusterMicros, versions, clockState);
+            return new Pong(micros, wallMicros, clusterMicros, versions, clockState, wallOffsetMillis);
         }
     }
 

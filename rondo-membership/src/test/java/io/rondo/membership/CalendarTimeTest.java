@@ -1,0 +1,70 @@
+package io.rondo.membership;
+
+import static io.rondo.membership.fake.FakeCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.rondo.membership.fake.FakeCluster;
+import io.rondo.membership.fake.FakeNode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Calendar time while no wall clock agrees with cluster time. */
+class CalendarTimeTest {
+    private static final long HOUR = 3600 * SECOND;
+
+    private final FakeCluster cluster = new FakeCluster(1);
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, false", "0, -1, false", "0, 1, true", "5, 1, false", "5, -1, false"})
+    void followsTwoCorrectedZonesAfterAllWereWrong(int lagHours, int skewHours, boolean isRestarted) {
+        startWithLag(lagHours * HOUR);
+        cluster.nodes.forEach(node -> node.skewMicros = skewHours * HOUR);
+        cluster.events.runFor(300 * SECOND);
+        if (isRestarted) {
+            cluster.nodes.forEach(FakeNode::start);
+            cluster.events.runFor(10 * SECOND);
+        }
+
+        for (int number = 1; number <= 2; number++) {
+            cluster.getNode(number).skewMicros = 0;
+            cluster.events.runFor(5 * SECOND);
+        }
+
+        assertCalendarIsTrue();
+        cluster.getNode(2).skewMicros = skewHours * HOUR;
+        cluster.events.runFor(5 * SECOND);
+        assertCalendarIsTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"right", "down", "wrong"})
+    void restartedNodeIgnoresItsWrongClockWhileClusterTimeLags(String secondZoneState) {
+        startWithLag(HOUR);
+        if (secondZoneState.equals("down")) {
+            cluster.getNode(2).kill();
+        }
+        cluster.getNode(2).skewMicros = secondZoneState.equals("wrong") ? -HOUR / 2 : 0;
+        cluster.getNode(3).skewMicros = -HOUR / 2;
+
+        cluster.getNode(3).start();
+        cluster.events.runFor(15 * SECOND);
+
+        assertCalendarIsTrue();
+    }
+
+    private void startWithLag(long lagMicros) {
+        cluster.addNodes(3, 3).forEach(node -> node.skewMicros = -lagMicros);
+        cluster.initializeAndWait(FakeCluster.PARAMETERS);
+        cluster.nodes.forEach(node -> node.skewMicros = 0);
+        cluster.events.runFor(5 * SECOND);
+        assertCalendarIsTrue();
+    }
+
+    private void assertCalendarIsTrue() {
+        assertThat(cluster.getRunningNodes())
+                .map(node -> node.membership.getClock().getCalendarMicros())
+                .allSatisfy(micros -> assertThat(micros).isCloseTo(cluster.getTrueMicros(), within(2000L)));
+    }
+}
