@@ -91,7 +91,7 @@ final class ClusterReporter {
                     + state.replicationFactor());
         }
         problems.addAll(listSharedZones(state));
-        if (!clock.isSettled()) {
+        if (!clock.isSettled() && !clock.hasLagBound()) {
             problems.add("cluster time is not settled after an outage, so writes with a TTL are refused;"
                     + " start a majority of every range, or see 'rondo admin step-clock'");
         }

@@ -41,8 +41,14 @@ final class CalendarEstimator {
                 formerOrigins.add(clock.getCalendarOriginMicros());
             }
             clock.setCalendarOrigin(Samples.selectMedian(voters.isEmpty() ? zones : voters, clock.getOriginMicros()));
+            boolean mayChoose = isEstablished
+                    || samples.stream()
+                            .allMatch(sample -> sample.pong().wallOffsetMillis().isEmpty());
             isEstablished = !voters.isEmpty()
-                    || selectAgreeing(zones, clock.getCalendarOriginMicros()).size() > 1;
+                    || (mayChoose
+                            && selectAgreeing(zones, clock.getCalendarOriginMicros())
+                                            .size()
+                                    > 1);
             checkWallClock();
         }
     }

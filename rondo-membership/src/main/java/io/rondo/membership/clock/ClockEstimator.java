@@ -10,6 +10,7 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class ClockEstimator {
     private final ClockStepper stepper;
     private @Nullable SavedTime saved;
     private long lastUpdateMicros;
+    private long suspendedMicros;
     private long startDeadlineMicros = Long.MAX_VALUE;
 
     /** @param onReady runs once, when the engines may start */
@@ -46,6 +48,7 @@ public final class ClockEstimator {
         this.context = context;
         this.clock = context.clock;
         this.onReady = onReady;
+        this.suspendedMicros = context.host.clock().getSuspendedMicros();
         this.samples = new Samples(context);
         this.firstEstimate = new FirstEstimate(context, samples);
         this.confirmation = new Confirmation(context, samples);
@@ -78,6 +81,7 @@ public final class ClockEstimator {
 
     /** The answer confirms a time and promises a ballot, so both are durable first. */
     public Pong createPong(Ping ping, List<Long> versions) {
+        detectSuspension();
         settlement.promiseBallot(ping.promisedBallot());
         long clusterMicros = 0;
         if (clock.isTrusted()) {
@@ -99,6 +103,7 @@ public final class ClockEstimator {
     }
 
     public void addSample(Node peer, Pong pong) {
+        detectSuspension();
         Sample sample = samples.add(peer, pong);
         if (sample != null) {
             settlement.mergeSample(sample);
@@ -126,8 +131,22 @@ public final class ClockEstimator {
             }
         }
         extendLimit(confirmation.computeLimitMicros(settlement.getBallot()));
+        clock.setMaxLag(settlement.findMaxLagMicros());
         if (!context.isReady()) {
             startEnginesIfDue(nowMicros);
+        }
+    }
+
+    /** Unsettles the time if the kernel attributes a jump of the wall clock to a suspension. */
+    public void detectSuspension() {
+        if (clock.hasWallClockJumped()) {
+            long previousMicros = suspendedMicros;
+            suspendedMicros = context.host.clock().getSuspendedMicros();
+            if (clock.isTrusted() && suspendedMicros - previousMicros > Samples.AGREEMENT_MICROS) {
+                samples.discardAll();
+                clock.setMaxLag(OptionalLong.empty());
+                settlement.loseCount();
+            }
         }
     }
 

@@ -21,12 +21,13 @@ final class Samples {
 
     static final long LIFETIME_MICROS = 5_000_000;
 
-    private static final long MAX_ROUND_TRIP_MICROS = 2_000_000;
+    static final long MAX_ROUND_TRIP_MICROS = 2_000_000;
 
     private final Context context;
     private final Map<Integer, Sample> samples = new TreeMap<>();
     private boolean hasOneZone;
     private int zoneCount;
+    private long minPingSentMicros = Long.MIN_VALUE;
 
     Samples(Context context) {
         this.context = context;
@@ -55,7 +56,9 @@ final class Samples {
     Sample add(Node peer, Pong pong) {
         long nowMicros = context.getNowMicros();
         long roundTripMicros = nowMicros - pong.pingSentMicros();
-        if (roundTripMicros < 0 || roundTripMicros > MAX_ROUND_TRIP_MICROS) {
+        if (roundTripMicros < 0
+                || roundTripMicros > MAX_ROUND_TRIP_MICROS
+                || pong.pingSentMicros() < minPingSentMicros) {
             return null;
         }
         long errorMicros = roundTripMicros / 2;
@@ -75,6 +78,12 @@ final class Samples {
         Sample sample = new Sample(peer.getZone(), originMicros, errorMicros, pong, nowMicros);
         samples.put(peer.id(), sample);
         return sample;
+    }
+
+    /** Forgets all samples, and ignores the answers to earlier pings. */
+    void discardAll() {
+        samples.clear();
+        minPingSentMicros = context.getNowMicros();
     }
 
     void removeExpired() {

@@ -26,20 +26,21 @@ record SavedTime(
     private static final long MAX_ERROR_MICROS = 120_000;
     private static final String FILE_NAME = "clock";
 
-    record Reading(String bootId, long uptimeMicros, long wallMicros) {
-        /**
-         * The time that has certainly passed since this reading. Only the monotonic clock of the same boot proves any. The wall
-         * clock can lower it, because a container may have a monotonic clock of its own.
-         */
+    record Reading(String bootId, long uptimeMicros, long wallMicros, long suspendedMicros) {
+        /** The time that has certainly passed since this reading. Only the monotonic clock of the same boot proves any. */
         long getProvenElapsedMicros(SystemClock system) {
-            long limitMicros = Math.max(system.getWallMicros() - wallMicros, MAX_LEAD_MICROS);
-            return isSameBoot(system) ? Math.clamp(system.getUptimeMicros() - uptimeMicros, 0, limitMicros) : 0;
+            return isSameBoot(system) ? Math.max(0, system.getUptimeMicros() - uptimeMicros) : 0;
         }
 
-        /** Whether both clocks show the same elapsed time, and that is too short for the peers to have slewed away. */
+        /**
+         * Whether the monotonic clock has counted all of the elapsed time, and that is too short for the peers to have slewed away. A
+         * suspension shows both in the wall clock and in the kernel's count. Either alone can jump without one.
+         */
         boolean isElapsedTimePrecise(SystemClock system) {
             long elapsedMicros = system.getUptimeMicros() - uptimeMicros;
-            long errorMicros = Math.abs(system.getWallMicros() - wallMicros - elapsedMicros);
+            long errorMicros = Math.min(
+                    Math.abs(system.getWallMicros() - wallMicros - elapsedMicros),
+                    Math.abs(system.getSuspendedMicros() - suspendedMicros));
             return isSameBoot(system)
                     && elapsedMicros >= 0
                     && errorMicros + elapsedMicros / ClockEstimator.SLEW_DIVISOR <= MAX_ERROR_MICROS;
@@ -60,17 +61,24 @@ record SavedTime(
                             clusterMicros,
                             buffer.readLong(),
                             ClockState.readFrom(buffer),
-                            new Reading(Encoding.readString(buffer), buffer.readLong(), buffer.readLong()));
+                            new Reading(
+                                    Encoding.readString(buffer),
+                                    buffer.readLong(),
+                                    buffer.readLong(),
+                                    buffer.readableBytes() == Files.CHECKSUM_BYTES ? 0 : buffer.readLong()));
         });
     }
 
     /** Returns once the time is durable. */
     static SavedTime writeTo(Files files, long clusterMicros, long leadMicros, ClockState state, SystemClock system) {
-        Reading reading = new Reading(system.getBootId(), system.getUptimeMicros(), system.getWallMicros());
+        Reading reading = new Reading(
+                system.getBootId(), system.getUptimeMicros(), system.getWallMicros(), system.getSuspendedMicros());
         files.write(FILE_NAME, buffer -> {
             state.writeTo(buffer.writeLong(clusterMicros).writeLong(leadMicros));
             Encoding.writeString(buffer, reading.bootId());
-            buffer.writeLong(reading.uptimeMicros()).writeLong(reading.wallMicros());
+            buffer.writeLong(reading.uptimeMicros())
+                    .writeLong(reading.wallMicros())
+                    .writeLong(reading.suspendedMicros());
         });
         return new SavedTime(clusterMicros, leadMicros, state, reading);
     }

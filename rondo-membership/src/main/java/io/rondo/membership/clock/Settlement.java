@@ -4,6 +4,7 @@ import io.rondo.membership.message.ClockState;
 import io.rondo.membership.message.ClockState.Status;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /**
@@ -89,6 +90,28 @@ final class Settlement {
     /** Replaces the time of all nodes on an operator's word that those which do not answer are stopped. */
     void forceTime(long originMicros) {
         setTime(originMicros, promiseNextBallot(), Status.SETTLED);
+    }
+
+    /** Notes that the monotonic clock has stopped for a while. Peers may have used the time that this node had confirmed to them. */
+    void loseCount() {
+        ownBallot = -1;
+        waitDeadlineMicros = Math.max(waitDeadlineMicros, context.getNowMicros() + Confirmation.LIFETIME_MICROS);
+        setTime(clock.getOriginMicros(), ballot, Status.RESUMED);
+    }
+
+    /** How far this node's unsettled time is at most behind a settled one, if only slow exchanges keep it from taking that. */
+    OptionalLong findMaxLagMicros() {
+        if (status == Status.SETTLED) {
+            return OptionalLong.empty();
+        }
+        return samples.stream()
+                .filter(sample -> !sample.isLegacy()
+                        && !sample.isPrecise()
+                        && sample.isConfirmed()
+                        && sample.matchesState(peer -> peer.status() == Status.SETTLED && peer.ballot() == ballot))
+                .mapToLong(sample -> Math.max(0, sample.getHighestOriginMicros() - clock.getOriginMicros()))
+                .filter(lagMicros -> lagMicros <= Samples.MAX_ROUND_TRIP_MICROS)
+                .min();
     }
 
     void promiseBallot(long newBallot) {

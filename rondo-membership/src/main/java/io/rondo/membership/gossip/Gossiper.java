@@ -156,6 +156,7 @@ public final class Gossiper {
         long wallOriginMicros = context.clock.getWallOriginMicros();
         context.clock.setCheckedWallOrigin(previousWallOriginMicros);
         if (context.clock.hasWallClockJumped()) {
+            estimator.detectSuspension();
             getNeighbors().forEach(node -> sendPing(node.getAddress()));
         }
         context.scheduler.schedule(SUSPENSION_CHECK_INTERVAL_MICROS, () -> detectSuspension(wallOriginMicros));

@@ -8,9 +8,12 @@ public interface SystemClock {
     /** Non-negative and non-decreasing. */
     long getMonotonicMicros();
 
-    /** Identifies the current boot of the machine. Empty if the platform has no such ID. */
+    /** Identifies the clock of {@link #getUptimeMicros}, and so the current boot of the machine. Empty if the platform has no such ID. */
     String getBootId();
 
     /** A monotonic clock that all processes of one boot share. */
     long getUptimeMicros();
+
+    /** Rises by the length of each suspension that the kernel knows of. The monotonic clocks stop during one. */
+    long getSuspendedMicros();
 }

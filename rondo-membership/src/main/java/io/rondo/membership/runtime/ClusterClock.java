@@ -2,6 +2,7 @@ package io.rondo.membership.runtime;
 
 import io.rondo.membership.host.SystemClock;
 import io.rondo.protocol.host.Clock;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,9 @@ public final class ClusterClock implements Clock {
     /** The confirmed time of a peer, which the engines use while this node's own time is unconfirmed. */
     public record PeerTime(long originMicros, long limitMicros) {}
 
+    /** From the monotonic time {@code startMicros}, cluster time has passed what a settled one showed {@code maxLagMicros} earlier. */
+    private record LagBound(long maxLagMicros, long startMicros) {}
+
     private static final long MIN_WALL_JUMP_MICROS = 500_000;
 
     private final SystemClock system;
@@ -20,6 +24,7 @@ public final class ClusterClock implements Clock {
     private volatile long checkedWallOriginMicros;
     private volatile long limitMicros;
     private volatile @Nullable PeerTime fallbackTime;
+    private volatile @Nullable LagBound lagBound;
     private volatile boolean isSettled;
     private volatile boolean isTrusted;
     private volatile boolean isUpgradeComplete;
@@ -61,7 +66,27 @@ public final class ClusterClock implements Clock {
 
     @Override
     public boolean mayStartTtl() {
-        return isSettled() && !hasWallClockJumped();
+        return (isSettled() || hasLagBound()) && !hasWallClockJumped();
+    }
+
+    @Override
+    public long getTtlDelayMicros() {
+        LagBound bound = lagBound;
+        return bound == null ? 0 : bound.maxLagMicros();
+    }
+
+    /** Whether the time is unsettled, but a TTL may start after {@link #getTtlDelayMicros}. */
+    public boolean hasLagBound() {
+        LagBound bound = lagBound;
+        return bound != null && fallbackTime == null && system.getMonotonicMicros() >= bound.startMicros();
+    }
+
+    /** A first bound applies only after its own length, because the commands that already wait have not been delayed. */
+    public void setMaxLag(OptionalLong maxLagMicros) {
+        LagBound previous = lagBound;
+        long startMicros =
+                previous == null ? system.getMonotonicMicros() + maxLagMicros.orElse(0) : previous.startMicros();
+        lagBound = maxLagMicros.isEmpty() ? null : new LagBound(maxLagMicros.getAsLong(), startMicros);
     }
 
     /** A suspension stops the monotonic clock and not the wall clock, and so looks like a forward jump of the latter. */

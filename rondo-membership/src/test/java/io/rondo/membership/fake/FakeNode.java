@@ -41,6 +41,9 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     /** Whether the node can use the database while it is not isolated. */
     public boolean hasDatabase = true;
 
+    /** Whether the kernel counts suspensions. It does not if a hypervisor pauses the machine. */
+    public boolean countsSuspensions;
+
     public boolean isRemoved;
     /** Keeps the node running after its removal. */
     public boolean isDraining;
@@ -55,6 +58,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     private final FakeCluster cluster;
     private FakeEngines engines;
     private int bootCount;
+    private long suspendedMicros;
     private long startMicros;
     private long nextPollMicros;
     private boolean isSuspended;
@@ -112,6 +116,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
         cluster.events.schedule(durationMicros, () -> {
             isSuspended = false;
             uptimeOffsetMicros -= durationMicros;
+            suspendedMicros += countsSuspensions ? durationMicros : 0;
             run(() -> nextPollMicros = Long.MAX_VALUE);
         });
     }
@@ -173,6 +178,11 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     @Override
     public String getBootId() {
         return Integer.toString(bootCount);
+    }
+
+    @Override
+    public long getSuspendedMicros() {
+        return suspendedMicros;
     }
 
     @Override

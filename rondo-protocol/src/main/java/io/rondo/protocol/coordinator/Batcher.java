@@ -54,7 +54,12 @@ public final class Batcher {
         // One queue may fill only three quarters of maxRequests, which leaves capacity for other tokens.
         if (admission.tryAccept(unansweredCount + getWaitingCount(command.getTokens()) / 3, callback)) {
             unansweredCount++;
-            enqueueRequest(new Request(this, command, callback));
+            long delayMicros = scheduler.getTtlDelayMicros();
+            if (delayMicros > 0 && command.startsTtl()) {
+                scheduler.schedule(delayMicros, () -> enqueueRequest(new Request(this, command, callback)));
+            } else {
+                enqueueRequest(new Request(this, command, callback));
+            }
         }
     }
 

@@ -37,6 +37,11 @@ public interface Clock {
         return isSettled();
     }
 
+    /** How long a command waits before it starts a TTL, so that a time which may be behind passes that of the command's arrival. */
+    default long getTtlDelayMicros() {
+        return 0;
+    }
+
     /** Whether no node runs release 0.4.0, whose cluster time follows the wall clocks. */
     default boolean isUpgradeComplete() {
         return false;

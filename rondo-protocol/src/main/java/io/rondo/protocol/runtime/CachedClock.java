@@ -62,6 +62,11 @@ public final class CachedClock implements Clock {
     }
 
     @Override
+    public long getTtlDelayMicros() {
+        return source.getTtlDelayMicros();
+    }
+
+    @Override
     public boolean isSettled() {
         return wasSettled && source.isSettled();
     }

@@ -85,6 +85,11 @@ public final class Scheduler {
         return clock.getMonotonicMicros() < clock.getConfirmationDeadlineMicros();
     }
 
+    /** See {@link Clock#getTtlDelayMicros}. */
+    public long getTtlDelayMicros() {
+        return clock.getTtlDelayMicros();
+    }
+
     /** See {@link Clock#mayStartTtl}. */
     public boolean mayStartTtl() {
         return clock.mayStartTtl();

@@ -4,7 +4,6 @@ import io.rondo.membership.host.SystemClock;
 import io.rondo.membership.state.Address;
 import io.rondo.server.loop.EventLoop;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -13,9 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The faults that currently apply to this node, and its clock. Thread-safe. */
 public final class FaultInjector implements SystemClock {
-    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
-
-    private final String bootId;
+    private final KernelClocks kernelClocks = new KernelClocks(Path.of("/proc"));
+    private final String bootId = kernelClocks.readMonotonicClockId();
     private final @Nullable Path file;
     private final String localHost;
     private volatile Map<String, LinkFault> linkFaults = Map.of();
@@ -24,9 +22,6 @@ public final class FaultInjector implements SystemClock {
 
     /** @param file a {@link FaultPlan}, or null for a node without fault injection */
     public FaultInjector(@Nullable Path file, String localHost) throws IOException {
-        this.bootId = Files.isReadable(BOOT_ID_FILE)
-                ? Files.readAllLines(BOOT_ID_FILE).getFirst()
-                : "";
         this.file = file;
         this.localHost = localHost;
         reload();
@@ -71,5 +66,10 @@ public final class FaultInjector implements SystemClock {
     @Override
     public long getUptimeMicros() {
         return System.nanoTime() / 1000;
+    }
+
+    @Override
+    public long getSuspendedMicros() {
+        return kernelClocks.readSuspendedMicros();
     }
 }

@@ -35,6 +35,7 @@ public final class Machine {
     private long extraSyncMicros;
     private long taskMicros;
     private long schemaFence;
+    private long ttlDelayMicros;
     private boolean isBacklogged;
     private int messageVersion = MessageCodec.VERSION;
     private boolean isEnabled = true;
@@ -174,6 +175,15 @@ public final class Machine {
     public void setBacklogged(boolean isBacklogged) {
         environment.trace().log(this, "has row store backlog:", isBacklogged);
         this.isBacklogged = isBacklogged;
+    }
+
+    /** See {@code Clock.getTtlDelayMicros}. While it is positive, every command of the machine's node starts a TTL. */
+    public long getTtlDelayMicros() {
+        return ttlDelayMicros;
+    }
+
+    public void setTtlDelayMicros(long delayMicros) {
+        ttlDelayMicros = delayMicros;
     }
 
     /** Also the version of the schema under which the machine's node submits commands. */

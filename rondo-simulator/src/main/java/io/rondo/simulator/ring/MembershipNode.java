@@ -152,6 +152,11 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     }
 
     @Override
+    public long getSuspendedMicros() {
+        return 0;
+    }
+
+    @Override
     public long getUptimeMicros() {
         return environment.getNowMicros();
     }

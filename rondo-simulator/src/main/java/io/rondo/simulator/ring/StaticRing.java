@@ -131,6 +131,11 @@ public final class StaticRing implements ControlPlane {
         }
 
         @Override
+        public long getTtlDelayMicros() {
+            return process.getMachine().getTtlDelayMicros();
+        }
+
+        @Override
         public long getMonotonicMicros() {
             return process.getMonotonicMicros();
         }

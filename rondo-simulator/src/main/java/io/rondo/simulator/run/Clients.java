@@ -43,11 +43,12 @@ public final class Clients {
         environment.trace().log(operation, "is sent to " + loop, operation.getRequest());
         unanswered.put(operation, loop.getProcess());
         long schemaVersion = loop.getProcess().getMachine().getSchemaFence();
+        boolean startsTtl = loop.getProcess().getMachine().getTtlDelayMicros() > 0;
         loop.execute(engine -> {
             switch (operation.getRequest()) {
                 case Operation.Request.Submit(TestCommand command) ->
                     engine.submit(
-                            new VersionedCommand(command, schemaVersion),
+                            new VersionedCommand(command, schemaVersion, startsTtl),
                             createCallback(operation, Operation.Answer.Executed::new, onAnswer));
                 case Operation.Request.Read(List<Span> spans) ->
                     engine.read(spans, createCallback(operation, Operation.Answer.RowsRead::new, onAnswer));

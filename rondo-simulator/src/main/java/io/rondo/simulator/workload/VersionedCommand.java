@@ -6,7 +6,7 @@ import io.rondo.protocol.row.Span;
 import java.util.List;
 
 /** A command as a node with the schema {@code schemaVersion} submits it. */
-public record VersionedCommand(TestCommand command, long schemaVersion) implements Command {
+public record VersionedCommand(TestCommand command, long schemaVersion, boolean startsTtl) implements Command {
     @Override
     public long[] getTokens() {
         return command.getTokens();

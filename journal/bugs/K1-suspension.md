@@ -1,0 +1,16 @@
+# K1: a TTL that started after a suspension ended early
+
+**Found by** the project, by reasoning. It was shown with simulated clocks only, since the tests cannot suspend a machine.
+
+**Cause.** A majority of a range wakes with a confirmed time that is behind by the suspension. After a jump of the wall clock, it held TTLs for only 0.5 s. If it reached
+no other node by then, as when the network returns late, it started them at the old time.
+
+**Fix.** If the kernel's boot clock shows the suspension, the node has lost count, as after a reboot. It starts no TTL until it takes a settled time or a ballot ends.
+
+**Still open.** If all clocks of those machines stop, a suspension and late messages from the other nodes give them the same inputs. They would have to hear from a
+majority of every range before each TTL, so one lost range would stop them all. If only the wall clock shows the suspension, it is equal to a wrong step of that clock,
+which must fail no request.
+
+**Tests.** `TtlStartTest.suspendedMajorityStartsNoTtlUntilItReachesTheOthers`. Expected to fail: `suspensionThatNoKernelCountsStartsNoTtlBehind`.
+
+**Cost.** After a suspension of all machines, writes with a TTL are refused for about 6 s.
