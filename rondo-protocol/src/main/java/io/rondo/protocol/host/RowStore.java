@@ -24,7 +24,7 @@ public interface RowStore {
         read(spans, Long.MAX_VALUE, callback);
     }
 
-    /** Like {@link #read(List, Consumer)}, but passes no pages once it has loaded more than {@code maxBytes} from the disk. */
+    /** Like {@link #read(List, Consumer)}, but passes no pages, and stops loading, if they would hold more than {@code maxBytes}. */
     void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback);
 
     /** Like {@link #read(List, Consumer)}, but may skip the disk and pass null after {@code cancellation}. */

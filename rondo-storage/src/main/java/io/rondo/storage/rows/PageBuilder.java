@@ -53,6 +53,12 @@ final class PageBuilder {
         return true;
     }
 
+    /** The span with the limits that remain after the rows so far. */
+    Span getRemainingSpan() {
+        return new Span(span.start(), span.end(), span.isReversed(), span.rowLimit() - rows.size(), (int)
+                (span.byteLimit() - byteCount));
+    }
+
     boolean isFull() {
         return isFull;
     }

@@ -79,7 +79,9 @@ final class RowReader {
         /** The spans that need the database next. */
         final List<SpanRead> incompleteReads = new ArrayList<>();
 
+        /** The size of the base rows that {@link #spanReads} hold. */
         long loadedBytes;
+
         /** The duration of the last load of an interval, until it is recorded. */
         long loadNanos;
 
@@ -110,9 +112,7 @@ final class RowReader {
 
         void addPage(SpanRead spanRead, Page page) {
             loadedBytes += page.byteCount();
-            if (loadedBytes <= maxBytes) {
-                spanRead.addPage(page);
-            }
+            spanRead.addPage(page);
         }
     }
 
@@ -245,20 +245,8 @@ final class RowReader {
         }
         read.incompleteReads.clear();
         List<Page> pages = new ArrayList<>(read.spans.size());
-        long byteCount = 0;
-        for (int index = 0;
-                index < read.spans.size() && Math.max(byteCount, read.loadedBytes) <= read.maxBytes;
-                index++) {
-            Page page = read.spanReads.get(index).findPage(cache, buffers.listBuffersSince(read.flushCount));
-            if (page == null) {
-                read.incompleteReads.add(read.spanReads.get(index));
-                countRead(ReadSource.FILES);
-            } else {
-                byteCount += page.byteCount();
-                pages.add(page);
-            }
-        }
-        if (Math.max(byteCount, read.loadedBytes) > read.maxBytes) {
+        long byteCount = findPages(read, pages);
+        if (byteCount > read.maxBytes) {
             finishRead(read, List.of());
         } else if (read.incompleteReads.isEmpty()) {
             countCopiedBytes(byteCount);
@@ -269,6 +257,33 @@ final class RowReader {
         } else {
             lookUpOnLoop(read);
         }
+    }
+
+    /** Adds each span's page to {@code pages}, or its read to the incomplete ones. Returns a lower bound of the result's size. */
+    private long findPages(PendingRead read, List<Page> pages) {
+        List<WriteBuffer> readBuffers = buffers.listBuffersSince(read.flushCount);
+        boolean shouldRelease = read.loadedBytes > Math.min(read.maxBytes, MAX_SMALL_READ_BYTE_LIMIT);
+        long retainedBytes = 0;
+        long byteCount = 0;
+        for (int index = 0; index < read.spans.size() && byteCount <= read.maxBytes; index++) {
+            SpanRead spanRead = read.spanReads.get(index);
+            Page page = spanRead.findPage(cache, readBuffers);
+            boolean isLastPage = page != null && pages.size() == read.spans.size() - 1;
+            long spanBytes = shouldRelease && !isLastPage ? spanRead.releaseUnneededRows(readBuffers, page) : 0;
+            retainedBytes += spanBytes;
+            if (page == null) {
+                byteCount += spanBytes;
+                read.incompleteReads.add(spanRead);
+                countRead(ReadSource.FILES);
+            } else {
+                byteCount += page.byteCount();
+                pages.add(page);
+            }
+        }
+        if (shouldRelease) {
+            read.loadedBytes = retainedBytes;
+        }
+        return byteCount;
     }
 
     private void recordLoadTime(PendingRead read) {
@@ -415,7 +430,8 @@ final class RowReader {
         }
         long startNanos = System.nanoTime();
         long earlierBytes = read.loadedBytes;
-        for (int i = 0; i < read.incompleteReads.size() && read.loadedBytes <= read.maxBytes; i++) {
+        long limitBytes = Math.clamp(read.maxBytes, earlierBytes, earlierBytes + SpanRead.MAX_REQUEST_BYTES);
+        for (int i = 0; i < read.incompleteReads.size() && read.loadedBytes <= limitBytes; i++) {
             SpanRead spanRead = read.incompleteReads.get(i);
             read.addPage(spanRead, database.readPage(spanRead.createRequest()));
         }

@@ -21,16 +21,33 @@ import org.jspecify.annotations.Nullable;
 final class SpanRead {
     private static final int ROWS_PER_RUN = 256;
 
+    /** The buffers can hide all rows of a request, so the limits of the span do not bound those. */
+    static final int MAX_REQUEST_BYTES = 4 << 20;
+
     private final Span span;
     /** The base rows. The event loop need not visit those of a run that no buffer affects. */
     private final List<Page> baseRuns = new ArrayList<>(1);
 
-    /** The boundaries between which {@link #baseRuns} are all the database's rows that no buffer has deleted. */
+    /** The boundaries between which {@link #baseRuns} include all the database's rows that no buffer affects. */
     private byte[] baseFrom;
 
     private byte[] baseTo;
 
     private int requestCount;
+
+    /** The number of first {@link #baseRuns} that {@link #releaseUnneededRows} has examined. */
+    private int examinedRunCount;
+
+    /** Null unless the last {@link #findPage} has found too few rows. */
+    private @Nullable Progress progress;
+
+    /**
+     * Lets a read of many requests merge the writes of each interval twice, instead of once for each request. Later writes can make
+     * it inexact, so it decides only when to build the page.
+     *
+     * @param remainingSpan has the limits that remain after the rows up to {@code boundary}
+     */
+    private record Progress(byte[] boundary, Span remainingSpan) {}
 
     SpanRead(Span span) {
         this.span = span;
@@ -75,6 +92,37 @@ final class SpanRead {
         baseRuns.clear();
     }
 
+    /**
+     * Drops the base rows that {@code buffers} hide, and those beyond {@code page}, the result of the last {@link #findPage}.
+     * Returns the size of the others.
+     */
+    long releaseUnneededRows(List<WriteBuffer> buffers, @Nullable Page page) {
+        if (span.end() != null && page != null && precedes(getLastBoundary(span, page), baseTo)) {
+            baseTo = getLastBoundary(span, page);
+            baseFrom = precedes(baseTo, baseFrom) ? baseTo : baseFrom;
+            examinedRunCount = 0;
+        }
+        List<Page> runs = baseRuns.subList(examinedRunCount, baseRuns.size());
+        runs.replaceAll(run -> selectNeededRows(run, buffers));
+        runs.removeIf(run -> run.rows().isEmpty());
+        examinedRunCount = baseRuns.size();
+        return baseRuns.stream().mapToLong(Page::byteCount).sum();
+    }
+
+    private Page selectNeededRows(Page run, List<WriteBuffer> buffers) {
+        byte[] firstKey = run.rows().getFirst().key();
+        byte[] from = span.isReversed() ? Keys.getSuccessor(firstKey) : firstKey;
+        if (isBefore(run.rows().getLast(), baseTo) && isUnchanged(run, from, getLastBoundary(span, run), buffers)) {
+            return run;
+        }
+        return new Page(
+                run.rows().stream()
+                        .filter(row -> isBefore(row, baseTo)
+                                && buffers.stream().noneMatch(buffer -> buffer.affectsKey(row.key())))
+                        .toList(),
+                true);
+    }
+
     boolean hasReadDatabase() {
         return requestCount > 0;
     }
@@ -90,7 +138,7 @@ final class SpanRead {
                 span.isReversed() ? baseTo : span.end(),
                 span.isReversed(),
                 scaleLimit(span.rowLimit(), shift),
-                scaleLimit(span.byteLimit(), shift));
+                Math.min(scaleLimit(span.byteLimit(), shift), MAX_REQUEST_BYTES));
     }
 
     private static int scaleLimit(int limit, int shift) {
@@ -102,7 +150,8 @@ final class SpanRead {
         requestCount++;
         List<Row> rows = page.rows();
         for (int index = 0; index < rows.size(); index += ROWS_PER_RUN) {
-            baseRuns.add(new Page(rows.subList(index, Math.min(rows.size(), index + ROWS_PER_RUN)), true));
+            // A view would keep the rows of dropped runs reachable.
+            baseRuns.add(new Page(List.copyOf(rows.subList(index, Math.min(rows.size(), index + ROWS_PER_RUN))), true));
         }
         baseTo = getLastBoundary(span, page);
     }
@@ -113,6 +162,14 @@ final class SpanRead {
         if (span.end() == null) {
             return findKeyPage(cache, buffers);
         }
+        if (progress != null && precedes(baseTo, getLastBoundary(span))) {
+            PageBuilder nextRows = new PageBuilder(progress.remainingSpan());
+            if (!tryCompletePage(progress.boundary(), buffers, nextRows)) {
+                return null;
+            }
+        }
+        progress = null;
+        examinedRunCount = 0;
         // The cache's part comes first, so that no read passes the deleted keys at the head of a queue twice.
         PageBuilder page = new PageBuilder(span);
         byte[] cachedTo = cache.readInterval(span, page);
@@ -124,13 +181,18 @@ final class SpanRead {
         } else if (precedes(cachedTo, baseFrom)) {
             restartAt(getFirstBoundary(span));
         }
+        return tryCompletePage(cachedTo, buffers, page) ? page.build() : null;
+    }
+
+    /** Adds the known rows from {@code boundary} to {@code page}, and returns whether it needs no more. */
+    private boolean tryCompletePage(byte[] boundary, List<WriteBuffer> buffers, PageBuilder page) {
         buffers.forEach(buffer -> skipDeletedInterval(buffer.getDeletedIntervals()));
-        if (precedes(cachedTo, baseTo)) {
-            addCurrentRows(cachedTo, buffers, page);
+        if (precedes(boundary, baseTo)) {
+            addCurrentRows(boundary, buffers, page);
         }
-        return page.isFull() || !precedes(baseTo, getLastBoundary(span)) || !precedes(cachedTo, getLastBoundary(span))
-                ? page.build()
-                : null;
+        boolean isComplete = page.isFull() || !precedes(baseTo, getLastBoundary(span));
+        progress = isComplete || !hasReadDatabase() ? null : new Progress(baseTo, page.getRemainingSpan());
+        return isComplete;
     }
 
     private @Nullable Page findKeyPage(RowCache cache, List<WriteBuffer> buffers) {

@@ -54,6 +54,11 @@ final class WriteBuffer implements AutoCloseable {
         return new EntryCursor(entries, tokens, start, end, isReversed);
     }
 
+    boolean affectsKey(byte[] key) {
+        return findEntry(entries.getRoot(Keys.getToken(key)), key) != NO_ENTRY
+                || deletedIntervals.findContaining(key) != null;
+    }
+
     /** Whether a write affects a key from {@code start} to {@code end}. */
     boolean affectsInterval(byte[] start, byte[] end) {
         return deletedIntervals.intersects(start, end)

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param fileIndex the position of {@code file} among those of its lookup, where 0 is the newest
  */
 record BlockRead(TableFile file, int fileIndex, List<BlockHandle> blocks) {
+    /** A block holds at most one value of this length, so a lookup meets few of them. */
+    private static final int MIN_LARGE_VALUE_BYTES = 4096;
+
     /** @param value null for a deletion */
     record Version(byte[] key, byte @Nullable [] value, int fileIndex) {}
 
@@ -23,7 +26,10 @@ record BlockRead(TableFile file, int fileIndex, List<BlockHandle> blocks) {
         return blocks.getLast().getEndOffset() - getOffset();
     }
 
-    /** Adds the entries from {@code start} to the exclusive {@code end} to {@code versions}. */
+    /**
+     * Adds the entries from {@code start} to the exclusive {@code end} to {@code versions}, except for large values of which it
+     * has a newer version.
+     */
     void decodeBlocks(MemorySegment bytes, int maxBlockBytes, byte[] start, byte[] end, List<Version> versions)
             throws IOException {
         for (BlockHandle block : blocks) {
@@ -33,10 +39,17 @@ record BlockRead(TableFile file, int fileIndex, List<BlockHandle> blocks) {
                 for (boolean hasEntry = cursor.seek(start);
                         hasEntry && cursor.compareKey(end) < 0;
                         hasEntry = cursor.advance()) {
-                    versions.add(
-                            new Version(cursor.getKey(), cursor.isDeletion() ? null : cursor.getValue(), fileIndex));
+                    if (cursor.getValueLength() < MIN_LARGE_VALUE_BYTES || !hasNewerVersion(versions, cursor)) {
+                        versions.add(new Version(
+                                cursor.getKey(), cursor.isDeletion() ? null : cursor.getValue(), fileIndex));
+                    }
                 }
             }
         }
+    }
+
+    private boolean hasNewerVersion(List<Version> versions, DataCursor cursor) {
+        return versions.stream()
+                .anyMatch(version -> version.fileIndex() <= fileIndex && cursor.compareKey(version.key()) == 0);
     }
 }

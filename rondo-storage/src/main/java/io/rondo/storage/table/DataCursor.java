@@ -46,6 +46,10 @@ final class DataCursor extends BlockCursor {
         return type == DELETION_TYPE;
     }
 
+    int getValueLength() {
+        return valueLength;
+    }
+
     byte[] getValue() {
         byte[] value = new byte[valueLength];
         MemorySegment.copy(bytes, JAVA_BYTE, position - valueLength, value, 0, valueLength);

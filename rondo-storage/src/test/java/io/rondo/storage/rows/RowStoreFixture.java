@@ -1,11 +1,13 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.storage.linux.AioContext;
 import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -101,6 +103,12 @@ final class RowStoreFixture implements RowStoreHost, AutoCloseable {
                         pages -> results.add(Optional.ofNullable(pages).map(List::getFirst)));
         runTasks();
         return results.getFirst();
+    }
+
+    static byte[] createKey(long token, int rowIndex) {
+        return ByteBuffer.wrap(Keys.allocate(token, Integer.BYTES))
+                .putInt(Keys.TOKEN_LENGTH, rowIndex)
+                .array();
     }
 
     /** A form of {@code page} that compares by content. */
