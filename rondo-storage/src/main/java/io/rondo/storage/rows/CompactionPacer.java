@@ -1,15 +1,18 @@
 package io.rondo.storage.rows;
 
 import java.util.List;
-import org.rocksdb.RateLimiter;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Spreads compactions over time. They sleep after each slice of output, so they take neither a loop's core nor the journal's disk
- * for long. Their rate follows that at which files are ingested, and rises with their backlog. One thread at a time may call.
+ * for long. Their rate follows that at which files are ingested, and rises with their backlog. Except for {@link #pauseAfterWrite}, one
+ * thread at a time may call.
  *
  * <p>The backlog is counted in flushes: all of level 0, and whatever the other levels hold beyond their targets.
  */
-final class CompactionPacer implements AutoCloseable {
+final class CompactionPacer {
     /** About 0.2 ms of work. */
     static final int SLICE_BYTES = 64 << 10;
 
@@ -26,11 +29,16 @@ final class CompactionPacer implements AutoCloseable {
 
     private static final double MIN_WINDOW_SECONDS = 5;
     private static final int MAX_DOUBLINGS = 8;
-    private static final long REFILL_PERIOD_MICROS = 1000;
+
+    /** Unused rate accumulates for this long, which covers the time that a slice takes to write. */
+    private static final long MAX_CREDIT_NANOS = 2_000_000;
 
     private final long flushBytes;
     private final long minBytesPerSecond;
-    private final RateLimiter rateLimiter;
+    /** When the slices written so far have used up their share of the rate. */
+    private final AtomicLong resumeNanos;
+
+    private volatile long bytesPerSecond;
     private long windowStartNanos;
     private long windowBytes;
     private long ingestedBytesPerSecond;
@@ -38,12 +46,24 @@ final class CompactionPacer implements AutoCloseable {
     CompactionPacer(int loopCount, long flushBytes, long nowNanos) {
         this.flushBytes = flushBytes;
         minBytesPerSecond = MIN_BYTES_PER_SECOND_AND_LOOP * loopCount;
-        rateLimiter = new RateLimiter(minBytesPerSecond, REFILL_PERIOD_MICROS);
+        bytesPerSecond = minBytesPerSecond;
+        resumeNanos = new AtomicLong(nowNanos);
         windowStartNanos = nowNanos;
     }
 
-    RateLimiter getRateLimiter() {
-        return rateLimiter;
+    long getBytesPerSecond() {
+        return bytesPerSecond;
+    }
+
+    /**
+     * Blocks the thread that has written {@code byteCount} bytes. It uses the monotonic clock: RocksDB's own rate limiter sleeps until a
+     * wall clock time, so a backward step of that clock would stop all compactions.
+     */
+    void pauseAfterWrite(long byteCount) {
+        long nowNanos = System.nanoTime();
+        long costNanos = TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+        LockSupport.parkNanos(
+                resumeNanos.updateAndGet(nanos -> Math.max(nanos, nowNanos - MAX_CREDIT_NANOS) + costNanos) - nowNanos);
     }
 
     void countIngestion(long byteCount, long nowNanos) {
@@ -69,12 +89,7 @@ final class CompactionPacer implements AutoCloseable {
     }
 
     void adjustRate(long backlog) {
-        long bytesPerSecond = Math.max(minBytesPerSecond, RATE_PER_INGESTION_RATE * ingestedBytesPerSecond);
-        rateLimiter.setBytesPerSecond(bytesPerSecond << Math.clamp(backlog - USUAL_BACKLOG, 0, MAX_DOUBLINGS));
-    }
-
-    @Override
-    public void close() {
-        rateLimiter.close();
+        long baseRate = Math.max(minBytesPerSecond, RATE_PER_INGESTION_RATE * ingestedBytesPerSecond);
+        bytesPerSecond = baseRate << Math.clamp(backlog - USUAL_BACKLOG, 0, MAX_DOUBLINGS);
     }
 }

@@ -18,6 +18,8 @@ final class DatabaseDirectory {
     private static final int PROPERTIES_TAIL_BYTES = 2048;
     private static final Pattern DAMAGED_SEQUENCE = Pattern.compile("sst_file\\.global_seqno(?!\\x00{8})");
 
+    private static final String FILE_NUMBER_PREFIX = "RECOVERED-";
+
     private final Path path;
     private final Path importDirectory;
     /** Exists while rows may be gone without a record of their keys. */
@@ -91,6 +93,23 @@ final class DatabaseDirectory {
                     .find();
         } catch (NoSuchFileException _) {
             return false;
+        }
+    }
+
+    /** Returns the number that was pinned since the last {@link #unpinFileNumber}, or else pins {@code fileNumber} durably. */
+    long pinFileNumber(long fileNumber) throws IOException {
+        try (DirectoryStream<Path> markers = Files.newDirectoryStream(path, FILE_NUMBER_PREFIX + "*[0-9]")) {
+            for (Path marker : markers) {
+                return Long.parseLong(marker.getFileName().toString().substring(FILE_NUMBER_PREFIX.length()));
+            }
+        }
+        DurableFiles.write(path.resolve(FILE_NUMBER_PREFIX + fileNumber), new byte[0]);
+        return fileNumber;
+    }
+
+    void unpinFileNumber(long fileNumber) throws IOException {
+        if (Files.deleteIfExists(path.resolve(FILE_NUMBER_PREFIX + fileNumber))) {
+            DurableFiles.sync(path);
         }
     }
 

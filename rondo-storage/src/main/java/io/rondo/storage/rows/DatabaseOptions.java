@@ -13,6 +13,7 @@ import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
+import org.rocksdb.FileOperationInfo;
 import org.rocksdb.IndexShorteningMode;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -72,7 +73,23 @@ final class DatabaseOptions implements AutoCloseable {
         listener =
                 new AbstractEventListener(
                         AbstractEventListener.EnabledEventCallback.ON_BACKGROUND_ERROR,
-                        AbstractEventListener.EnabledEventCallback.ON_COMPACTION_COMPLETED) {
+                        AbstractEventListener.EnabledEventCallback.ON_COMPACTION_COMPLETED,
+                        AbstractEventListener.EnabledEventCallback.SHOULD_BE_NOTIFIED_ON_FILE_IO,
+                        AbstractEventListener.EnabledEventCallback.ON_FILE_WRITE_FINISH) {
+                    @Override
+                    public boolean shouldBeNotifiedOnFileIO() {
+                        return true;
+                    }
+
+                    /** The files of the memtable are smaller than a slice, and must not wait for compactions. */
+                    @Override
+                    public void onFileWriteFinish(FileOperationInfo write) {
+                        if (write.getPath().endsWith(".sst")
+                                && write.getOffset() + write.getLength() > CompactionPacer.SLICE_BYTES) {
+                            pacer.pauseAfterWrite(write.getLength());
+                        }
+                    }
+
                     @Override
                     public void onCompactionCompleted(RocksDB database, CompactionJobInfo compaction) {
                         compactionListener.run();
@@ -140,7 +157,8 @@ final class DatabaseOptions implements AutoCloseable {
                 // Small files at the top, where each copied range costs the rewrite of one.
                 .setTargetFileSizeBase(Math.clamp(flushBytes / 8, 4L << 20, 16L << 20))
                 .setTargetFileSizeMultiplier(2)
-                .setRateLimiter(pacer.getRateLimiter())
+                // GuardedDatabase enables them once it has examined the files.
+                .setDisableAutoCompactions(true)
                 .setWritableFileMaxBufferSize(CompactionPacer.SLICE_BYTES)
                 .setBytesPerSync(BYTES_PER_SYNC)
                 .setCompactionReadaheadSize(BYTES_PER_SYNC)
@@ -188,7 +206,7 @@ final class DatabaseOptions implements AutoCloseable {
         flushOptions.close();
         options.close();
         listener.close();
-        pacer.close();
+
         flushFilter.close();
         filter.close();
     }

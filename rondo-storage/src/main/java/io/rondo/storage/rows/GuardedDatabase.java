@@ -58,6 +58,8 @@ final class GuardedDatabase implements AutoCloseable {
     private volatile StoreMetadata metadata;
     private final AtomicLong removalCount = new AtomicLong();
 
+    private long recoveredFileNumber;
+
     private GuardedDatabase(DatabaseDirectory directory, RowStoreOptions storeOptions, RowStoreHost host) {
         this.directory = directory;
         this.host = host;
@@ -72,6 +74,7 @@ final class GuardedDatabase implements AutoCloseable {
         GuardedDatabase database = new GuardedDatabase(directory, options, host);
         try {
             database.recover(isNew);
+            database.update(GuardedDatabase::enableCompactions);
             database.refreshTablesLater();
             return database;
         } catch (IOException e) {
@@ -88,6 +91,7 @@ final class GuardedDatabase implements AutoCloseable {
         }
         try {
             openDatabase();
+            recoveredFileNumber = directory.pinFileNumber(findHighestFileNumber(getDatabase()));
             metadata =
                     StoreMetadata.readFrom(getDatabase(), metadata.watermarks().size());
             damage.set(metadata.damage());
@@ -105,6 +109,27 @@ final class GuardedDatabase implements AutoCloseable {
     private void openDatabase() throws RocksDBException {
         database =
                 RocksDB.open(options.getDatabaseOptions(), directory.getPath().toString());
+    }
+
+    private static void enableCompactions(RocksDB database) throws RocksDBException {
+        database.enableAutoCompaction(List.of(database.getDefaultColumnFamily()));
+    }
+
+    /**
+     * The highest file number at the first opening after the last import. It excludes the files of compactions, flushes and removals of
+     * damage since then, whose numbers would hide the loss of that import from a replay.
+     */
+    long getRecoveredFileNumber() {
+        return recoveredFileNumber;
+    }
+
+    /** Names have the form {@code /000123.sst}. */
+    static long findHighestFileNumber(RocksDB database) throws RocksDBException {
+        return database.getLiveFiles(false).files.stream()
+                .filter(name -> name.endsWith(".sst"))
+                .mapToLong(name -> Long.parseLong(name, 1, name.length() - ".sst".length(), 10))
+                .max()
+                .orElse(0);
     }
 
     private RocksDB getDatabase() {
@@ -339,6 +364,7 @@ final class GuardedDatabase implements AutoCloseable {
             Path quarantine = directory.quarantineFiles();
             LOGGER.error("Moved the row store to {}; all rows must be copied: {}", quarantine, reason);
             openDatabase();
+            enableCompactions(getDatabase());
             recordLoss(current -> current.withTotalLoss(0));
             directory.markValid();
         });

@@ -63,7 +63,7 @@ public final class LoopRowStore implements RowStore {
         reader = new RowReader(database, host, loopIndex, buffers, cache, directReader);
         byte[] indexPrefix = StoreMetadata.createIndexPrefix(loopIndex);
         groupIndex = new GroupIndex(indexPrefix, reader::read, task -> host.executeOnLoop(loopIndex, task));
-        if (database.getRecoveredVersion() > 0) {
+        if (!database.wasEmpty()) {
             Span indexSpan = Span.ofInterval(indexPrefix, StoreMetadata.createIndexPrefix(loopIndex + 1));
             groupIndex.load(database.readPage(indexSpan).rows(), watermark.sequence());
         }

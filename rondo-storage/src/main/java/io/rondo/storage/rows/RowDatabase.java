@@ -33,7 +33,7 @@ final class RowDatabase implements AutoCloseable {
     private final GuardedDatabase guarded;
     private final TableFileScrubber fileScrubber;
     private final RowStoreHost host;
-    private final long recoveredFileNumber;
+    private final boolean wasEmpty;
 
     /** Opens the database. Unless {@code isNew} is set, a missing database means that all rows are lost. */
     RowDatabase(RowStoreOptions options, RowStoreHost host, boolean isNew) throws IOException {
@@ -41,7 +41,7 @@ final class RowDatabase implements AutoCloseable {
         directory = new DatabaseDirectory(options.directory());
         guarded = GuardedDatabase.open(directory, options, host, isNew);
         fileScrubber = new TableFileScrubber(guarded);
-        recoveredFileNumber = guarded.execute(RowDatabase::findHighestFileNumber);
+        wasEmpty = guarded.execute(GuardedDatabase::findHighestFileNumber) == 0;
     }
 
     TableFileScrubber getFileScrubber() {
@@ -178,8 +178,9 @@ final class RowDatabase implements AutoCloseable {
      * from then on: compaction raises the numbers, and the metadata, which every flush writes, is never deleted.
      */
     long ingestFiles(List<Path> files) throws IOException {
+        directory.unpinFileNumber(guarded.getRecoveredFileNumber());
         return guarded.execute(database -> {
-            long fileNumber = findHighestFileNumber(database) + 1;
+            long fileNumber = GuardedDatabase.findHighestFileNumber(database) + 1;
             ingestFiles(database, files);
             return getMetadata().addGeneration(fileNumber);
         });
@@ -197,18 +198,14 @@ final class RowDatabase implements AutoCloseable {
         getTables().refresh(database);
     }
 
-    /** The highest file number at the time of opening. RocksDB itself accepts a manifest that has lost its end. */
+    /** At least the version of each import that the database has. RocksDB itself accepts a manifest that has lost its end. */
     long getRecoveredVersion() {
-        return getMetadata().addGeneration(recoveredFileNumber);
+        return getMetadata().addGeneration(guarded.getRecoveredFileNumber());
     }
 
-    /** Names have the form {@code /000123.sst}. */
-    private static long findHighestFileNumber(RocksDB database) throws RocksDBException {
-        return database.getLiveFiles(false).files.stream()
-                .filter(name -> name.endsWith(".sst"))
-                .mapToLong(name -> Long.parseLong(name, 1, name.length() - ".sst".length(), 10))
-                .max()
-                .orElse(0);
+    /** Whether the database had no table file when it was opened. */
+    boolean wasEmpty() {
+        return wasEmpty;
     }
 
     /** Adjusts the rate of compactions to their backlog. Returns that, or 0 if RocksDB sees no work, so that nobody waits for it. */

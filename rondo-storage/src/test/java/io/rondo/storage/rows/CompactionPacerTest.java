@@ -4,26 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.rocksdb.RocksDB;
 
 class CompactionPacerTest {
     private static final long FLUSH_BYTES = 100_000_000;
 
-    private CompactionPacer pacer;
-
-    @BeforeEach
-    void createPacer() {
-        RocksDB.loadLibrary();
-        pacer = new CompactionPacer(1, FLUSH_BYTES, 0);
-    }
-
-    @AfterEach
-    void closePacer() {
-        pacer.close();
-    }
+    private final CompactionPacer pacer = new CompactionPacer(1, FLUSH_BYTES, 0);
 
     @Test
     void levelsWithinTheirTargetsAddNoBacklog() {
@@ -45,9 +31,9 @@ class CompactionPacerTest {
         pacer.countIngestion(FLUSH_BYTES, Duration.ofSeconds(2).toNanos());
         pacer.countIngestion(FLUSH_BYTES, Duration.ofSeconds(20).toNanos());
         pacer.adjustRate(CompactionPacer.USUAL_BACKLOG);
-        assertThat(pacer.getRateLimiter().getBytesPerSecond()).isEqualTo(60_000_000);
+        assertThat(pacer.getBytesPerSecond()).isEqualTo(60_000_000);
         pacer.adjustRate(CompactionPacer.USUAL_BACKLOG + 2);
-        assertThat(pacer.getRateLimiter().getBytesPerSecond()).isEqualTo(240_000_000);
+        assertThat(pacer.getBytesPerSecond()).isEqualTo(240_000_000);
     }
 
     private long computeBacklog(int level0FileCount, long... levelFlushCounts) {

@@ -12,10 +12,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowImportTest {
     private static final Write ERASURE = new Write.DeleteInterval(Keys.getTokenStart(0), Keys.getTokenEnd(100));
@@ -78,15 +81,10 @@ class RowImportTest {
     @Test
     void replayDetectsAManifestThatHasLostAnIngestion() throws IOException {
         List<Long> versions = new ArrayList<>();
-        Path manifest =
-                directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+
         createFinishedFile(1).ingest(10, versions::add);
         fixture.flushWrites();
-        byte[] olderManifest = Files.readAllBytes(manifest);
-        createFinishedFile(2).ingest(20, versions::add);
-        fixture.flushWrites();
-        fixture.close();
-        Files.write(manifest, olderManifest);
+        ingestFileAndTruncateManifest(versions);
         fixture.reopen();
 
         fixture.getLoop().requireVersion(versions.getFirst());
@@ -99,6 +97,47 @@ class RowImportTest {
         fixture.crash();
         fixture.getLoop().requireVersion(versions.getLast());
         assertThat(fixture.getLoop().getDamage().intersectsToken(2)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removalOfDamageDoesNotHideALostIngestion(boolean crashesBeforeReplay) throws IOException {
+        List<Long> versions = new ArrayList<>();
+        createFinishedFile(1).ingest(10, versions::add);
+        fixture.flushWrites();
+        Path firstFile;
+        try (Stream<Path> files = Files.list(directory)) {
+            // The lowest file number belongs to the invalidation of the table index.
+            firstFile = files.filter(file -> file.toString().endsWith(".sst"))
+                    .sorted()
+                    .skip(1)
+                    .findFirst()
+                    .orElseThrow();
+        }
+        ingestFileAndTruncateManifest(versions);
+        Files.delete(firstFile);
+        fixture.reopen();
+        if (crashesBeforeReplay) {
+            fixture.crash();
+        }
+
+        versions.forEach(fixture.getLoop()::requireVersion);
+
+        assertThat(fixture.tryReadPage(Span.ofKey(Keys.allocate(2, 1)))).isEmpty();
+    }
+
+    @Test
+    void ingestionsBetweenRestartsAreNoLoss() throws IOException {
+        List<Long> versions = new ArrayList<>();
+        for (int token = 1; token <= 3; token++) {
+            createFinishedFile(token).ingest(10L * token, versions::add);
+            fixture.flushWrites();
+            fixture.crash();
+            fixture.crash();
+            versions.forEach(fixture.getLoop()::requireVersion);
+        }
+
+        assertThat(fixture.getLoop().getDamage().isEmpty()).isTrue();
     }
 
     @Test
@@ -115,6 +154,17 @@ class RowImportTest {
         assertThat(directory.resolve("import")).isNotEmptyDirectory();
         fixture.crash();
         assertThat(directory.resolve("import")).isEmptyDirectory();
+    }
+
+    /** Ingests a row of token 2, closes the store, and removes that ingestion from the manifest. */
+    private void ingestFileAndTruncateManifest(List<Long> versions) throws IOException {
+        Path manifest =
+                directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+        byte[] olderManifest = Files.readAllBytes(manifest);
+        createFinishedFile(2).ingest(20, versions::add);
+        fixture.flushWrites();
+        fixture.close();
+        Files.write(manifest, olderManifest);
     }
 
     private RowFile createFinishedFile(long... tokens) {
