@@ -1,6 +1,7 @@
 package io.rondo.storage.rows;
 
 import io.rondo.protocol.row.Keys;
+import io.rondo.storage.table.BlockBounds;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -52,24 +53,15 @@ record DamagedBlock(Path file, Mismatch mismatch, byte[] start, byte[] end) {
      * @throws RocksDBException if another part of the file is damaged, or a read fails
      */
     static @Nullable DamagedBlock findFirst(Path file, SstFileMetaData description, Options options)
-            throws RocksDBException {
+            throws IOException, RocksDBException {
         try (TableReader reader = new TableReader(file, options)) {
             Mismatch mismatch = reader.scanFrom(description.smallestKey());
             if (mismatch == null) {
                 return null;
             }
-            // The block's last token, by bisection: a seek to any later one passes the block by.
-            long lowToken = Keys.getToken(reader.unreadStart);
-            long highToken = Keys.getToken(description.largestKey());
-            while (lowToken < highToken) {
-                long token = lowToken + ((highToken - lowToken) >>> 1);
-                if (mismatch.equals(reader.seekTo(Keys.getTokenEnd(token)))) {
-                    lowToken = token + 1;
-                } else {
-                    highToken = token;
-                }
-            }
-            return new DamagedBlock(file, mismatch, reader.unreadStart, Keys.getTokenEnd(lowToken));
+            BlockBounds bounds = new BlockBounds(reader.unreadStart, Keys.getSuccessor(description.largestKey()))
+                    .narrowByIndex(file, mismatch.offset());
+            return new DamagedBlock(file, mismatch, bounds.start(), bounds.end());
         }
     }
 

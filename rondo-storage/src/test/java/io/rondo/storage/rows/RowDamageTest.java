@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -37,6 +40,8 @@ class RowDamageTest {
     private static final int VALUE_BYTES = 200;
     /** A block of 4 KiB and its two neighboring keys. */
     private static final int MAX_TOKENS_PER_BLOCK = 23;
+
+    private static final int MAX_TOMBSTONES_PER_BLOCK = 350;
 
     @TempDir
     private Path directory;
@@ -104,6 +109,49 @@ class RowDamageTest {
         assertThat(fixture.tryReadPage(new Span(createKey(0), createKey(9), true, 9, Span.UNLIMITED)))
                 .isEmpty();
         assertCopyRepairsAllDamage();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedBlockOfAWidePartitionCostsItsOwnKeys(boolean followsTombstones) throws IOException {
+        List<byte[]> keys = IntStream.range(0, 2000)
+                .mapToObj(index -> RowStoreFixture.createKey(1, index))
+                .toList();
+        keys.forEach(key -> write(List.of(new Write.Put(key, createValue(VALUE_BYTES)))));
+        if (followsTombstones) {
+            keys.subList(0, 1000).forEach(key -> write(List.of(new Write.Delete(key))));
+        }
+        fixture.flushWrites();
+        Path file = findLargestFile();
+        flipBit(
+                file,
+                Files.readString(file, ISO_8859_1).indexOf(new String(expectedRows.get(keys.get(1000)), ISO_8859_1)));
+        fixture.crash();
+
+        assertThat(fixture.tryReadPage(Span.ofKey(keys.get(1000)))).isEmpty();
+        assertThat(keys.stream()
+                        .filter(key -> fixture.tryReadPage(Span.ofKey(key)).isEmpty())
+                        .count())
+                .isLessThanOrEqualTo(followsTombstones ? MAX_TOMBSTONES_PER_BLOCK : MAX_TOKENS_PER_BLOCK);
+        copyDamagedRows();
+        Span partition = Span.ofInterval(Keys.getTokenStart(1), Keys.getTokenEnd(1));
+        assertThat(RowStoreFixture.describePage(fixture.readPage(partition)))
+                .isEqualTo(RowStoreFixture.describePage(partition.readFrom(expectedRows)));
+    }
+
+    /** Matters only if every replica has such a block at once, so that none can repair the others. */
+    @Test
+    void intactRowBetweenTheKeysOfADamagedBlockIsReadable() throws IOException {
+        writeRows(1);
+        List<Path> olderFiles = listTableFiles();
+        writeRows(100);
+        flipBit(findLargestFile(olderFiles), 100);
+        fixture.crash();
+        assertThat(fixture.tryReadPage(Span.ofKey(createKey(0)))).isEmpty();
+
+        KnownBug.expectFailure(
+                "W9",
+                () -> assertThat(fixture.tryReadPage(Span.ofKey(createKey(1)))).isPresent());
     }
 
     @Test
