@@ -53,6 +53,7 @@ import io.rondo.protocol.runtime.Peers;
 import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.runtime.TransferThrottle;
 import io.rondo.protocol.scrub.Scrubber;
 import io.rondo.protocol.state.CachePrefetcher;
 import io.rondo.protocol.state.ReplicaState;
@@ -131,8 +132,10 @@ final class Components {
         watermarks = new Watermarks(self, settings, ring, scheduler, failureDetector, outbox, observer, state);
         handshake = new RestartHandshake(
                 self, ring, scheduler, failureDetector, roundTrips, retransmitter, outbox, observer, state, watermarks);
-        decisions = new DecisionSource(ring, outbox, state);
-        replicator = new OutcomeReplicator(ring, scheduler, roundTrips, retransmitter, outbox, observer);
+        TransferThrottle throttle = new TransferThrottle(self, settings, ring, scheduler, flowControl);
+        decisions = new DecisionSource(ring, throttle, outbox, state);
+        replicator = new OutcomeReplicator(
+                self, settings, ring, scheduler, roundTrips, retransmitter, throttle, outbox, observer);
         TakeoverPolicy takeover = new TakeoverPolicy(self, settings, ring, scheduler, failureDetector, roundTrips);
         Recoverer recoverer = new Recoverer(
                 self, settings, ring, scheduler, roundTrips, retransmitter, flowControl, outbox, observer, random);
@@ -145,6 +148,7 @@ final class Components {
                 roundTrips,
                 retransmitter,
                 takeover,
+                throttle,
                 outbox,
                 observer,
                 recoverer,
@@ -161,7 +165,18 @@ final class Components {
                 settings.limits(), ring, scheduler, failureDetector, flowControl, memoryGuard, stalls, voteHold);
         admission = new AdmissionController(self, settings, scheduler, failureDetector, outbox, observer, capacity);
         acceptor = new Acceptor(
-                self, settings, ring, outbox, observer, schemaFence, state, handshake, decisions, stalls, memoryGuard);
+                self,
+                settings,
+                ring,
+                throttle,
+                outbox,
+                observer,
+                schemaFence,
+                state,
+                handshake,
+                decisions,
+                stalls,
+                memoryGuard);
         rowSource = new RowSource(self, settings, ring, scheduler, outbox, commandDecoder, state, waits, decisions);
         reader = new Reader(
                 self,
@@ -246,7 +261,8 @@ final class Components {
                 handshake,
                 watermarks,
                 completion);
-        catchUpSource = new CatchUpSource(self, settings, ring, scheduler, outbox, streamingBudget, state);
+        catchUpSource =
+                new CatchUpSource(self, settings, ring, scheduler, retransmitter, outbox, streamingBudget, state);
         catchUp = new CatchUp(
                 self,
                 settings,

@@ -40,6 +40,7 @@ import io.rondo.protocol.message.ReadRefusal;
 import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.RepairRefusal;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
 import io.rondo.protocol.message.RestartNotice;
@@ -193,7 +194,8 @@ final class Dispatcher {
             case BarrierReply reply -> components.barriers.onReply(sender, reply);
             case NoticeStored stored -> components.handshake.onNoticeStored(sender, stored);
             case ScrubReply reply -> components.scrubber.onReply(sender, reply);
-            case RepairReply reply -> components.rowRepair.onReply(reply);
+            case RepairReply reply -> components.rowRepair.onReply(sender, reply);
+            case RepairRefusal refusal -> components.rowRepair.onRefusal(sender, refusal);
             case CatchUpChunk chunk -> components.catchUp.onChunk(chunk);
             case CatchUpRefusal refusal -> components.catchUp.onRefusal(refusal);
             case Pong pong -> {
@@ -224,6 +226,7 @@ final class Dispatcher {
     private void onOutcome(Address sender, Outcome outcome) {
         components.learner.onOutcome(sender, outcome);
         components.executor.cancel(outcome.id());
+        components.replicator.onOutcome(outcome);
         announceDecision(sender, outcome);
     }
 

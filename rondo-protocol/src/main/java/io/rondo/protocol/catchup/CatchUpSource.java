@@ -15,6 +15,7 @@ import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -47,6 +48,7 @@ public final class CatchUpSource {
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
+    private final Retransmitter retransmitter;
     private final Outbox outbox;
     private final StreamingBudget streamingBudget;
     private final ReplicaState state;
@@ -59,6 +61,7 @@ public final class CatchUpSource {
             Settings settings,
             Ring ring,
             Scheduler scheduler,
+            Retransmitter retransmitter,
             Outbox outbox,
             StreamingBudget streamingBudget,
             ReplicaState state) {
@@ -66,6 +69,7 @@ public final class CatchUpSource {
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
+        this.retransmitter = retransmitter;
         this.outbox = outbox;
         this.streamingBudget = streamingBudget;
         this.state = state;
@@ -128,6 +132,8 @@ public final class CatchUpSource {
         final boolean isSnapshot;
         final LongArrayList unsent = new LongArrayList();
         final LongConsumer applyListener = unsent::add;
+        /** Its timer is unused, because the receiver repeats its request. */
+        final Retransmitter.Retry chunkRetry = retransmitter.createRetry(() -> {});
         /** The cursor for a receiver of version 4, which keeps none. */
         byte[] nextRowKey;
 
@@ -156,7 +162,7 @@ public final class CatchUpSource {
             expiry.cancel();
             expiry = scheduler.schedule(2 * settings.requestTimeoutMicros(), this::close);
             if (lastChunk != null && lastChunk.chunkIndex() == chunkIndex) {
-                outbox.send(key.receiver(), lastChunk);
+                chunkRetry.resend(key.receiver(), lastChunk);
             } else if (!range.isCurrent() || range.getCopyCount() != copyCount) {
                 refuse();
             } else if (chunkIndex == chunkCount && !isReading()) {
@@ -253,6 +259,7 @@ public final class CatchUpSource {
         private void sendChunk(CatchUpChunk chunk, long delayMicros) {
             Runnable task = () -> {
                 lastChunk = chunk;
+                chunkRetry.markSent();
                 outbox.send(key.receiver(), chunk);
             };
             if (chunk.status() == null) {

@@ -25,6 +25,8 @@ final class CopySession {
     /** While rows wait, outcomes are requested this often in a barrier interval. */
     private static final int POLLS_PER_BARRIER_INTERVAL = 2;
 
+    private static final int MAX_TIMEOUT_DOUBLINGS = 10;
+
     final RangeCopy copy;
 
     private final CatchUp owner;
@@ -44,7 +46,7 @@ final class CopySession {
     private CatchUpRequest request;
     private @Nullable RowDigests digests;
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
-    private long deadlineMicros;
+    private long requestMicros;
     private long rowsDueMicros;
     private long copyId;
     private int chunkIndex;
@@ -186,7 +188,7 @@ final class CopySession {
                         ? new CatchUpRequest.RowRequest(getPriority(), copy.findUnfinishedCursor() != null, digests)
                         : null);
         isAwaitingChunk = true;
-        deadlineMicros = scheduler.getNowMicros() + settings.requestTimeoutMicros();
+        requestMicros = scheduler.getNowMicros();
         timer.cancel();
         repeatRequest();
     }
@@ -200,10 +202,17 @@ final class CopySession {
         timer = scheduler.schedule(retransmitter.getMaxDelayMicros(getTimeoutMicros()), this::onTimeout);
     }
 
-    /** A source that cannot resume gets the whole request timeout, because the next one would start over. */
+    /**
+     * A source that cannot resume gets the whole request timeout, because the next one would start over. Each timeout doubles the next:
+     * a chunk can follow many deleted rows, or hold a large one, which also delays the pongs behind it.
+     */
     private void onTimeout() {
-        if (scheduler.getNowMicros() >= deadlineMicros
-                || (canSourceCompare && failureDetector.isSuspected(sourceNodeId))) {
+        long baseMicros = canSourceCompare && failureDetector.isSuspected(sourceNodeId)
+                ? retransmitter.getMaxDelayMicros(0)
+                : settings.requestTimeoutMicros();
+        if (scheduler.getNowMicros() - requestMicros
+                >= baseMicros << Math.min(copy.timeoutCount, MAX_TIMEOUT_DOUBLINGS)) {
+            copy.timeoutCount++;
             owner.abortSession(this);
         } else {
             repeatRequest();

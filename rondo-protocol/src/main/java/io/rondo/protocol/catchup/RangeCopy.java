@@ -25,6 +25,7 @@ final class RangeCopy {
     final RangeState range;
     final ChunkWriter writer;
     int attemptCount;
+    int timeoutCount;
     long nextAttemptMicros;
 
     private final Identity self;

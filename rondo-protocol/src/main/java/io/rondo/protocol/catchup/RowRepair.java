@@ -1,9 +1,12 @@
 package io.rondo.protocol.catchup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.message.RepairRefusal;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
 import io.rondo.protocol.replica.DependencyWaits;
@@ -12,6 +15,7 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -29,6 +33,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +52,11 @@ import org.jspecify.annotations.Nullable;
 public final class RowRepair {
     private static final int MAX_CONCURRENT_CHUNKS = 4;
 
+    /** A chunk awaits late replies for this many timeouts, unless the writes that it records exceed this many chunk sizes. */
+    private static final int MAX_TIMEOUTS_PER_CHUNK = 64;
+
+    private static final int MAX_RECORDED_CHUNKS = 64;
+
     private final Identity self;
     private final Settings settings;
     private final Ring ring;
@@ -62,6 +72,7 @@ public final class RowRepair {
     private final ArrayDeque<Write.DeleteInterval> queue = new ArrayDeque<>();
 
     private final List<Chunk> chunks = new ArrayList<>();
+
     private long nextPassMicros;
 
     public RowRepair(
@@ -117,6 +128,12 @@ public final class RowRepair {
     }
 
     public void onRequest(Address sender, RangeState range, RepairRequest request) {
+        KeyIntervals damage = state.getDamage()
+                .intersect(request.span().start(), requireNonNull(request.span().end()));
+        if (!damage.isEmpty() && outbox.getMessageVersion(sender.nodeId()) >= RepairRefusal.FIRST_VERSION) {
+            outbox.send(sender, new RepairRefusal(request.requestId(), damage.toDeletions()));
+            return;
+        }
         Consumer<@Nullable List<Page>> reply = pages -> outbox.send(
                 sender,
                 new RepairReply(
@@ -132,17 +149,27 @@ public final class RowRepair {
         });
     }
 
-    public void onReply(RepairReply reply) {
-        chunks.stream()
-                .filter(chunk -> chunk.requestId == reply.requestId() && chunk.timeout.isScheduled())
-                .findFirst()
-                .ifPresent(chunk -> chunk.onReply(reply));
+    public void onReply(Address sender, RepairReply reply) {
+        recordAnswer(sender, reply.requestId()).ifPresent(chunk -> chunk.onReply(reply));
+    }
+
+    public void onRefusal(Address sender, RepairRefusal refusal) {
+        recordAnswer(sender, refusal.requestId()).ifPresent(chunk -> chunk.onPeerDamage(refusal.damage()));
     }
 
     public void onApplied(Effect effect) {
         for (int index = 0; index < chunks.size(); index++) {
             chunks.get(index).recordWrites(effect);
         }
+    }
+
+    /** Returns the chunk that waits for an answer to {@code requestId}. */
+    private Optional<Chunk> recordAnswer(Address sender, long requestId) {
+        Optional<Chunk> waitingChunk = chunks.stream()
+                .filter(chunk -> chunk.requestId == requestId && chunk.timeout.isScheduled())
+                .findFirst();
+        waitingChunk.ifPresent(chunk -> chunk.unansweredMask &= ~chunk.shards.getBit(sender.nodeId()));
+        return waitingChunk;
     }
 
     private List<Write.DeleteInterval> findDamage(int rangeIndex) {
@@ -184,8 +211,13 @@ public final class RowRepair {
         final Span span;
         final List<Write> laterWrites = new ArrayList<>();
         final Shards shards;
+        final int excludedMask;
+        /** The same for each peer, so that a reply counts even if a large row or a slow read has delayed it beyond its timeout. */
+        final long requestId = self.createRequestId();
+
         int askedMask;
-        long requestId;
+        int unansweredMask;
+        int timeoutCount;
         Scheduler.Timer timeout = Scheduler.Timer.NONE;
 
         /** @param agreeingNodes null for damaged rows, which any peer can replace */
@@ -196,27 +228,61 @@ public final class RowRepair {
             this.lossEpoch = ring.getLossEpoch(range.getIndex());
             this.interval = interval;
             this.shards = ring.getShards(range.getIndex());
-            this.askedMask = agreeingNodes == null ? shards.getBit(self.getNodeId()) : ~shards.getMask(agreeingNodes);
+            this.excludedMask =
+                    agreeingNodes == null ? shards.getBit(self.getNodeId()) : ~shards.getMask(agreeingNodes);
             this.span = new Span(interval.key(), interval.end(), false, Span.UNLIMITED, settings.chunkBytes());
         }
 
         void askNextPeer() {
-            int mask = failureDetector.getLiveMask(shards) & ~askedMask;
-            if (mask == 0 || !isValid()) {
+            int mask = failureDetector.getLiveMask(shards) & ~askedMask & ~excludedMask;
+            if (!isValid() || (mask == 0 && !shouldAwaitLateReply())) {
                 scheduler.defer(this::finish);
                 return;
             }
-            int nodeId = roundTrips.selectNearest(shards, mask);
+            if (mask == 0) {
+                askedMask = 0;
+            } else {
+                sendRequest(roundTrips.selectNearest(shards, mask));
+            }
+            timeout = scheduler.schedule(
+                    mask == 0 ? settings.barrierIntervalMicros() : settings.requestTimeoutMicros(), () -> {
+                        timeoutCount++;
+                        askNextPeer();
+                    });
+        }
+
+        private boolean shouldAwaitLateReply() {
+            return unansweredMask != 0
+                    && timeoutCount < MAX_TIMEOUTS_PER_CHUNK
+                    && shards.equals(ring.getShards(range.getIndex()))
+                    && Write.countBytes(laterWrites) < (long) MAX_RECORDED_CHUNKS * settings.chunkBytes();
+        }
+
+        private void sendRequest(int nodeId) {
             askedMask |= shards.getBit(nodeId);
-            requestId = self.createRequestId();
-            laterWrites.clear();
+            unansweredMask |= shards.getBit(nodeId);
             int epoch = ring.getPlacementEpoch(range.getIndex());
             outbox.send(
                     nodeId,
                     new RepairRequest(
                             range.getIndex(), epoch, requestId, span, FrontierSync.getFrontiers(state, range, span)));
             failureDetector.probeNode(nodeId);
-            timeout = scheduler.schedule(settings.requestTimeoutMicros(), this::askNextPeer);
+        }
+
+        /** Splits the interval at the bounds of {@code peerDamage}, so that each part comes from a peer that has all of it. */
+        void onPeerDamage(List<Write.DeleteInterval> peerDamage) {
+            timeout.cancel();
+            KeyIntervals intactKeys = KeyIntervals.EMPTY.union(interval.key(), interval.end());
+            for (Write.DeleteInterval part : peerDamage) {
+                intactKeys = intactKeys.subtract(part.key(), part.end());
+            }
+            if (intactKeys.isEmpty() || !isForDamage) {
+                askNextPeer();
+                return;
+            }
+            queue.addAll(intactKeys.toDeletions());
+            queue.addAll(peerDamage);
+            finish();
         }
 
         void onReply(RepairReply reply) {

@@ -65,6 +65,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     Promise,
                     ReadRefusal,
                     Refusal,
+                    RepairRefusal,
                     RepairReply,
                     Rows,
                     RowsTooLarge,

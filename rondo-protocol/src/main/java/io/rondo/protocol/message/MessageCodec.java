@@ -61,7 +61,8 @@ public final class MessageCodec {
             new Type(ApplyDelta.class, ApplyDelta::readFrom),
             new Type(HealthReport.class, HealthReport::readFrom),
             new Type(Eviction.class, Eviction::readFrom),
-            new Type(DelegatedRead.class, DelegatedRead::readFrom));
+            new Type(DelegatedRead.class, DelegatedRead::readFrom),
+            new Type(RepairRefusal.class, RepairRefusal::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

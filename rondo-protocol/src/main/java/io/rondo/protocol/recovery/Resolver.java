@@ -24,6 +24,7 @@ import io.rondo.protocol.runtime.Outbox;
 import io.rondo.protocol.runtime.Retransmitter;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
+import io.rondo.protocol.runtime.TransferThrottle;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TokenState;
@@ -63,6 +64,7 @@ public final class Resolver {
         long token;
 
         long lastCallMicros;
+        long lastBallotMicros = startMicros;
         long nextFetchMicros;
         int fetchCount;
         int executableCount;
@@ -96,6 +98,7 @@ public final class Resolver {
     private final RoundTrips roundTrips;
     private final Retransmitter retransmitter;
     private final TakeoverPolicy takeover;
+    private final TransferThrottle throttle;
     private final Outbox outbox;
     private final Observer observer;
     private final Recoverer recoverer;
@@ -115,6 +118,7 @@ public final class Resolver {
             RoundTrips roundTrips,
             Retransmitter retransmitter,
             TakeoverPolicy takeover,
+            TransferThrottle throttle,
             Outbox outbox,
             Observer observer,
             Recoverer recoverer,
@@ -130,6 +134,7 @@ public final class Resolver {
         this.roundTrips = roundTrips;
         this.retransmitter = retransmitter;
         this.takeover = takeover;
+        this.throttle = throttle;
         this.outbox = outbox;
         this.observer = observer;
         this.recoverer = recoverer;
@@ -293,8 +298,16 @@ public final class Resolver {
         return !resolution.isCommitted
                 && resolution.ballots.isBackoffOver()
                 && (resolution.isCoordinatorWaiting
-                        || nowMicros - resolution.startMicros
-                                >= takeover.getRecoveryDelayMicros(resolution.id, resolution.getShards()));
+                        || (nowMicros - resolution.startMicros
+                                        >= takeover.getRecoveryDelayMicros(resolution.id, resolution.getShards())
+                                && nowMicros - resolution.lastBallotMicros >= getBallotDelayMicros(resolution.id)));
+    }
+
+    /** Each ballot sends the definition to all replicas. */
+    private long getBallotDelayMicros(TxnId id) {
+        TxnState txn = state.findTxn(id);
+        Definition definition = txn == null ? null : txn.getDefinition();
+        return definition == null ? 0 : throttle.getDelayMicros(definition.countBytes(), definition.tokens());
     }
 
     /** Returns the time in which the answers should arrive. */
@@ -314,6 +327,7 @@ public final class Resolver {
                 executor.accept(txn.getCommit());
             }
         } else if ((txn == null || !txn.isDecided()) && isRecoveryDue(resolution)) {
+            resolution.lastBallotMicros = scheduler.getNowMicros();
             resolution.ballots.startBallot(resolution.token, txn);
         }
         return roundTrips.getTimeoutMicros(shards);

@@ -16,6 +16,7 @@ import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.TransferThrottle;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenEntry;
@@ -38,6 +39,7 @@ public final class Acceptor {
     private final Identity self;
     private final Settings settings;
     private final Ring ring;
+    private final TransferThrottle throttle;
     private final Outbox outbox;
     private final Observer observer;
     private final LongSupplier schemaFence;
@@ -51,6 +53,7 @@ public final class Acceptor {
             Identity self,
             Settings settings,
             Ring ring,
+            TransferThrottle throttle,
             Outbox outbox,
             Observer observer,
             LongSupplier schemaFence,
@@ -62,6 +65,7 @@ public final class Acceptor {
         this.self = self;
         this.settings = settings;
         this.ring = ring;
+        this.throttle = throttle;
         this.outbox = outbox;
         this.observer = observer;
         this.schemaFence = schemaFence;
@@ -128,6 +132,12 @@ public final class Acceptor {
             return;
         }
         TxnId id = request.id();
+        TxnState knownTxn = request.definition() == null ? state.findTxn(id) : null;
+        if (knownTxn != null
+                && knownTxn.getDefinition() != null
+                && !throttle.tryStartReply(sender, knownTxn.getDefinition())) {
+            return;
+        }
         List<TokenEntry> entries = witnessAdmitted(sender, request, request.ballot(), false);
         if (entries.isEmpty()) {
             return;

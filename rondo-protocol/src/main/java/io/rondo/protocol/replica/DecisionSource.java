@@ -7,6 +7,7 @@ import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.Outbox;
+import io.rondo.protocol.runtime.TransferThrottle;
 import io.rondo.protocol.state.AppliedTxn;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -17,11 +18,13 @@ import java.util.List;
 /** Tells other engines what became of transactions. Applied outcomes come from the journal. */
 public final class DecisionSource {
     private final Ring ring;
+    private final TransferThrottle throttle;
     private final Outbox outbox;
     private final ReplicaState state;
 
-    public DecisionSource(Ring ring, Outbox outbox, ReplicaState state) {
+    public DecisionSource(Ring ring, TransferThrottle throttle, Outbox outbox, ReplicaState state) {
         this.ring = ring;
+        this.throttle = throttle;
         this.outbox = outbox;
         this.state = state;
     }
@@ -29,9 +32,10 @@ public final class DecisionSource {
     /** Sends all that this engine knows of the decision on {@code id}, and returns whether it knows one. */
     public boolean sendDecision(Address receiver, TxnId id, long[] tokens) {
         TxnState txn = state.findTxn(id);
-        Message whole = txn == null ? null : txn.hasOutcome() ? txn.getUnreplicatedOutcome() : txn.getCommit();
+        Message.ForTransaction whole =
+                txn == null ? null : txn.hasOutcome() ? txn.getUnreplicatedOutcome() : txn.getCommit();
         if (whole != null) {
-            outbox.send(receiver, whole);
+            sendThrottled(receiver, whole);
             return true;
         }
         return sendParts(receiver, id, tokens) || sendInvalidation(receiver, id, tokens);
@@ -86,7 +90,7 @@ public final class DecisionSource {
             return hasApplied;
         }
         List<Outcome> unapplied = txn.getStoredOutcomes();
-        unapplied.forEach(part -> outbox.send(receiver, part));
+        unapplied.forEach(part -> sendThrottled(receiver, part));
         if (!hasApplied && unapplied.isEmpty()) {
             outbox.send(receiver, txn.createAnnouncement(tokens));
         }
@@ -97,6 +101,12 @@ public final class DecisionSource {
         state.readApplied(
                 range,
                 txns.stream().mapToLong(AppliedTxn::position).toArray(),
-                applied -> applied.toMessages().forEach(outcome -> outbox.send(receiver, outcome)));
+                applied -> applied.toMessages().forEach(outcome -> sendThrottled(receiver, outcome)));
+    }
+
+    private void sendThrottled(Address receiver, Message.ForTransaction decision) {
+        if (throttle.tryStartReply(receiver, decision)) {
+            outbox.send(receiver, decision);
+        }
     }
 }

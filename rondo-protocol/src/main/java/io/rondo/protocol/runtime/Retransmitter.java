@@ -91,21 +91,34 @@ public final class Retransmitter {
 
         /** Sends {@code request} to those of {@code nodeIds} that should have responded, and returns whether there are any. */
         public boolean resend(IntSet nodeIds, Message request) {
-            resentMicrosByNode = new Int2LongOpenHashMap(resentMicrosByNode);
             boolean isResent = false;
             for (int nodeId : nodeIds.toIntArray()) {
-                long lastSentMicros = resentMicrosByNode.getOrDefault(nodeId, sentMicros);
-                if (flowControl.hasProcessed(nodeId, lastSentMicros)) {
-                    observer.countEvent(Event.RETRANSMISSION_SENT);
-                    resentMicrosByNode.put(nodeId, scheduler.getNowMicros());
+                if (tryStartResend(nodeId)) {
                     outbox.send(nodeId, request);
                     isResent = true;
-                } else {
-                    observer.countEvent(Event.RETRANSMISSION_DEFERRED);
-                    flowControl.requestAcknowledgement(nodeId, lastSentMicros);
                 }
             }
             return isResent;
+        }
+
+        /** Sends {@code reply} again, unless the last copy may still be in transit. */
+        public void resend(Address receiver, Message.Reply reply) {
+            if (tryStartResend(receiver.nodeId())) {
+                outbox.send(receiver, reply);
+            }
+        }
+
+        private boolean tryStartResend(int nodeId) {
+            long lastSentMicros = resentMicrosByNode.getOrDefault(nodeId, sentMicros);
+            if (!flowControl.hasProcessed(nodeId, lastSentMicros)) {
+                observer.countEvent(Event.RETRANSMISSION_DEFERRED);
+                flowControl.requestAcknowledgement(nodeId, lastSentMicros);
+                return false;
+            }
+            observer.countEvent(Event.RETRANSMISSION_SENT);
+            resentMicrosByNode = new Int2LongOpenHashMap(resentMicrosByNode);
+            resentMicrosByNode.put(nodeId, scheduler.getNowMicros());
+            return true;
         }
 
         @Override

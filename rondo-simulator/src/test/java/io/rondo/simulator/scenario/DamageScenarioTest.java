@@ -10,6 +10,7 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
@@ -18,10 +19,17 @@ import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Span;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
 import io.rondo.simulator.workload.TestRows;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Replicas that lose some of their rows. */
 class DamageScenarioTest {
@@ -80,6 +88,57 @@ class DamageScenarioTest {
         scenario.finish();
     }
 
+    /** Each replica loses two random intervals of one partition. With an odd seed, node 3 is down until the others have finished. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everyRowThatIsIntactOnALiveReplicaIsRepaired(int seed) {
+        for (int rowIndex = 1; rowIndex < TestRows.ROW_COUNT; rowIndex++) {
+            scenario.awaitSuccess(scenario.submit(1, new Statement(Statement.Kind.PUT, TOKEN_A, rowIndex, 300)));
+        }
+        scenario.runFor(2 * SECOND);
+        List<ByteBuf> expectedRows = IntStream.range(0, TestRows.ROW_COUNT)
+                .mapToObj(rowIndex -> readStoredRow(1, rowIndex))
+                .toList();
+        SplittableRandom random = new SplittableRandom(seed);
+        int liveCount = 3 - seed % 2;
+        if (liveCount == 2) {
+            scenario.crash(3);
+        }
+        BitSet lostRows = new BitSet();
+        lostRows.set(0, TestRows.ROW_COUNT);
+        for (int nodeId = 1; nodeId <= liveCount; nodeId++) {
+            BitSet damagedRows = new BitSet();
+            for (int count = 0; count < 2; count++) {
+                int start = random.nextInt(TestRows.ROW_COUNT);
+                int end = random.nextInt(start, TestRows.ROW_COUNT) + 1;
+                damagedRows.set(start, end);
+                damageRows(nodeId, TestRows.getKey(TOKEN_A, start), TestRows.getKey(TOKEN_A, end));
+            }
+            lostRows.and(damagedRows);
+        }
+
+        scenario.runFor(30 * SECOND);
+
+        for (int nodeId = 1; nodeId <= liveCount; nodeId++) {
+            KeyIntervals damage = scenario.getMachine(nodeId)
+                    .getDataDirectory()
+                    .rowTables()
+                    .getFirst()
+                    .getDamage();
+            for (int rowIndex = 0; rowIndex < TestRows.ROW_COUNT; rowIndex++) {
+                assertThat(damage.intersects(Span.ofKey(TestRows.getKey(TOKEN_A, rowIndex))))
+                        .as("damage of row %d on node %d", rowIndex, nodeId)
+                        .isEqualTo(lostRows.get(rowIndex));
+                if (!lostRows.get(rowIndex)) {
+                    assertThat(readStoredRow(nodeId, rowIndex)).isEqualTo(expectedRows.get(rowIndex));
+                }
+            }
+        }
+        if (liveCount == 2 || lostRows.isEmpty()) {
+            scenario.finish();
+        }
+    }
+
     @Test
     void repairKeepsWriteThatThePeersRowsLack() {
         Interception rows = scenario.block(ofType(RepairReply.class));
@@ -134,6 +193,17 @@ class DamageScenarioTest {
 
         assertThat(scenario.readVersion(1, TOKEN_A)).isEqualTo(TestRows.NO_WRITER);
         assertThat(scenario.readVersion(1, TOKEN_A2)).isEqualTo(firstWrite.getId());
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, 60);
+    }
+
+    private ByteBuf readStoredRow(int nodeId, int rowIndex) {
+        return TestRows.encode(scenario.getMachine(nodeId)
+                .getDataDirectory()
+                .readRows(new Ranges(2), Span.ofKey(TestRows.getKey(TOKEN_A, rowIndex)))
+                .rows());
     }
 
     private void damageToken(int nodeId, long token) {

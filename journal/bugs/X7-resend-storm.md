@@ -1,0 +1,13 @@
+# X7: one large request over many partitions started a resend storm
+
+**Found by** a model tester, on real nodes with 16 loops and links of 1 Gbit/s: a request of 15 MB caused 29 GB of traffic, and nearly all writes failed.
+
+**Cause.** Every loop of every replica broadcast the whole outcome after a timeout that ignored its size, and forgot the acknowledgements before they arrived. Each `Fetch` and
+`ReadRows` got another copy.
+
+**Fix.** A replication keeps its tally, and resends only to peers that have answered a later ping. `TransferThrottle` makes the other engines wait in turn, in proportion to the size,
+before they send a large decision or recover a large definition.
+
+**Test.** `SlowTransferScenarioTest` counts the copies.
+
+**Cost.** After its coordinator fails, a transaction of several tokens and 128 KiB or more is finished later, by 0.1 to 0.2 s for each MB. Each loop still journals the whole outcome.
