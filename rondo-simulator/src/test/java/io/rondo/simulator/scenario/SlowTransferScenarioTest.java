@@ -51,7 +51,7 @@ class SlowTransferScenarioTest {
         scenario.read(3, TOKEN_A);
         runSmallRequests();
 
-        assertThat(links.getByteCount() / ROW_BYTES).isLessThanOrEqualTo(6);
+        assertThat(links.getByteCount() / ROW_BYTES).isLessThanOrEqualTo(4);
         scenario.finish();
     }
 

@@ -117,14 +117,6 @@ record DamagedBlock(Path file, Mismatch mismatch, byte[] start, byte[] end) {
         }
 
         @Nullable
-        Mismatch seekTo(byte[] key) throws RocksDBException {
-            try (SstFileReaderIterator iterator = reader.newIterator(readOptions)) {
-                iterator.seek(key);
-                return findMismatch(iterator);
-            }
-        }
-
-        @Nullable
         Mismatch scanFrom(byte[] key) throws RocksDBException {
             unreadStart = key;
             try (SstFileReaderIterator iterator = reader.newIterator(readOptions)) {

@@ -43,6 +43,9 @@ final class RowReader {
 
     private static final int MAX_SMALL_READ_BYTE_LIMIT = 64 << 10;
 
+    /** A read that drops this much starts a flush, because only then can a compaction remove the deleted rows. */
+    private static final long MAX_RELEASED_BYTES = 32 << 20;
+
     private final RowDatabase database;
     private final RowStoreHost host;
     private final int loopIndex;
@@ -81,6 +84,8 @@ final class RowReader {
 
         /** The size of the base rows that {@link #spanReads} hold. */
         long loadedBytes;
+
+        long releasedBytes;
 
         /** The duration of the last load of an interval, until it is recorded. */
         long loadNanos;
@@ -281,7 +286,15 @@ final class RowReader {
             }
         }
         if (shouldRelease) {
+            read.releasedBytes += read.loadedBytes - retainedBytes;
             read.loadedBytes = retainedBytes;
+        }
+        if (read.releasedBytes > MAX_RELEASED_BYTES
+                && !read.incompleteReads.isEmpty()
+                && readBuffers.size() == 1
+                && buffers.getActiveBytes() > 0) {
+            buffers.markFlushNeeded();
+            host.requestWriting();
         }
         return byteCount;
     }

@@ -86,6 +86,10 @@ class ReadMemoryTest {
         fixture.getLoop().read(spans, maxBytes, result -> pages.addAll(Objects.requireNonNull(result)));
         fixture.runTasks();
 
+        fixture.runWriterUntilIdle();
+        assertThat(fixture.getLoop().getBufferedBytes())
+                .as("unflushed deletions")
+                .isZero();
         assertThat(pages).hasSize(tokenCount);
         for (int token = 0; token < tokenCount; token++) {
             assertThat(pages.get(token).rows()).hasSize(1);
