@@ -9,6 +9,7 @@ import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.state.AcceptedLoss;
 import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.LossReport;
 import io.rondo.membership.state.Node;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RangeRecoveryTest {
 
@@ -131,6 +134,95 @@ class RangeRecoveryTest {
                         .getCached()
                         .bytes())
                 .containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 600})
+    void reportedDatePrecedesTheLossInClusterFoundedWithFastClocks(long outageSeconds) {
+        FakeCluster cluster = new FakeCluster(1);
+        List<FakeNode> nodes = cluster.addNodes(3, 3);
+        for (FakeNode node : nodes) {
+            node.kill();
+            node.skewMicros = 3600 * SECOND;
+            node.start();
+        }
+        cluster.initializeAndWait(FakeCluster.PARAMETERS);
+        nodes.forEach(node -> node.skewMicros = 0);
+        cluster.events.runFor(120 * SECOND);
+        loseNodes(cluster, 1, 2);
+        // The fake replicas are complete up to the last survey before they stall.
+        recover(cluster, 3, AcceptedLoss.NOTHING, 1, 2);
+        cluster.events.runFor(SECOND);
+        recover(cluster, 3, AcceptedLoss.NOTHING, 1, 2);
+        cluster.getNode(3).isStalled = true;
+        long stallMicros = cluster.getTrueMicros();
+        // An outage that cluster time does not count advances only the date.
+        cluster.getNode(3).skewMicros = outageSeconds * SECOND;
+        cluster.events.runFor(120 * SECOND);
+
+        assertThat(recover(cluster, 3, AcceptedLoss.NOTHING, 1, 2).ranges())
+                .isNotEmpty()
+                .allSatisfy(loss -> assertThat(loss.completeMicros()).isBetween(stallMicros - 3 * SECOND, stallMicros));
+    }
+
+    @Test
+    void noDecommissionLeavesFewerNodesThanTheReplicationFactor() {
+        FakeCluster cluster = FakeCluster.start(4);
+        cluster.nodes.forEach(node -> node.isStalled = true);
+        assertThat(decommissionNode(cluster, 1).isAccepted()).isTrue();
+        loseNodes(cluster, 2, 3);
+
+        assertThat(recover(cluster, 1, AcceptedLoss.RECENT_WRITES, 2, 3)
+                        .result()
+                        .isAccepted())
+                .isTrue();
+        cluster.nodes.forEach(node -> node.isStalled = false);
+        cluster.waitUntilStable();
+
+        assertThat(cluster.getNewestState().topology().placements())
+                .allMatch(placement -> placement.source().contains(1));
+        assertThat(cluster.getNewestState().getReplicas(0)).isEqualTo(NodeSet.of(1, 4));
+    }
+
+    @Test
+    void decommissionIsRefusedWhileTheRangesRegrow() {
+        FakeCluster cluster = new FakeCluster(1);
+        cluster.addNodes(5, 5);
+        cluster.initializeAndWait(new ClusterParameters(5, 16));
+        loseNodes(cluster, 3, 4, 5);
+        cluster.nodes.forEach(node -> node.isStalled = true);
+        assertThat(recover(cluster, 1, AcceptedLoss.RECENT_WRITES, 3, 4, 5)
+                        .result()
+                        .isAccepted())
+                .isTrue();
+
+        assertThat(decommissionNode(cluster, 2).message()).contains("add a node first");
+    }
+
+    @Test
+    void nodeThatIsBeingRemovedAfterRecoveryCanBeDeclaredLost() {
+        FakeCluster cluster = FakeCluster.start(6);
+        loseNodes(cluster, 2, 3);
+        assertThat(recover(cluster, 1, AcceptedLoss.RECENT_WRITES, 2, 3)
+                        .result()
+                        .isAccepted())
+                .isTrue();
+        cluster.waitUntilStable();
+        loseNodes(cluster, 6);
+        cluster.nodes.forEach(node -> node.isStalled = true);
+        assertThat(recover(cluster, 1, AcceptedLoss.RECENT_WRITES, 6).result().message())
+                .contains("use 'remove'");
+        cluster.request(cluster.getNode(1), (membership, callback) -> membership.remove(6, callback));
+
+        LossReport report = recover(cluster, 1, AcceptedLoss.RECENT_WRITES, 6);
+
+        assertThat(report.result().isAccepted()).as(report.result().message()).isTrue();
+        assertThat(report.ranges()).isEmpty();
+        assertThat(cluster.getNewestState().topology().isLost(6)).isTrue();
+    }
+
+    private static AdminResult decommissionNode(FakeCluster cluster, int nodeId) {
+        return cluster.request(cluster.getNode(1), (membership, callback) -> membership.decommission(nodeId, callback));
     }
 
     private static void writeSchema(FakeCluster cluster, int nodeNumber, int version) {

@@ -149,7 +149,9 @@ record DirectoryRules(Liveness liveness) {
                 .max()
                 .orElseThrow();
         int replicationFactor = editor.getBase().replicationFactor();
-        if (remainingCount < Math.min(replicaCount, replicationFactor)) {
+        // After a recovery with data loss, the ranges have yet to regrow onto the active nodes.
+        boolean isActiveLeaver = node.state() == NodeState.ACTIVE && newState == NodeState.LEAVING;
+        if (remainingCount < (isActiveLeaver ? replicationFactor : Math.min(replicaCount, replicationFactor))) {
             return AdminResult.refuse("without " + node + " only " + remainingCount
                     + " nodes would remain, and the replication factor is " + replicationFactor + "; add a node first");
         }

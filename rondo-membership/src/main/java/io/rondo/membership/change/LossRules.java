@@ -10,6 +10,7 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.protocol.ring.Ranges;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
     /** Longer than any request, so that no transaction that had the votes of the lost nodes is still being decided. */
     static final long MIN_DOWN_MICROS = 5_000_000;
+
+    private record Candidate(int nodeId, RangeStatus status) {
+        long getCompleteMicros() {
+            return status.hasRows() ? status.completeMicros() : RangeLoss.PARTIAL;
+        }
+    }
 
     /** A command that names no node concerns the ranges whose only replica reports damage in {@code replies}. */
     static LossRules fromSurvey(ClusterState state, NodeSet lostIds, Map<Integer, SurveyReply> replies) {
@@ -52,11 +59,10 @@ record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
                 return node + " is down; start it, or name it too if it is lost";
             }
         }
-        BitSet ranges = findRanges();
-        if (ranges.isEmpty() && lostIds.size() > 0) {
+        if (!hasEffect() && lostIds.size() > 0) {
             return "every range has a majority without the nodes " + lostIds + "; use 'remove', which loses nothing";
         }
-        for (int range : ranges.stream().toArray()) {
+        for (int range : findRanges().stream().toArray()) {
             if (state.getReplicas(range).stream().allMatch(this::isLost)) {
                 return "range " + range + " has lost all of its replicas " + state.getReplicas(range)
                         + ", so it has no survivor";
@@ -77,6 +83,17 @@ record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
         return needsRecovery(state.topology().ranges().getMetadataRange());
     }
 
+    /**
+     * Also true without a range to force, if {@code remove} may never finish. A cleanup can wait for the lost nodes, and so can a
+     * transaction that an earlier recovery has to drop.
+     */
+    boolean hasEffect() {
+        boolean mayBlockEarlierRecovery = !state.topology().losses().isEmpty()
+                && state.nodes().stream()
+                        .anyMatch(node -> lostIds.contains(node.id()) && node.state() == NodeState.REMOVING);
+        return !findRanges().isEmpty() || streamBlockedCleanups().findAny().isPresent() || mayBlockEarlierRecovery;
+    }
+
     BitSet findRanges() {
         BitSet ranges = new BitSet();
         IntStream.range(0, state.topology().ranges().getCount())
@@ -87,31 +104,35 @@ record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
 
     /**
      * Chooses the most complete replica of each range that lacks a majority. A joiner or leaver is chosen only if no
-     * replica has a whole copy. {@code replies} are by node ID.
+     * replica has a whole copy. Completeness advances only with barriers, so the last applied write breaks a tie.
+     * {@code replies} are by node ID.
      */
     List<RangeLoss> selectSurvivors(Map<Integer, SurveyReply> replies) {
         Ranges ranges = state.topology().ranges();
-        Comparator<RangeLoss> survivorOrder = Comparator.comparing((RangeLoss loss) -> !loss.isPartial())
-                .thenComparing(loss -> state.getReplicas(loss.range()).contains(loss.survivorId()))
-                .thenComparingLong(RangeLoss::completeMicros)
-                .thenComparingInt(loss -> -loss.survivorId());
-        Map<Integer, RangeLoss> losses = new TreeMap<>();
+        Comparator<Candidate> survivorOrder = Comparator.comparing(
+                        (Candidate each) -> each.getCompleteMicros() != RangeLoss.PARTIAL)
+                .thenComparing(each -> state.getReplicas(each.status().range()).contains(each.nodeId()))
+                .thenComparingLong(Candidate::getCompleteMicros)
+                .thenComparingLong(each -> each.status().appliedBoundMicros())
+                .thenComparingInt(each -> -each.nodeId());
+        Map<Integer, Candidate> survivors = new TreeMap<>();
         replies.forEach((nodeId, reply) -> {
             for (RangeStatus status : reply.statuses()) {
                 int range = status.range();
                 if (state.topology().getPlacement(range).isHolder(nodeId) && needsRecovery(range)) {
-                    RangeLoss loss = new RangeLoss(
-                            range,
-                            ranges.getFirstToken(range),
-                            ranges.getLastToken(range),
-                            nodeId,
-                            status.hasRows() ? status.completeMicros() : RangeLoss.PARTIAL,
-                            status.pendingCount());
-                    losses.merge(range, loss, BinaryOperator.maxBy(survivorOrder));
+                    survivors.merge(range, new Candidate(nodeId, status), BinaryOperator.maxBy(survivorOrder));
                 }
             }
         });
-        return List.copyOf(losses.values());
+        List<RangeLoss> losses = new ArrayList<>();
+        survivors.forEach((range, survivor) -> losses.add(new RangeLoss(
+                range,
+                ranges.getFirstToken(range),
+                ranges.getLastToken(range),
+                survivor.nodeId(),
+                survivor.getCompleteMicros(),
+                survivor.status().pendingCount())));
+        return losses;
     }
 
     void forceRanges(StateEditor editor, List<RangeLoss> losses, long lossMicros) {
@@ -121,18 +142,42 @@ record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
         state.nodes().stream()
                 .filter(node -> lostIds.contains(node.id()))
                 .forEach(node -> editor.putNode(node.withState(NodeState.REMOVING)));
+        // As after a cancelled joint phase, one set decides the joint transactions, which have left their evidence in
+        // both.
+        streamBlockedCleanups().forEach(range -> {
+            Placement placement = state.topology().getPlacement(range);
+            editor.setPlacement(range, Placement.createStable(placement.epoch(), placement.target()));
+        });
+        retainLeavers(editor);
         editor.addLoss(lossMicros, lostIds, findRanges());
     }
 
-    /** A move can return to its source set, except from cleanup, and from a joint phase of the metadata range itself. */
+    /** Cancels the departures that would now leave fewer nodes than the replication factor. */
+    private void retainLeavers(StateEditor editor) {
+        long ownerCount = editor.getNodes().stream()
+                .filter(node -> node.state().isOwner())
+                .count();
+        editor.getNodes().stream()
+                .filter(node -> node.state() == NodeState.LEAVING || node.state() == NodeState.CANCELLED)
+                .limit(Math.max(0, state.replicationFactor() - ownerCount))
+                .forEach(node -> editor.putNode(node.withState(NodeState.ACTIVE)));
+    }
+
+    /** The ranges that serve from their new replicas, and whose cleanup waits for a majority of the old ones. */
+    private IntStream streamBlockedCleanups() {
+        return IntStream.range(0, state.topology().ranges().dataRangeCount())
+                .filter(range -> !needsRecovery(range)
+                        && lacksMajority(state.topology().getPlacement(range).source()));
+    }
+
+    /** A move can continue on the set that serves. The metadata range needs both sets, since it stores that change itself. */
     private boolean needsRecovery(int range) {
         Placement placement = state.topology().getPlacement(range);
-        boolean isMetadata = range == state.topology().ranges().getMetadataRange();
-        boolean needsTarget = placement.phase() == Placement.Phase.CLEANUP
-                || (isMetadata && placement.phase() == Placement.Phase.JOINT);
+        boolean needsBothSets = range == state.topology().ranges().getMetadataRange()
+                && (placement.phase() == Placement.Phase.JOINT || placement.phase() == Placement.Phase.CLEANUP);
         return damagedRanges.get(range)
-                || lacksMajority(placement.source())
-                || (needsTarget && lacksMajority(placement.target()));
+                || lacksMajority(state.getReplicas(range))
+                || (needsBothSets && (lacksMajority(placement.source()) || lacksMajority(placement.target())));
     }
 
     private boolean lacksMajority(NodeSet replicas) {

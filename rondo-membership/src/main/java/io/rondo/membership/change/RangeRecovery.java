@@ -45,12 +45,14 @@ public final class RangeRecovery {
     private final Registers registers;
     private final Liveness liveness;
     private final StateUpdater updater;
+    private final ClockLead clockLead;
     private @Nullable Survey survey;
 
     public RangeRecovery(Context context, Registers registers, Liveness liveness) {
         this.context = context;
         this.registers = registers;
         this.liveness = liveness;
+        this.clockLead = new ClockLead(context);
         this.updater = new StateUpdater(context, registers.get(RegisterName.CLUSTER));
     }
 
@@ -114,7 +116,7 @@ public final class RangeRecovery {
         } else if (!awaitedNodes.isEmpty()) {
             current.callback.accept(LossReport.refuse("no answer in epoch "
                     + rules.state().getEpoch() + " from " + awaitedNodes + "; repeat the command"));
-        } else if (rules.findRanges().isEmpty()) {
+        } else if (!rules.hasEffect()) {
             current.callback.accept(LossReport.refuse(
                     "no range has damaged rows on its only replica; name lost nodes with --lost-nodes"));
         } else {
@@ -124,7 +126,7 @@ public final class RangeRecovery {
 
     private void finishSurvey(Survey finished, LossRules rules) {
         if (finished.acceptedLoss == AcceptedLoss.NOTHING) {
-            List<RangeLoss> losses = rules.selectSurvivors(finished.replies);
+            List<RangeLoss> losses = listLosses(rules, finished);
             String reason = losses.size()
                     + (finished.lostIds.size() > 0
                             ? " ranges have no majority"
@@ -160,9 +162,9 @@ public final class RangeRecovery {
         if (!isDone(editor.getBase(), finished)) {
             LossRules rules = LossRules.fromSurvey(editor.getBase(), finished.lostIds, finished.replies);
             losses.clear();
-            losses.addAll(rules.selectSurvivors(finished.replies));
+            losses.addAll(listLosses(rules, finished));
             if (editor.isChanged()
-                    || losses.isEmpty()
+                    || !rules.hasEffect()
                     || losses.size() != rules.findRanges().cardinality()) {
                 return AdminResult.refuse("the ring has changed meanwhile; repeat the command");
             }
@@ -178,6 +180,14 @@ public final class RangeRecovery {
                 + (finished.lostIds.size() == 0
                         ? " ranges continue without their damaged rows"
                         : " ranges continue from their survivors, and the nodes " + finished.lostIds + " are removed"));
+    }
+
+    private List<RangeLoss> listLosses(LossRules rules, Survey finished) {
+        return rules.selectSurvivors(finished.replies).stream()
+                .map(loss -> loss.isPartial()
+                        ? loss
+                        : loss.withCompleteMicros(clockLead.toEarliestDateMicros(loss.completeMicros())))
+                .toList();
     }
 
     private static boolean isDone(ClusterState state, Survey survey) {

@@ -174,11 +174,9 @@ public final class ControlCodec {
                     (buffer, reply) -> {
                         writeVersions(buffer.writeLong(reply.requestId()), reply.versions());
                         Wire.writeList(buffer, reply.statuses(), ControlCodec::writeRangeStatus);
+                        reply.statuses().forEach(status -> Wire.writeVarint(buffer, status.appliedBoundMicros()));
                     },
-                    buffer -> new SurveyReply(
-                            buffer.readLong(),
-                            readVersions(buffer),
-                            Wire.readList(buffer, ControlCodec::readRangeStatus))),
+                    buffer -> new SurveyReply(buffer.readLong(), readVersions(buffer), readSurveyStatuses(buffer))),
             new Format<>(PingRequest.class, (_, _) -> {}, _ -> new PingRequest()));
 
     private static final List<Class<?>> TYPES =
@@ -274,6 +272,15 @@ public final class ControlCodec {
         Wire.writeVarint(buffer, status.drainedEpoch());
         Wire.writeVarint(buffer, status.completeMicros());
         Wire.writeVarint(buffer, status.pendingCount());
+    }
+
+    /** Releases up to 0.5.0 end the message before the applied bounds. */
+    private static List<RangeStatus> readSurveyStatuses(ByteBuf buffer) {
+        List<RangeStatus> statuses = new ArrayList<>(Wire.readList(buffer, ControlCodec::readRangeStatus));
+        if (buffer.isReadable()) {
+            statuses.replaceAll(status -> status.withAppliedBound(Wire.readVarint(buffer)));
+        }
+        return statuses;
     }
 
     private static RangeStatus readRangeStatus(ByteBuf buffer) {

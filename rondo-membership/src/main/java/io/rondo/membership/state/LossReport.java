@@ -14,13 +14,17 @@ public record LossReport(AdminResult result, List<RangeLoss> ranges) {
     /**
      * What one range may lose.
      *
-     * @param completeMicros the survivor has every write that finished before this time; 0 if it can vouch for none;
+     * @param completeMicros the survivor has every write that finished before this date; 0 if it can vouch for none;
      *     {@link #PARTIAL} if it holds only a part of the rows
      * @param droppedCount the transactions that the survivor has witnessed and not applied, counted once per token
      */
     public record RangeLoss(
             int range, long firstToken, long lastToken, int survivorId, long completeMicros, int droppedCount) {
         public static final long PARTIAL = RangeStatus.PARTIAL;
+
+        public RangeLoss withCompleteMicros(long micros) {
+            return new RangeLoss(range, firstToken, lastToken, survivorId, micros, droppedCount);
+        }
 
         public boolean isPartial() {
             return completeMicros == PARTIAL;

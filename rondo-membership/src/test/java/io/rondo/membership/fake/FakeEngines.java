@@ -38,6 +38,11 @@ final class FakeEngines {
 
     List<RangeStatus> getStatuses(boolean isStalled, boolean hasPartialCopies) {
         long nowMicros = cluster.events.getNowMicros();
+        long clusterMicros = cluster.getRunningNodes().stream()
+                .filter(node -> node.nodeId == nodeId)
+                .mapToLong(node -> node.membership.getClock().getClusterMicros())
+                .findFirst()
+                .orElse(0);
         for (int range = 0; range < topology.ranges().getCount(); range++) {
             Placement placement = topology.getPlacement(range);
             if (!placement.isHolder(nodeId)) {
@@ -51,7 +56,7 @@ final class FakeEngines {
             if (step == null || !step.placement.equals(placement)) {
                 steps.put(range, new Step(placement, nowMicros + cluster.random.nextLong(MAX_STEP_MICROS)));
             } else if (step.finishMicros <= nowMicros && !isStalled) {
-                statuses.put(range, new RangeStatus(range, true, true, placement.epoch(), nowMicros, 0));
+                statuses.put(range, new RangeStatus(range, true, true, placement.epoch(), clusterMicros, 0));
             }
             if (hasPartialCopies) {
                 statuses.put(range, new RangeStatus(range, false, false, 0, 0, 0));

@@ -10,9 +10,25 @@ package io.rondo.protocol.ring;
  * @param completeMicros the rows include every write that finished before this time; 0 without {@code hasRows}, and
  *     {@link #PARTIAL} while any of them are damaged
  * @param pendingCount the transactions that are witnessed and neither applied nor invalid, counted once per token
+ * @param appliedBoundMicros above the timestamp of every applied transaction, or 0 if it is unknown
  */
 public record RangeStatus(
-        int range, boolean hasRows, boolean isCurrent, int drainedEpoch, long completeMicros, int pendingCount) {
+        int range,
+        boolean hasRows,
+        boolean isCurrent,
+        int drainedEpoch,
+        long completeMicros,
+        int pendingCount,
+        long appliedBoundMicros) {
     /** In place of a time: rows of any age may be missing. */
     public static final long PARTIAL = -1;
+
+    public RangeStatus(
+            int range, boolean hasRows, boolean isCurrent, int drainedEpoch, long completeMicros, int pendingCount) {
+        this(range, hasRows, isCurrent, drainedEpoch, completeMicros, pendingCount, 0);
+    }
+
+    public RangeStatus withAppliedBound(long micros) {
+        return new RangeStatus(range, hasRows, isCurrent, drainedEpoch, completeMicros, pendingCount, micros);
+    }
 }

@@ -229,7 +229,8 @@ public final class ReplicaState {
                         range.isCurrent(),
                         range.drainedEpoch,
                         getRowCompletenessMicros(range),
-                        range.pendingCount)
+                        range.pendingCount,
+                        range.appliedBoundMicros)
                 : new RangeStatus(range.index, false, false, 0, 0, range.pendingCount);
     }
 

@@ -21,6 +21,9 @@ import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.TestRows;
+import io.rondo.testing.KnownBug;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -108,6 +111,87 @@ class LossScenarioTest {
         partition.remove();
         assertThat(scenario.readVersion(4, TOKEN_B)).isEqualTo(write.getId());
         scenario.finishAfterLoss();
+    }
+
+    @Test
+    void dropThatWaitsForAnotherDeadReplicaEndsOnceThatIsDeclaredLost() {
+        scenario.block(decisions().and(sentBy(1)));
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
+        scenario.loseNodes(1, 2);
+        scenario.runFor(5 * SECOND);
+        scenario.forceRange(3);
+        scenario.loseNodes(6);
+        scenario.deliverTopology(3, 4, 5);
+        scenario.runFor(5 * SECOND);
+        assertThat(scenario.awaitAnswer(scenario.read(4, TOKEN_B))).isInstanceOf(Operation.Answer.Failed.class);
+
+        scenario.publishLoss(new BitSet(), 3, 3, 4, 5);
+        assertThat(scenario.readVersion(4, TOKEN_B)).isEqualTo(TestRows.NO_WRITER);
+    }
+
+    @Test
+    void requestOfHealthyRangeSurvivesTheLossOfItsBatch() {
+        scenario.block(decisions().and(sentBy(1)));
+        // Commands that wait for the same token join one batch.
+        for (int index = 0; index < 8; index++) {
+            scenario.append(1, TOKEN_B, TOKEN_A);
+        }
+        Operation write = scenario.awaitSuccess(scenario.append(1, TOKEN_B, TOKEN_B + 1));
+        scenario.loseNodes(1, 2);
+        scenario.runFor(5 * SECOND);
+        scenario.forceRange(3, REMAINING_NODE_IDS);
+
+        long version = scenario.readVersion(4, TOKEN_B);
+        KnownBug.expectFailure("K4", () -> assertThat(version).isEqualTo(write.getId()));
+    }
+
+    @Test
+    void cleanupThatEndsWithoutItsOldMajorityKeepsEveryWrite() {
+        for (int seed = 0; seed < Integer.getInteger("rondo.lossSeeds", 60); seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            assertThatCode(() -> runLossDuringCleanup(random))
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    /** No data range is forced, so the checks of every acknowledged write stay on. */
+    private static void runLossDuringCleanup(SplittableRandom random) {
+        NodeSet target = NodeSet.of(2, 3, 4);
+        int[] nodeIds = {1, 2, 3, 4, 5, 6};
+        Scenario run = new Scenario(6, REPLICAS_OF_A, NodeSet.of(4, 5, 6));
+        for (Placement.Phase phase : List.of(Placement.Phase.LEARNING, Placement.Phase.JOINT)) {
+            run.publish(phase, target, nodeIds);
+            run.awaitPhase(2, 3, 4);
+        }
+        for (int count = random.nextInt(1, 8); count > 0; count--) {
+            run.block(sentBy(random.nextInt(1, 3)).and(sentTo(random.nextInt(3, 7))));
+            submitLoad(run, random, 1, random.nextInt(8));
+        }
+        run.publish(
+                Placement.Phase.CLEANUP,
+                target,
+                Arrays.stream(nodeIds).filter(_ -> random.nextBoolean()).toArray());
+        submitLoad(run, random, 1, random.nextInt(8));
+        run.loseNodes(1, 2);
+        submitLoad(run, random, 3, 5);
+        run.runFor(5 * SECOND);
+
+        run.publish(Placement.Phase.STABLE, target);
+        run.forceMetadataRange(3);
+        for (int nodeId : REMAINING_NODE_IDS) {
+            run.deliverTopology(nodeId);
+            submitLoad(run, random, 3, 3);
+        }
+        // The next move waits until the replicas, but not the learner, have drained the joint epoch.
+        NodeSet goal = NodeSet.of(3, 4, 5);
+        run.publish(Placement.Phase.LEARNING, goal, REMAINING_NODE_IDS);
+        run.awaitPhase(3, 4);
+        run.runUntil(() -> run.getEngine(5).getRangeStatuses().stream().allMatch(RangeStatus::hasRows));
+        run.publish(Placement.Phase.JOINT, goal, REMAINING_NODE_IDS);
+        run.awaitPhase(3, 4, 5);
+        run.publish(Placement.Phase.CLEANUP, goal, REMAINING_NODE_IDS);
+        run.finish();
     }
 
     @Test

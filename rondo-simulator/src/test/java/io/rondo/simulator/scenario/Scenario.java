@@ -274,6 +274,15 @@ final class Scenario {
         BitSet ranges = new BitSet();
         ranges.set(0);
         ranges.set(ring.getTopology().ranges().getMetadataRange());
+        publishLoss(ranges, survivorId, informedNodeIds);
+    }
+
+    void forceMetadataRange(int survivorId) {
+        publishLoss(BitSet.valueOf(new long[] {1L << ring.getTopology().ranges().getMetadataRange()}), survivorId);
+    }
+
+    /** Declares the ended nodes lost, and forces {@code ranges} onto {@code survivorId}. */
+    void publishLoss(BitSet ranges, int survivorId, int... informedNodeIds) {
         NodeSet lostIds = NodeSet.of(cluster.getMachines().stream()
                 .filter(machine -> !machine.isEnabled())
                 .mapToInt(Machine::getNumber)
