@@ -177,7 +177,19 @@ record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
                 && (placement.phase() == Placement.Phase.JOINT || placement.phase() == Placement.Phase.CLEANUP);
         return damagedRanges.get(range)
                 || lacksMajority(state.getReplicas(range))
+                || (!needsBothSets && mayHaveMovedUnseen(placement))
                 || (needsBothSets && (lacksMajority(placement.source()) || lacksMajority(placement.target())));
+    }
+
+    /**
+     * Without the metadata majority, the state may be stale. Lost nodes may then have ended a joint phase, and accepted writes
+     * alone. They cannot have passed one that this state does not show, since that takes a majority of the old replicas.
+     */
+    private boolean mayHaveMovedUnseen(Placement placement) {
+        return placement.phase() == Placement.Phase.JOINT
+                && 2 * placement.target().stream().filter(this::isLost).count()
+                        > placement.target().size()
+                && isMetadataLost();
     }
 
     private boolean lacksMajority(NodeSet replicas) {

@@ -57,6 +57,23 @@ class LossRulesTest {
         assertThat(topology.findLoss(0)).isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void jointRangeWithLostTargetIsForcedIfTheStateMayBeStale(boolean isMetadataLost) {
+        StateEditor editor = new StateEditor(FakeCluster.start(4).getNewestState(), 0, 2);
+        NodeSet source = NodeSet.of(1, 2, 3);
+        NodeSet target = NodeSet.of(2, 3, 4);
+        editor.setPlacement(0, new Placement(2, Placement.Phase.JOINT, source, target));
+        editor.setPlacement(
+                editor.getBase().topology().ranges().getMetadataRange(),
+                Placement.createStable(1, isMetadataLost ? target : source));
+
+        assertThat(new LossRules(editor.build(), NodeSet.of(2, 4), new BitSet())
+                        .findRanges()
+                        .get(0))
+                .isEqualTo(isMetadataLost);
+    }
+
     private static SurveyReply transmitReply(long appliedBoundMicros) {
         SurveyReply reply =
                 new SurveyReply(0, List.of(), List.of(new RangeStatus(0, true, true, 1, 10, 0, appliedBoundMicros)));
