@@ -7,30 +7,34 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.SizeQuery;
 import io.rondo.protocol.row.Span;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the rows of a request that names many, before it becomes a transaction. An execution holds all rows of a
- * command in memory, and a committed transaction must execute, so one that is too large would stop each replica at every start.
- * Afterwards the rows can grow only by what clients write until the commit. See journal/audit.md.
+ * command in memory. It enforces the limit itself only for {@link Commands#BOUNDED_WRITE}, and blocks the partitions meanwhile.
  */
 public final class InputSizeCheck implements Callback<ReadResult> {
-    /** So few rows fit the heap whatever their size, and are not measured. */
+    /** So few rows are not worth a round trip. */
     private static final int MAX_UNMEASURED_SPANS = 64;
 
     /** So many rows of one token fit a message between nodes, which has 256 MiB, whatever their size. */
     private static final int MAX_ROWS_PER_MESSAGE = 15;
 
-    /** Each round reads this many times the spans of the last, which bounds both the rounds and their memory. */
+    /** Each round reads this many times the spans of the last, because a replica of release 0.5.0 sends the rows. */
     private static final int GROWTH_FACTOR = 4;
+
+    /** Each token may load a row of the largest size. */
+    private static final int MAX_TOKENS_PER_ROUND = 128;
 
     private final Execution execution;
     private final List<Span> spans;
@@ -48,11 +52,7 @@ public final class InputSizeCheck implements Callback<ReadResult> {
 
     /** Runs {@code continuation} if the rows of {@code spans} are within the limit, and fails {@code execution} if not. */
     public static void run(Execution execution, List<Span> spans, Runnable continuation) {
-        if (isNeeded(spans)) {
-            new InputSizeCheck(execution, spans, continuation).startRound();
-        } else {
-            continuation.run();
-        }
+        new InputSizeCheck(execution, spans, continuation).startRound();
     }
 
     /** Submits {@code command} if its rows are within the limit, and fails {@code execution} if not. */
@@ -70,6 +70,13 @@ public final class InputSizeCheck implements Callback<ReadResult> {
                 || (spans.size() > MAX_ROWS_PER_MESSAGE && countLargeTokens(spans) > 1);
     }
 
+    /** It states no measured size, which would reveal stored values to a role that may only write. */
+    static CqlException createError() {
+        return CqlException.invalid(
+                "The stored size in bytes of the rows and slices that the request names is above the limit of "
+                        + Limits.MAX_INPUT_BYTES);
+    }
+
     /** A slice ends within one row after its limit, which is at most the size of a row, so it counts as two. */
     private static int countLargeTokens(List<Span> spans) {
         Long2IntOpenHashMap rowCounts = new Long2IntOpenHashMap();
@@ -83,8 +90,7 @@ public final class InputSizeCheck implements Callback<ReadResult> {
 
     @Override
     public void onSuccess(ReadResult result) {
-        byteCount.addAndGet(
-                result.pages().stream().mapToLong(page -> page.byteCount()).sum());
+        byteCount.addAndGet(SizeQuery.decodeSize(result.pages()));
         finishRead();
     }
 
@@ -97,12 +103,17 @@ public final class InputSizeCheck implements Callback<ReadResult> {
 
     private void startRound() {
         int endIndex = Math.min(spans.size(), Math.max(MAX_UNMEASURED_SPANS, GROWTH_FACTOR * nextIndex));
-        Collection<List<Span>> spansByToken = spans.subList(nextIndex, endIndex).stream()
-                .collect(Collectors.groupingBy(Span::getFirstToken))
-                .values();
-        nextIndex = endIndex;
+        Map<Long, List<Span>> spansByToken = new HashMap<>();
+        for (; nextIndex < endIndex && spansByToken.size() < MAX_TOKENS_PER_ROUND; nextIndex++) {
+            Span span = spans.get(nextIndex);
+            spansByToken
+                    .computeIfAbsent(span.getFirstToken(), _ -> new ArrayList<>())
+                    .add(span);
+        }
         pendingReadCount.set(spansByToken.size());
-        spansByToken.forEach(tokenSpans -> execution.getDatabase().read(tokenSpans, this));
+        for (List<Span> tokenSpans : spansByToken.values()) {
+            execution.getDatabase().read(SizeQuery.createSpans(tokenSpans, Limits.MAX_INPUT_BYTES), this);
+        }
     }
 
     private void finishRead() {
@@ -111,9 +122,7 @@ public final class InputSizeCheck implements Callback<ReadResult> {
         }
         Failure cause = failure.get();
         if (byteCount.get() > Limits.MAX_INPUT_BYTES) {
-            execution.fail(CqlException.invalid(
-                    "The first %d rows or slices that the request names hold %d bytes, above the limit of %d"
-                            .formatted(nextIndex, byteCount.get(), Limits.MAX_INPUT_BYTES)));
+            execution.fail(createError());
         } else if (cause != null) {
             execution.fail(CqlException.ofWriteFailure(cause));
         } else if (nextIndex < spans.size()) {

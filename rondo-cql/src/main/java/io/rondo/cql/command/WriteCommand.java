@@ -143,6 +143,16 @@ public final class WriteCommand implements Command {
     }
 
     @Override
+    public long getMaxInputBytes() {
+        return isBounded() ? Limits.MAX_INPUT_BYTES : UNLIMITED_INPUT;
+    }
+
+    @Override
+    public byte[] getOversizedResult() {
+        return CommandResult.encodeError(InputSizeCheck.createError());
+    }
+
+    @Override
     public void recordLoss(Workspace workspace, long token, long timestampMicros) {
         if (guard != null && Arrays.stream(tokens).anyMatch(requestToken -> requestToken == token)) {
             guard.recordLoss(workspace, token);

@@ -208,7 +208,8 @@ final class SnapshotReader implements Callback<ReadResult> {
     }
 
     private void checkSizeAndRead() {
-        if (InputSizeCheck.isNeeded(fetchedSpans)) {
+        // Each span can return a row of the largest size, whatever its limit.
+        if (fetchedSpans.size() > MAX_SMALL_FETCH_SPANS || InputSizeCheck.isNeeded(fetchedSpans)) {
             InputSizeCheck.run(execution, fetchedSpans, this::readSpans);
         } else {
             readSpans();

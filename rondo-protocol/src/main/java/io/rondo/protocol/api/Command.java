@@ -11,6 +11,9 @@ public interface Command {
     /** The schema version of a command that is valid under every schema. */
     long ANY_SCHEMA_VERSION = Long.MAX_VALUE;
 
+    /** The value of {@link #getMaxInputBytes} for a command without a limit. */
+    long UNLIMITED_INPUT = Long.MAX_VALUE;
+
     /** The distinct tokens that the command reads or writes. */
     long[] getTokens();
 
@@ -24,6 +27,19 @@ public interface Command {
      * @param timestampMicros the commit timestamp, which never decreases on a token. {@code Timestamp.toClusterMicros} gives its time.
      */
     byte[] execute(Workspace workspace, long timestampMicros);
+
+    /**
+     * The limit on the keys and values of the distinct {@link #getReads}, as they are before the transaction. It is not checked
+     * for a transaction within {@code Settings.maxInputBytes}, so it must not be lower than that.
+     */
+    default long getMaxInputBytes() {
+        return UNLIMITED_INPUT;
+    }
+
+    /** Replaces {@link #execute} if the input exceeds {@link #getMaxInputBytes}. */
+    default byte[] getOversizedResult() {
+        return new byte[0];
+    }
 
     /**
      * Runs in place of {@link #execute} if a recovery with data loss has dropped the command, whose result a lost node may

@@ -2,16 +2,21 @@ package io.rondo.protocol.read;
 
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.SizeQuery;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.DelegatedRead;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.ProbeReply;
+import io.rondo.protocol.replica.ChunkedRead;
+import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenDependencies;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Probes a majority, waits for the dependencies, and reads this replica's rows. If its first probe is a {@link DelegatedRead}, the
@@ -123,7 +128,7 @@ final class LocalRead extends Read {
         boolean isScan = probe.firstToken() != probe.lastToken();
         Timestamp frontier = isScan ? null : reader.state.getFrontier(replica, probe.firstToken());
         long committedMicros = frontier == null ? replica.getWatermark().getLowestMicros() : frontier.micros();
-        reader.state.readRows(replica, spans, this, pages -> {
+        readPages(pages -> {
             if (pages == null) {
                 restart();
                 return;
@@ -135,5 +140,33 @@ final class LocalRead extends Read {
                     Math.max(Math.max(observedMicros, appliedMicros), reader.state.getCurrentMicros(replica));
             succeed(new ReadResult(pages, committedMicros, upperMicros, frontier), Event.READ_LOCAL);
         });
+    }
+
+    private void readPages(Consumer<@Nullable List<Page>> consumer) {
+        if (!SizeQuery.isSizeQuery(spans)) {
+            reader.state.readRows(replica, spans, this, consumer);
+            return;
+        }
+        ChunkedRead.Receiver receiver = new ChunkedRead.Receiver() {
+            @Override
+            public void onEnd(long byteCount) {
+                consumer.accept(SizeQuery.encodeSize(spans, byteCount));
+            }
+
+            @Override
+            public void onAbort() {
+                consumer.accept(null);
+            }
+        };
+        List<Span> measuredSpans = spans.subList(1, spans.size());
+        new ChunkedRead(
+                        reader.state,
+                        reader.scheduler,
+                        replica,
+                        measuredSpans,
+                        spans.getFirst().byteLimit(),
+                        this,
+                        receiver)
+                .start();
     }
 }
