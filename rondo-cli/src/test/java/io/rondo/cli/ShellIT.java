@@ -109,6 +109,15 @@ class ShellIT {
     }
 
     @Test
+    void importWithoutHeaderHasStaticColumnsAfterThePrimaryKey() throws IOException {
+        run("CREATE TABLE inventory (player int, item int, coins int STATIC, amount int, PRIMARY KEY (player, item));"
+                + "COPY inventory FROM '" + write("1,7,5000,2") + "' WITH HEADER = false");
+
+        assertThat(runShell("--json", "-e", "SELECT * FROM inventory").output())
+                .isEqualTo("{\"player\":1,\"item\":7,\"coins\":5000,\"amount\":2}\n");
+    }
+
+    @Test
     void commandOfCqlshIsNamed() {
         assertThat(runShell("-e", "CONSISTENCY QUORUM;").output()).contains("CONSISTENCY is a command of cqlsh");
     }

@@ -5,9 +5,8 @@ import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.protocol.internal.util.Bytes;
 import io.rondo.cql.CqlException;
-import io.rondo.cql.syntax.StatementParser;
+import io.rondo.cql.syntax.ConstantParser;
 import io.rondo.cql.type.NativeType;
-import io.rondo.cql.type.ValueText;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -45,7 +44,7 @@ final class CellText {
         }
         return scalarType == null
                 ? LiteralFormatter.format(Bytes.getArray(value), type)
-                : ValueText.format(scalarType, Bytes.getArray(value));
+                : ScalarText.format(scalarType, Bytes.getArray(value));
     }
 
     /** The serialized value; null for null. Throws {@link CqlException}. */
@@ -55,11 +54,10 @@ final class CellText {
             return null;
         }
         if (scalarType == null) {
-            byte[] value = LiteralEncoder.encode(StatementParser.parseExpression(text), type);
+            byte[] value = LiteralEncoder.encode(ConstantParser.parse(text), type);
             return value == null ? null : ByteBuffer.wrap(value);
         }
-        return ByteBuffer.wrap(
-                LiteralEncoder.parseScalar(scalarType, isText() ? text : toLiteralText(scalarType, text.strip())));
+        return ByteBuffer.wrap(ScalarText.parse(scalarType, isText() ? text : toLiteralText(scalarType, text.strip())));
     }
 
     private static String toLiteralText(NativeType type, String text) {

@@ -2,23 +2,30 @@ package io.rondo.cli.shell;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.TableMetadata;
+import com.datastax.oss.driver.internal.core.channel.DriverChannel;
+import com.datastax.oss.driver.internal.core.context.InternalDriverContext;
 import io.rondo.cli.CommandException;
 import io.rondo.cql.syntax.CopyStatement;
 import io.rondo.cql.syntax.Identifiers;
 import io.rondo.cql.syntax.QualifiedName;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The table of a COPY.
  *
- * @param columns those that the statement names, or else all
+ * @param columns those that the statement names, or else all in the order of {@code SELECT *}
  */
 record CopyTarget(TableMetadata table, List<ColumnMetadata> columns) {
     static CopyTarget resolve(CqlSession session, CopyStatement statement) {
+        refreshControlNode(session);
         QualifiedName name = statement.table();
         TableMetadata table = Optional.ofNullable(name.keyspace())
                 .map(CqlIdentifier::fromInternal)
@@ -31,8 +38,29 @@ record CopyTarget(TableMetadata table, List<ColumnMetadata> columns) {
                 .map(column -> table.getColumn(CqlIdentifier.fromInternal(column))
                         .orElseThrow(() -> new CommandException("table " + name + " has no column " + column)))
                 .toList();
-        return new CopyTarget(
-                table, named.isEmpty() ? List.copyOf(table.getColumns().values()) : named);
+        return new CopyTarget(table, named.isEmpty() ? sortColumns(table) : named);
+    }
+
+    /** The driver reads the schema from one node, which may lag. A node catches up before it reports an unknown name. */
+    private static void refreshControlNode(CqlSession session) {
+        DriverChannel channel = ((InternalDriverContext) session.getContext())
+                .getControlConnection()
+                .channel();
+        Node node = session.getMetadata().findNode(channel.getEndPoint()).orElse(null);
+        session.executeAsync(SimpleStatement.newInstance("DESCRIBE KEYSPACE \"no such keyspace\"")
+                        .setNode(node))
+                .handle((_, _) -> true)
+                .toCompletableFuture()
+                .join();
+    }
+
+    private static List<ColumnMetadata> sortColumns(TableMetadata table) {
+        Stream<ColumnMetadata> staticFirst = table.getColumns().values().stream()
+                .sorted(Comparator.comparing((ColumnMetadata column) -> !column.isStatic())
+                        .thenComparing(column -> column.getName().asInternal()));
+        return Stream.concat(table.getPrimaryKey().stream(), staticFirst)
+                .distinct()
+                .toList();
     }
 
     static String formatNames(List<ColumnMetadata> columns) {

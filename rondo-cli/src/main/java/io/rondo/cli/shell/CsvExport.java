@@ -14,6 +14,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.StreamSupport;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;
@@ -23,6 +24,7 @@ final class CsvExport {
     private final CqlSession session;
     private final CopyOptions options;
     private final CopyTarget target;
+    private final List<String> columnNames;
     private final Path file;
     private final PrintWriter messages;
     private long escapedCount;
@@ -32,6 +34,7 @@ final class CsvExport {
         this.messages = messages;
         options = CopyOptions.parse(statement);
         target = CopyTarget.resolve(session, statement);
+        columnNames = statement.columns().isEmpty() ? readColumnNames(session, target) : statement.columns();
         file = Path.of(statement.file()).toAbsolutePath();
     }
 
@@ -64,6 +67,14 @@ final class CsvExport {
         }
     }
 
+    /** A read uses the current definition of the table, whereas the driver's metadata comes from a node that may lag. */
+    private static List<String> readColumnNames(CqlSession session, CopyTarget target) {
+        ResultSet rows = new TableScan(session, target, List.of()).next();
+        return StreamSupport.stream(rows.getColumnDefinitions().spliterator(), false)
+                .map(column -> column.getName().asInternal())
+                .toList();
+    }
+
     private void writeTable(CSVPrinter printer, CopyProgress progress) throws IOException {
         if (options.hasHeader()) {
             // Unlike a row, the header is unquoted, so that an import finds the second header of concatenated files.
@@ -71,11 +82,9 @@ final class CsvExport {
                     options.format().builder().setQuoteMode(QuoteMode.MINIMAL).get();
             headerFormat.printRecord(
                     printer.getOut(),
-                    target.columns().stream()
-                            .map(column -> escapeFormula(column.getName().asInternal()))
-                            .toArray());
+                    columnNames.stream().map(this::escapeFormula).toArray());
         }
-        for (TableScan scan = new TableScan(session, target); scan.hasNext(); ) {
+        for (TableScan scan = new TableScan(session, target, columnNames); scan.hasNext(); ) {
             writeRows(scan.next(), printer, progress);
         }
     }

@@ -14,13 +14,9 @@ import io.rondo.cql.type.Literals;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.StructType;
 import io.rondo.cql.type.Values;
-import java.time.DateTimeException;
-import java.time.LocalDate;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,27 +25,10 @@ import org.jspecify.annotations.Nullable;
  * timestamps in the local zone.
  */
 final class LiteralEncoder {
-    private static final Pattern SIGNED_YEAR = Pattern.compile("[-+]\\d+-");
-
     private LiteralEncoder() {}
 
     static @Nullable NativeType findScalarType(DataType type) {
         return type instanceof UserDefinedType ? null : NativeType.findByName(type.asCql(false, true));
-    }
-
-    /** Like {@link Literals#parse}, but also reads the signed years that ISO 8601 has outside 0000 to 9999. */
-    static byte[] parseScalar(NativeType type, String text) {
-        if ((type != NativeType.DATE && type != NativeType.TIMESTAMP)
-                || !SIGNED_YEAR.matcher(text).lookingAt()) {
-            return Literals.parse(type, text);
-        }
-        try {
-            return type == NativeType.DATE
-                    ? Literals.toDate(LocalDate.parse(text).toEpochDay())
-                    : Values.ofLong(OffsetDateTime.parse(text).toInstant().toEpochMilli());
-        } catch (DateTimeException | ArithmeticException e) {
-            throw CqlException.invalid("Cannot parse '%.100s' as a value of type %s".formatted(text, type));
-        }
     }
 
     /** Throws {@link CqlException} unless {@code literal} is null or a constant of {@code type}. */
@@ -58,7 +37,8 @@ final class LiteralEncoder {
         return switch (literal) {
             case Expression.Null _ -> null;
             case Expression.Literal constant
-            when scalar != null && Literals.accepts(scalar, constant.kind()) -> parseScalar(scalar, constant.text());
+            when scalar != null && Literals.accepts(scalar, constant.kind()) ->
+                ScalarText.parse(scalar, constant.text());
             case Expression.ListLiteral list
             when type instanceof ListType listType ->
                 encodeCollection(list.elements(), List.of(listType.getElementType()));

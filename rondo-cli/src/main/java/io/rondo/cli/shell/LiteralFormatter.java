@@ -23,7 +23,10 @@ final class LiteralFormatter {
     static String format(byte[] value, DataType type) {
         NativeType scalar = LiteralEncoder.findScalarType(type);
         if (scalar != null) {
-            String text = ValueText.format(scalar, value);
+            String text = ScalarText.format(scalar, value);
+            if (text == null) {
+                return "null";
+            }
             return switch (scalar) {
                 case ASCII, TEXT, INET, DATE, TIME, TIMESTAMP -> Identifiers.quoteString(text);
                 default -> text;

@@ -75,10 +75,7 @@ final class Prompt {
 
         @Override
         public ParsedLine parse(String line, int cursor, ParseContext context) {
-            boolean isWordCommand = Shell.WORD_COMMANDS.contains(line.strip().toLowerCase(Locale.ROOT));
-            if (context == ParseContext.ACCEPT_LINE
-                    && !isWordCommand
-                    && !Script.split(line).isComplete()) {
+            if (context == ParseContext.ACCEPT_LINE && !Script.split(line).isComplete()) {
                 throw new EOFError(-1, -1, "The statement has no final semicolon");
             }
             return super.parse(line, cursor, context);

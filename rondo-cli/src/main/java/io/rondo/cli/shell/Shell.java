@@ -12,7 +12,6 @@ import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 
 /** Runs statements and the shell's own commands. */
 final class Shell {
@@ -25,9 +24,6 @@ final class Shell {
             COPY options: HEADER (true), DELIMITER (','), NULL (''), ENCODING ('UTF-8'), SPREADSHEET (true);
             for FROM, SKIPROWS (0) and TRIM (false);
             for TO, OVERWRITE (false).""";
-
-    /** The commands that need no semicolon. */
-    static final Set<String> WORD_COMMANDS = Set.of("help", "exit", "quit");
 
     private final CqlSession session;
     private final ResultPrinter printer;

@@ -4,9 +4,12 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import io.rondo.cql.Murmur3Partitioner;
+import io.rondo.cql.syntax.Identifiers;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.stream.Collectors;
 
 /**
  * Reads a table in token order, in intervals that each take about a second to start. A node skips the rows of all other tables
@@ -26,9 +29,13 @@ final class TableScan implements Iterator<ResultSet> {
     private long lastToken = Long.MIN_VALUE;
     private long tokenCount = MIN_TOKEN_COUNT;
 
-    TableScan(CqlSession session, CopyTarget target) {
+    /** @param columnNames empty for all columns */
+    TableScan(CqlSession session, CopyTarget target, List<String> columnNames) {
         this.session = session;
-        query = "SELECT " + CopyTarget.formatNames(target.columns()) + " FROM " + target.formatTableName();
+        String selectors = columnNames.isEmpty()
+                ? "*"
+                : columnNames.stream().map(Identifiers::quoteName).collect(Collectors.joining(", "));
+        query = "SELECT " + selectors + " FROM " + target.formatTableName();
         tokenFunction = "token(" + CopyTarget.formatNames(target.table().getPartitionKey()) + ")";
         // An export from Cassandra can meet another partitioner.
         hasLongTokens = session.getMetadata()

@@ -35,14 +35,21 @@ public final class Identifiers {
     }
 
     static boolean isReserved(Token token) {
-        return !NAME_TOKENS.contains(token.getType())
+        return !isIdentifier(token)
                 && LOWER_CASE_WORD
                         .matcher(token.getText().toLowerCase(Locale.ROOT))
                         .matches();
     }
 
     static String readIdentifier(IdentifierContext context) {
-        Token token = context.start;
+        return readIdentifier(context.start);
+    }
+
+    static boolean isIdentifier(Token token) {
+        return NAME_TOKENS.contains(token.getType());
+    }
+
+    static String readIdentifier(Token token) {
         String text = token.getText();
         if (text.length() > MAX_LENGTH) {
             throw StatementParser.createError(token, "the name exceeds the limit of " + MAX_LENGTH + " characters");

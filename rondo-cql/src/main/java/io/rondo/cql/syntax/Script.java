@@ -3,6 +3,7 @@ package io.rondo.cql.syntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.CharStream;
 import org.antlr.v4.runtime.CharStreams;
@@ -12,9 +13,12 @@ import org.antlr.v4.runtime.misc.Interval;
 /**
  * Text cut into statements, for the shell.
  *
- * @param isComplete whether the last statement, if any, ends with its semicolon
+ * @param isComplete whether the last statement, if any, ends with its semicolon or needs none
  */
 public record Script(List<Part> parts, boolean isComplete) {
+    /** The commands of the shell that also end with their line. */
+    private static final Set<String> LINE_COMMANDS = Set.of("help", "exit", "quit");
+
     /**
      * One statement.
      *
@@ -31,6 +35,10 @@ public record Script(List<Part> parts, boolean isComplete) {
         Token previous = null;
         boolean isInBlock = false;
         for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
+            if (first != null && previous != null && token.getLine() > first.getLine() && isLineCommand(first)) {
+                parts.add(createPart(first, previous.getStopIndex()));
+                first = null;
+            }
             boolean isEnd = token.getType() == CqlLexer.SEMICOLON && !isInBlock;
             if (first == null && !isEnd) {
                 first = token;
@@ -49,7 +57,7 @@ public record Script(List<Part> parts, boolean isComplete) {
         if (first != null) {
             parts.add(createPart(first, characters.size() - 1));
         }
-        return new Script(parts, first == null);
+        return new Script(parts, first == null || isLineCommand(first));
     }
 
     /** The keywords of the language, in upper case. */
@@ -59,6 +67,10 @@ public record Script(List<Part> parts, boolean isComplete) {
                 .filter(literal -> literal != null && Character.isLetter(literal.charAt(1)))
                 .map(literal -> literal.replace("'", "").toUpperCase(Locale.ROOT))
                 .toList();
+    }
+
+    private static boolean isLineCommand(Token first) {
+        return LINE_COMMANDS.contains(first.getText().toLowerCase(Locale.ROOT));
     }
 
     private static boolean endsBlock(Token previous, Token token) {

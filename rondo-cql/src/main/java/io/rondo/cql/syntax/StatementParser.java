@@ -59,10 +59,6 @@ public final class StatementParser {
         return new ParsedStatement(statement, parser.markerCount, tokenCount);
     }
 
-    public static Expression parseExpression(String text) {
-        return ExpressionBuilder.build(createParser(text).wholeExpression().expression());
-    }
-
     static CqlParser createParser(String text) {
         if (text.length() > MAX_STATEMENT_LENGTH) {
             throw CqlException.invalid(

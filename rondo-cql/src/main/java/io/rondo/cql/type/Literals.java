@@ -95,7 +95,7 @@ public final class Literals {
                         case FLOAT -> Values.ofFloat(Float.parseFloat(text));
                         case DOUBLE -> Values.ofDouble(Double.parseDouble(text));
                         case DECIMAL -> Values.ofDecimal(new BigDecimal(text));
-                        case UUID, TIMEUUID -> Values.ofUuid(UUID.fromString(text));
+                        case UUID, TIMEUUID -> Values.ofUuid(parseUuid(text));
                         case INET -> InetAddress.ofLiteral(text).getAddress();
                         case DATE ->
                             isInteger(text)
@@ -129,6 +129,15 @@ public final class Literals {
 
     private static boolean isInteger(String text) {
         return INTEGER.matcher(text).matches();
+    }
+
+    /** {@link UUID#fromString} alone pads groups that are too short. */
+    private static UUID parseUuid(String text) {
+        UUID uuid = UUID.fromString(text);
+        if (!uuid.toString().equalsIgnoreCase(text)) {
+            throw new IllegalArgumentException(text);
+        }
+        return uuid;
     }
 
     private static boolean parseBoolean(String text) {

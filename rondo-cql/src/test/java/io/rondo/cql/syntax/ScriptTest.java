@@ -36,4 +36,14 @@ class ScriptTest {
         assertThat(Script.split(text).isComplete()).isFalse();
         assertThat(Script.split(text).parts()).extracting(Script.Part::text).containsExactly(text);
     }
+
+    @Test
+    void helpEndsWithItsLine() {
+        Script script = Script.split("HELP\r\nUSE a;\nhelp copy -- text\nBEGIN BATCH; APPLY BATCH;\nHELP;\nEXIT");
+
+        assertThat(script.parts())
+                .extracting(Script.Part::text)
+                .containsExactly("HELP", "USE a", "help copy", "BEGIN BATCH; APPLY BATCH", "HELP", "EXIT");
+        assertThat(script.isComplete()).isTrue();
+    }
 }

@@ -1,0 +1,66 @@
+package io.rondo.cli.shell;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.type.DataType;
+import com.datastax.oss.driver.api.core.type.DataTypes;
+import com.datastax.oss.protocol.internal.util.Bytes;
+import io.rondo.cql.CqlException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CellTextTest {
+    static Stream<Arguments> getMalformedCells() {
+        return Stream.of(
+                Arguments.of(DataTypes.UUID, "550e8400-e29b-41d4-a716-4466554"),
+                Arguments.of(DataTypes.DATE, "15-01-27"),
+                Arguments.of(DataTypes.TIMESTAMP, "15-01-27 10:00"),
+                Arguments.of(DataTypes.listOf(DataTypes.DATE), "['15-01-27']"),
+                Arguments.of(DataTypes.DOUBLE, "5d"),
+                Arguments.of(DataTypes.DOUBLE, "0x1p3"),
+                Arguments.of(DataTypes.FLOAT, "1e39"),
+                Arguments.of(DataTypes.INET, "192.0.2"),
+                Arguments.of(DataTypes.INET, "fe80::1%1"),
+                Arguments.of(DataTypes.listOf(DataTypes.INT), "[1, 2"),
+                Arguments.of(DataTypes.listOf(DataTypes.INT), "[1 2]"),
+                Arguments.of(DataTypes.listOf(DataTypes.INT), "[1,]"),
+                Arguments.of(DataTypes.listOf(DataTypes.INT), "[1] [2]"),
+                Arguments.of(DataTypes.listOf(DataTypes.INT), "[".repeat(100_000)),
+                Arguments.of(DataTypes.setOf(DataTypes.INT), "{1, 2: 3}"),
+                Arguments.of(DataTypes.mapOf(DataTypes.INT, DataTypes.INT), "{1: 2, 3}"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("getMalformedCells")
+    void refusesMalformedText(DataType type, String text) {
+        assertThatThrownBy(() -> new CellText(type).parse(text)).isInstanceOf(CqlException.class);
+    }
+
+    @Test
+    void keepsMappedAddressApartFromItsIpv4Address() {
+        assertRoundTrip(DataTypes.listOf(DataTypes.INET), "['::ffff:192.0.2.7','192.0.2.7']");
+    }
+
+    @Test
+    void readsCollectionsBeyondTheLimitsOfAStatement() {
+        assertRoundTrip(DataTypes.listOf(DataTypes.INT), "[" + "-1,".repeat(200_000) + "1]");
+        assertRoundTrip(DataTypes.listOf(DataTypes.TEXT), "['" + "a".repeat(5 << 20) + "']");
+    }
+
+    @Test
+    void formatsZeroLengthTimestampAsNull() {
+        assertThat(LiteralFormatter.format(
+                        new byte[2 * Integer.BYTES], DataTypes.tupleOf(DataTypes.TIMESTAMP, DataTypes.TEXT)))
+                .isEqualTo("(null,'')");
+    }
+
+    private static void assertRoundTrip(DataType type, String text) {
+        byte[] value = Bytes.getArray(requireNonNull(new CellText(type).parse(text)));
+        assertThat(LiteralFormatter.format(value, type)).isEqualTo(text);
+    }
+}
