@@ -15,6 +15,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.client.ClientLimits;
 import io.rondo.server.loop.Sockets;
+import io.rondo.server.security.BoundedSslHandler;
 import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -100,7 +101,7 @@ final class ClientService {
                 if (sslContext != null) {
                     channel.pipeline()
                             .addLast(
-                                    sslContext.newHandler(channel.alloc(), handshakeExecutor),
+                                    new BoundedSslHandler(sslContext.newEngine(channel.alloc()), handshakeExecutor),
                                     unauthenticatedConnections);
                 }
                 channel.pipeline().addLast(initializer);

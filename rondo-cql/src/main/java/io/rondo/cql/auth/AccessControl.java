@@ -27,11 +27,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AccessControl {
     private static final int MAX_QUEUED_HASHES = 256;
+    private static final int MAX_QUEUED_PASSWORD_CHANGES = 4;
     private static final int MAX_REMEMBERED_LOGINS = 10_000;
 
     private final StoredValue<Roles> roles;
     private final Executor hashExecutor;
     private final Semaphore hashPermits = new Semaphore(MAX_QUEUED_HASHES);
+
+    /** The share of the hash queue for the statements of all roles but superusers. Any role may change its own password. */
+    private final Semaphore passwordChangePermits = new Semaphore(MAX_QUEUED_PASSWORD_CHANGES);
 
     /** Lets applications reconnect by the thousand, also while wrong passwords fill the hash queue. */
     private final Cache<String, Boolean> verifiedFingerprints = Caffeine.newBuilder()
@@ -104,7 +108,7 @@ public final class AccessControl {
                 hash -> roles.update(current -> new RoleEditor(current, actor, scope).apply(statement, hash));
         return (password == null
                         ? update.apply(null)
-                        : runHash(() -> PasswordHash.create(password)).thenCompose(update))
+                        : hashIfPermitted(password, statement, actor, scope).thenCompose(update))
                 .thenApply(change -> new RoleEditor(change.before(), actor, scope).getResult(statement));
     }
 
@@ -120,6 +124,15 @@ public final class AccessControl {
                                 .forEach(permission -> grants.add(new Grant(permission, resource)));
                     }
                 }))));
+    }
+
+    private CompletableFuture<PasswordHash> hashIfPermitted(
+            String password, RoleStatement statement, Identity actor, SchemaScope scope) {
+        return roles.refresh().thenCompose(snapshot -> {
+            new RoleEditor(snapshot.value(), actor, scope).apply(statement, null);
+            Supplier<CompletableFuture<PasswordHash>> hash = () -> runHash(() -> PasswordHash.create(password));
+            return actor.isSuperuser() ? hash.get() : runWithPermit(passwordChangePermits, hash);
+        });
     }
 
     private Identity verify(String name, String password, StoredValue.Snapshot<Roles> snapshot) {
@@ -145,9 +158,13 @@ public final class AccessControl {
     }
 
     private <T> CompletableFuture<T> runHash(Supplier<T> task) {
-        if (!hashPermits.tryAcquire()) {
+        return runWithPermit(hashPermits, () -> CompletableFuture.supplyAsync(task, hashExecutor));
+    }
+
+    private static <T> CompletableFuture<T> runWithPermit(Semaphore permits, Supplier<CompletableFuture<T>> task) {
+        if (!permits.tryAcquire()) {
             return CompletableFuture.failedFuture(CqlException.ofWriteFailure(Failure.PASSWORD_CHECKS));
         }
-        return CompletableFuture.supplyAsync(task, hashExecutor).whenComplete((_, _) -> hashPermits.release());
+        return task.get().whenComplete((_, _) -> permits.release());
     }
 }

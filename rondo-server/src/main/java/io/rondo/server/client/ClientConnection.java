@@ -405,9 +405,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         outputCapacity = Math.clamp(2L * buffer.writerIndex(), MIN_OUTPUT_CAPACITY, MAX_BATCHED_OUTPUT_BYTES);
         if (!channel.isActive()) {
             buffer.release();
-        } else if (buffer.writerIndex() < MAX_BATCHED_OUTPUT_BYTES && channel.isWritable()) {
-            // The channel's own limit bounds these, which spares the common case a promise and a shared counter.
-            var _ = channel.write(buffer, channel.voidPromise());
         } else {
             responseBacklog.add(buffer);
             responseBacklog.write(channel, buffer);

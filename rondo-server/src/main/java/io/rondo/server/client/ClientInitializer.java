@@ -2,7 +2,6 @@ package io.rondo.server.client;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.WriteBufferWaterMark;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.server.loop.EventLoop;
 import java.util.HashMap;
@@ -15,7 +14,6 @@ import java.util.function.DoubleSupplier;
 
 /** Serves the native protocol on channels that run on an {@link io.rondo.server.loop.EventLoop}. One serves a node. */
 public final class ClientInitializer extends ChannelInitializer<Channel> {
-    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 1 << 20);
 
     private final RequestProcessor processor;
     private final ClientLimits limits;
@@ -58,7 +56,6 @@ public final class ClientInitializer extends ChannelInitializer<Channel> {
                 responseBacklog,
                 new AnnouncementDelay(channel, limits.announcementWindow(), joinProgress));
         connections.add(connection);
-        channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.pipeline().addLast(connection);
         var _ = channel.closeFuture().addListener(_ -> removeConnection(connection));
     }

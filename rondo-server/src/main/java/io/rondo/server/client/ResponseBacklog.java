@@ -3,6 +3,7 @@ package io.rondo.server.client;
 import com.datastax.oss.protocol.internal.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.WriteBufferWaterMark;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.request.RowsMessage;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,8 +14,13 @@ import org.jspecify.annotations.Nullable;
  * each of the thousands of requests that have already started can return megabytes. Thread-safe.
  */
 final class ResponseBacklog {
-    /** The limits on the number of requests bound the memory of smaller results. */
+    /** Smaller results are always sent, so that conditional writes keep their answers. */
     private static final int MAX_EXEMPT_RESULT_BYTES = 4 << 10;
+
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 1 << 20);
+
+    /** Makes a channel unwritable, so that it is not read, while it has any unsent byte. */
+    private static final WriteBufferWaterMark MIN_WATER_MARK = new WriteBufferWaterMark(1, 1);
 
     private final long maxBytes;
     private final AtomicLong byteCount = new AtomicLong();
@@ -44,6 +50,12 @@ final class ResponseBacklog {
     /** Writes {@code buffer}, which stops counting once it is sent or discarded. */
     void write(Channel channel, ByteBuf buffer) {
         int capacity = buffer.capacity();
+        long usedBytes = byteCount.get();
+        // Small results are never refused, and each connection can have thousands in progress.
+        if (usedBytes / 2 >= maxBytes && !channel.isWritable()) {
+            var _ = channel.close();
+        }
+        channel.config().setWriteBufferWaterMark(usedBytes < maxBytes / 2 ? WATER_MARK : MIN_WATER_MARK);
         channel.write(buffer).addListener(result -> {
             byteCount.addAndGet(-capacity);
             if (!result.isSuccess() && channel.isOpen()) {

@@ -10,7 +10,13 @@ import com.datastax.oss.protocol.internal.request.Options;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.result.Rows;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -151,6 +158,49 @@ class ClientMemoryTest {
         assertError(responses.get(readCount - 1), ErrorCode.OVERLOADED, "nothing was applied");
         assertError(responses.getLast(), ErrorCode.WRITE_TIMEOUT, "may still be applied");
         assertThat(client.query(SELECT)).isInstanceOf(Rows.class);
+    }
+
+    @Test
+    void smallUnreadResponsesCountTowardTheLimit() throws Exception {
+        int maxUnsentBytes = 256 << 10;
+        Duration timeout = TestCluster.MAX_WAIT;
+        ClientInitializer initializer = new ClientInitializer(
+                node.processor,
+                new ClientLimits(
+                        1,
+                        MAX_FRAME_BYTES,
+                        MAX_FRAME_BYTES,
+                        maxUnsentBytes,
+                        1,
+                        0,
+                        timeout,
+                        timeout,
+                        timeout,
+                        Duration.ZERO),
+                () -> 1);
+        AtomicLong unsentBytes = new AtomicLong();
+        ChannelHandler stalledSocket = new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void write(ChannelHandlerContext context, Object buffer, ChannelPromise promise) {
+                unsentBytes.addAndGet(((ByteBuf) buffer).capacity());
+                var _ = context.write(buffer, promise);
+            }
+
+            @Override
+            public void flush(ChannelHandlerContext context) {}
+        };
+        EmbeddedChannel channel = CompletableFuture.supplyAsync(
+                        () -> new EmbeddedChannel(stalledSocket, initializer), node.loop)
+                .get();
+
+        while (channel.isWritable()) {
+            CompletableFuture.runAsync(
+                            () -> channel.writeInbound(Unpooled.wrappedBuffer(RawClient.encode(0, Options.INSTANCE))),
+                            node.loop)
+                    .get();
+        }
+
+        assertThat(unsentBytes.get()).isBetween(maxUnsentBytes / 2L, (long) maxUnsentBytes);
     }
 
     private List<Runnable> takeOperations(int count) throws InterruptedException {
