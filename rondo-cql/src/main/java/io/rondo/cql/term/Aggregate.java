@@ -21,11 +21,14 @@ public record Aggregate(Kind kind, Term argument) {
     /** The state of one aggregate over one group of rows. */
     public static final class Accumulator {
         private final Aggregate aggregate;
+        private final @Nullable CompensatedSum floatingPointSum;
         private long count;
         private byte @Nullable [] state;
 
         public Accumulator(Aggregate aggregate) {
             this.aggregate = aggregate;
+            boolean isSum = aggregate.kind == Kind.SUM || aggregate.kind == Kind.AVG;
+            floatingPointSum = isSum && getSumType() == NativeType.DOUBLE ? new CompensatedSum() : null;
         }
 
         /** Adds the current row of {@code bindings}. */
@@ -38,10 +41,29 @@ public record Aggregate(Kind kind, Term argument) {
             DataType type = aggregate.argument.type();
             state = switch (aggregate.kind) {
                 case COUNT -> null;
-                case MIN -> state == null || type.compare(value, state) < 0 ? value : state;
-                case MAX -> state == null || type.compare(value, state) > 0 ? value : state;
+                case MIN ->
+                    state == null
+                                    || type.compare(
+                                                    Numbers.canonicalizeNan(type, value),
+                                                    Numbers.canonicalizeNan(type, state))
+                                            < 0
+                            ? value
+                            : state;
+                case MAX ->
+                    state == null
+                                    || type.compare(
+                                                    Numbers.canonicalizeNan(type, value),
+                                                    Numbers.canonicalizeNan(type, state))
+                                            > 0
+                            ? value
+                            : state;
                 case SUM, AVG -> {
                     byte[] addend = Numbers.convert((NativeType) type, value, getSumType());
+                    if (floatingPointSum != null) {
+                        floatingPointSum.add(
+                                Numbers.toNumber(NativeType.DOUBLE, addend).doubleValue());
+                        yield null;
+                    }
                     yield state == null ? addend : Numbers.apply(getSumType(), state, '+', addend, false);
                 }
             };
@@ -57,6 +79,10 @@ public record Aggregate(Kind kind, Term argument) {
                 case MIN, MAX -> state;
                 case SUM, AVG -> {
                     NativeType type = (NativeType) aggregate.argument.type();
+                    if (floatingPointSum != null && count > 0) {
+                        double result = floatingPointSum.divideBy(aggregate.kind == Kind.SUM ? 1 : count);
+                        yield Numbers.convert(NativeType.DOUBLE, Values.ofDouble(result), type);
+                    }
                     if (state == null) {
                         yield Numbers.convert(NativeType.INT, Values.ofInt(0), type);
                     }

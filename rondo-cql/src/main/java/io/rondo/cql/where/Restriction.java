@@ -17,6 +17,7 @@ import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Elements;
 import io.rondo.cql.type.MapType;
+import io.rondo.cql.type.Numbers;
 import io.rondo.cql.type.OrderedEncoding;
 import io.rondo.cql.type.StructType;
 import io.rondo.cql.type.TupleType;
@@ -136,14 +137,18 @@ public record Restriction(
 
     /** This restriction as a test of rows. */
     Predicate<RowView> bindFilter(Bindings bindings) {
-        List<byte[]> candidates = evaluate(bindings);
+        List<byte[]> candidates = evaluate(bindings).stream()
+                .map(value -> Numbers.canonicalizeNan(type, value))
+                .sorted(type::compare)
+                .toList();
         byte[] key = mapKey == null ? null : mapKey.evaluateNonNull(bindings, "a map key");
         return row -> {
-            byte[] actual = getActualValue(row, key);
-            bindings.addComputation(actual == null ? 0 : actual.length);
-            if (actual == null) {
+            byte[] stored = getActualValue(row, key);
+            bindings.addComputation(stored == null ? 0 : stored.length);
+            if (stored == null) {
                 return false;
             }
+            byte[] actual = Numbers.canonicalizeNan(type, stored);
             return operator == Operator.IN
                     ? Collections.binarySearch(candidates, actual, type::compare) >= 0
                     : Comparison.test(type, ByteView.of(actual), operator, ByteView.of(candidates.getFirst()));

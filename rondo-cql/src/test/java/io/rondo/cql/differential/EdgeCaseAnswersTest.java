@@ -1,0 +1,80 @@
+package io.rondo.cql.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import io.rondo.cql.testing.TestSession;
+import io.rondo.testing.KnownBug;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Answers of Cassandra 5.0.9 to statements that the generators do not produce. */
+class EdgeCaseAnswersTest {
+    private static final String NEGATIVE_NAN = "blob_as_double(0xfff8000000000000)";
+
+    private final TestSession session = new TestSession(
+            "CREATE TABLE t (k int, c int, s int STATIC, d double, b bigint, n varint, PRIMARY KEY (k, c))");
+
+    @ParameterizedTest
+    @CsvSource({
+        "0.1 0.2 0.3, 0.6, 0.19999999999999998",
+        "1e16 1 1 -1e16, 2.0, 0.5",
+        "1e308 1e308, Infinity, 1.0E308",
+        "Infinity 1 1, Infinity, Infinity",
+        "-0.0, 0.0, 0.0"
+    })
+    void sumsDoublesWithCompensation(String values, String sum, String mean) {
+        int rowIndex = 0;
+        for (String value : values.split(" ", -1)) {
+            session.run("INSERT INTO t (k, c, d) VALUES (1, %d, %s)".formatted(rowIndex++, value));
+        }
+        assertThat(session.run("SELECT CAST(sum(d) AS text) FROM t")).containsExactly("'" + sum + "'");
+        assertThat(session.run("SELECT CAST(avg(d) AS text) FROM t")).containsExactly("'" + mean + "'");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ART, -0300", "EST, -0400", "NST, -0230", "PDT, -0700", "SST, -1100"})
+    void readsZoneAbbreviation(String abbreviation, String offset) {
+        session.run("INSERT INTO t (k, c) VALUES (1, 1)");
+        String select = "SELECT (timestamp) '2020-07-01 00:00:00 %s' FROM t";
+        assertThat(session.run(select.formatted(abbreviation))).isEqualTo(session.run(select.formatted(offset)));
+    }
+
+    @Test
+    void nanWithSignBitIsGreatest() {
+        session.run("INSERT INTO t (k, c, d) VALUES (1, 1, " + NEGATIVE_NAN + ")");
+        session.run("INSERT INTO t (k, c, d) VALUES (1, 2, -1)");
+
+        assertThat(session.run("SELECT c FROM t WHERE d < 0 ALLOW FILTERING")).containsExactly("2");
+        assertThat(session.run("SELECT c FROM t WHERE d IN (5, " + NEGATIVE_NAN + ") ALLOW FILTERING"))
+                .containsExactly("1");
+        assertThat(session.run("SELECT min(d) FROM t")).containsExactly("-1.0");
+
+        session.run("DELETE FROM t WHERE k = 1 AND c = 1 IF d < 0");
+        KnownBug.expectFailure(
+                "W26", () -> assertThat(session.run("SELECT c FROM t")).containsExactly("1", "2"));
+    }
+
+    @Test
+    void fromJsonOfAnotherTypeIsAFunctionFailure() {
+        KnownBug.expectFailure(
+                "U20",
+                () -> session.assertError(
+                        ErrorCode.FUNCTION_FAILURE, "INSERT INTO t (k, c, b) VALUES (1, 1, from_json('[1]'))", ""));
+    }
+
+    @Test
+    void counterAsBlobRefusesABigint() {
+        KnownBug.expectFailure("U20", () -> session.assertInvalid("SELECT counter_as_blob(b) FROM t", ""));
+    }
+
+    @Test
+    void timestampIsAssignableToAVarint() {
+        KnownBug.expectFailure(
+                "U20",
+                () -> assertThatCode(() -> session.run("INSERT INTO t (k, c, n) VALUES (1, 1, to_timestamp(now()))"))
+                        .doesNotThrowAnyException());
+    }
+}
