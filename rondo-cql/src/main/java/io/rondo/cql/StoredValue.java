@@ -28,6 +28,11 @@ public final class StoredValue<T> {
 
         T read(ByteReader reader);
 
+        /** The encoded bytes of {@code value} that have their own bound, and do not count towards {@link #MAX_BYTES}. */
+        default int countExemptBytes(T value) {
+            return 0;
+        }
+
         default byte[] encode(T value) {
             ByteWriter writer = Writers.create(1024).writeByte(getFormatVersion());
             write(value, writer);
@@ -148,9 +153,10 @@ public final class StoredValue<T> {
 
     private byte[] encode(T value) {
         byte[] bytes = codec.encode(value);
-        if (bytes.length > MAX_BYTES) {
+        int byteCount = bytes.length - codec.countExemptBytes(value);
+        if (byteCount > MAX_BYTES) {
             throw CqlException.invalid(
-                    "The change would grow the metadata to " + bytes.length + " bytes; the limit is " + MAX_BYTES);
+                    "The change would grow the metadata to " + byteCount + " bytes; the limit is " + MAX_BYTES);
         }
         return bytes;
     }

@@ -16,6 +16,8 @@ import io.rondo.cql.syntax.ParsedStatement;
 import io.rondo.cql.syntax.Statement;
 import io.rondo.cql.system.SystemSchema;
 import io.rondo.cql.type.ColumnSpec;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.UserType;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ final class PlannedStatement {
     private final List<Grant> requiredGrants;
     private final List<ColumnSpec> resultColumns;
     private final boolean mayBeRedefined;
+    private final boolean hasKnownResultColumns;
     private final long derivedBytes;
     private final ResultMetadata.Cache metadataCache = new ResultMetadata.Cache();
     private final CostPredictor costPredictor = new CostPredictor();
@@ -67,6 +70,7 @@ final class PlannedStatement {
         generatedTable =
                 tables.stream().filter(SystemSchema::isGenerated).findAny().orElse(null);
         mayBeRedefined = tables.stream().anyMatch(schema.value().history()::mayBeRedefined);
+        hasKnownResultColumns = !mayBeRedefined && hasFixedResultColumns();
     }
 
     PlannedStatement replan(StoredValue.Snapshot<Schema> schema) {
@@ -151,7 +155,22 @@ final class PlannedStatement {
 
     /** Whether every client that has prepared the statement knows the columns of all its results. */
     boolean hasKnownResultColumns() {
-        return !mayBeRedefined && !resultColumns.isEmpty();
+        return hasKnownResultColumns;
+    }
+
+    /**
+     * Whether a client that has prepared the statement on a node with a newer schema has the same result columns. It has another
+     * ID if the statement has markers and names a column whose type has changed.
+     */
+    private boolean hasFixedResultColumns() {
+        return parsed.statement() instanceof DataStatement.Select select
+                && !select.selectors().isEmpty()
+                && hasMarkers()
+                && resultColumns.stream().noneMatch(column -> containsUserType(column.type()));
+    }
+
+    static boolean containsUserType(DataType type) {
+        return type instanceof UserType || type.getSubtypes().stream().anyMatch(PlannedStatement::containsUserType);
     }
 
     CostPredictor getCostPredictor() {

@@ -3,12 +3,21 @@ package io.rondo.cql.request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rondo.cql.StoredValue;
+import io.rondo.cql.schema.Column;
+import io.rondo.cql.schema.FormerColumn;
 import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaHistory;
+import io.rondo.cql.schema.Table;
+import io.rondo.cql.syntax.Identifiers;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.UserType;
 import io.rondo.protocol.bytes.ByteReader;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -93,9 +102,8 @@ final class PreparedStatement {
                 .filter(_ -> planned.hasMarkers())
                 .flatMap(table -> schema.history()
                         .findConflicts(table)
-                        .map(former -> table.getColumn(former.column().name()))
-                        .filter(column -> containsName(text, column.name()))
-                        .map(column -> column.name() + " " + column.type()))
+                        .filter(former -> containsName(text, former.column().name()))
+                        .map(former -> describeConflict(former, table, schema.history())))
                 .sorted()
                 .collect(Collectors.joining(","));
         return retypedColumns.isEmpty()
@@ -104,6 +112,26 @@ final class PreparedStatement {
                         .put(key)
                         .put(computeHash(retypedColumns, SUFFIX_BYTE_COUNT))
                         .array();
+    }
+
+    /**
+     * A user-defined type can be replaced under the same name. Its fields are described only if the former column's statements had
+     * a suffix too, so that all other IDs are those of release 0.5.0.
+     */
+    private static String describeConflict(FormerColumn former, Table table, SchemaHistory history) {
+        DataType formerType = former.column().type();
+        Column column = table.getColumn(former.column().name());
+        boolean isAmbiguous = formerType.toString().equals(column.type().toString()) && history.wasRetyped(former);
+        return column.name() + " " + column.type() + (isAmbiguous ? " after " + describeStructure(formerType) : "");
+    }
+
+    private static String describeStructure(DataType type) {
+        List<String> fieldNames = type instanceof UserType userType ? userType.fieldNames() : List.of();
+        return (type instanceof NativeType ? type.toString() : Integer.toString(type.toRawType().id))
+                + fieldNames.stream().map(Identifiers::quoteString).toList()
+                + type.getSubtypes().stream()
+                        .map(PreparedStatement::describeStructure)
+                        .toList();
     }
 
     private static boolean containsName(String text, String name) {

@@ -23,6 +23,16 @@ public record FormerColumn(String keyspace, String table, Column column, boolean
         return successor != null && !isCompatible(column.type(), successor.type());
     }
 
+    /** Whether {@code successor} had this name, and could misread a value of this type. */
+    boolean conflictsWith(FormerColumn successor) {
+        return getQualifiedName().equals(successor.getQualifiedName())
+                && !isCompatible(column.type(), successor.column.type());
+    }
+
+    List<String> getQualifiedName() {
+        return List.of(keyspace, table, column.name());
+    }
+
     private static boolean isCompatible(DataType former, DataType current) {
         if (current instanceof NativeType scalar) {
             return former == scalar
@@ -40,16 +50,14 @@ public record FormerColumn(String keyspace, String table, Column column, boolean
                 && formerParts.size() <= currentParts.size()
                 && IntStream.range(0, formerParts.size())
                         .allMatch(index -> isCompatible(formerParts.get(index), currentParts.get(index))
-                                && isCompatible(
-                                        formerParts.get(index),
-                                        currentParts.get(findIndexByName(former, index, current))));
+                                && !isFieldMoved(former, index, current));
     }
 
-    /** A whole value has its fields by index, but a statement names them. */
-    private static int findIndexByName(DataType former, int formerIndex, DataType current) {
+    /** A value has its fields by index, but the application names them. */
+    private static boolean isFieldMoved(DataType former, int formerIndex, DataType current) {
         int index = former instanceof UserType formerType && current instanceof UserType currentType
                 ? currentType.fieldNames().indexOf(formerType.fieldNames().get(formerIndex))
                 : -1;
-        return index < 0 ? formerIndex : index;
+        return index >= 0 && index != formerIndex;
     }
 }

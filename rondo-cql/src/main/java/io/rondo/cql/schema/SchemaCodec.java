@@ -55,9 +55,8 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     public void write(Schema schema, ByteWriter writer) {
         writer.writeLong(schema.fenceVersion())
                 .writeList(List.copyOf(schema.keyspaces().values()), (target, each) -> writeKeyspace(each, target))
-                .writeVarint(schema.nextTableId())
-                .writeBytes(schema.history().redefinedNames().toByteArray())
-                .writeList(schema.history().formerColumns(), (target, each) -> writeFormerColumn(each, target));
+                .writeVarint(schema.nextTableId());
+        writeHistory(schema.history(), writer);
         InheritedHorizon horizon = schema.inheritedHorizon();
         if (!horizon.equals(InheritedHorizon.UNBOUNDED)) {
             writer.writeBytes(horizon.restored().encode())
@@ -81,6 +80,19 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         boolean isRestoring = reader.getRemaining() > 0 && reader.readBoolean();
         List<InheritedLoss> losses = reader.getRemaining() == 0 ? List.of() : reader.readList(InheritedLoss::read);
         return new Schema(keyspaces, nextTableId, history, fenceVersion, horizon.withLosses(losses), isRestoring);
+    }
+
+    /** A former column is larger than a live one, so a DROP can grow the schema. */
+    @Override
+    public int countExemptBytes(Schema schema) {
+        ByteWriter writer = Writers.create(1024);
+        writeHistory(schema.history(), writer);
+        return writer.getLength();
+    }
+
+    private static void writeHistory(SchemaHistory history, ByteWriter writer) {
+        writer.writeBytes(history.redefinedNames().toByteArray())
+                .writeList(history.formerColumns(), (target, each) -> writeFormerColumn(each, target));
     }
 
     static int countBytes(FormerColumn former) {

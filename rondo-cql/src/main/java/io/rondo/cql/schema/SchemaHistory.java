@@ -1,11 +1,10 @@
 package io.rondo.cql.schema;
 
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,10 +33,18 @@ public record SchemaHistory(BitSet redefinedNames, List<FormerColumn> formerColu
                 : Stream.of();
     }
 
+    /** Whether {@code former}, an element of {@link #formerColumns}, itself replaced a column of an incompatible type. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean wasRetyped(FormerColumn former) {
+        return formerColumns.stream()
+                .takeWhile(other -> other != former)
+                .anyMatch(other -> other.conflictsWith(former));
+    }
+
     /** Adds the change of one keyspace's tables, which are indexed by name. */
     SchemaHistory withChange(Map<String, Table> oldTables, Map<String, Table> newTables) {
         BitSet newRedefinedNames = (BitSet) redefinedNames.clone();
-        SequencedSet<FormerColumn> columns = new LinkedHashSet<>(formerColumns);
+        List<FormerColumn> columns = new ArrayList<>(formerColumns);
         for (Table table : oldTables.values()) {
             Table newTable = newTables.get(table.name());
             List<Column> newColumns = newTable == null ? List.of() : newTable.columns();
@@ -46,11 +53,9 @@ public record SchemaHistory(BitSet redefinedNames, List<FormerColumn> formerColu
             }
             newRedefinedNames.set(getFilterIndex(table));
             if (newTable == null) {
-                columns = columns.stream()
-                        .map(former -> former.belongsTo(table)
-                                ? new FormerColumn(table.keyspace(), table.name(), former.column(), false)
-                                : former)
-                        .collect(Collectors.toCollection(LinkedHashSet::new));
+                columns.replaceAll(former -> former.belongsTo(table)
+                        ? new FormerColumn(table.keyspace(), table.name(), former.column(), false)
+                        : former);
             }
             for (Column column : table.columns()) {
                 if (!newColumns.contains(column)) {
@@ -60,11 +65,24 @@ public record SchemaHistory(BitSet redefinedNames, List<FormerColumn> formerColu
                 }
             }
         }
-        long byteCount = columns.stream().mapToLong(SchemaCodec::countBytes).sum();
-        while (byteCount > MAX_FORMER_COLUMN_BYTES) {
-            byteCount -= SchemaCodec.countBytes(columns.removeFirst());
+        return new SchemaHistory(newRedefinedNames, retainNewest(columns));
+    }
+
+    /** Keeps the order in which each name had its types, because the IDs of prepared statements depend on it. */
+    private static List<FormerColumn> retainNewest(List<FormerColumn> columns) {
+        List<FormerColumn> retained = new ArrayList<>();
+        Map<List<String>, FormerColumn> successors = new HashMap<>();
+        long byteCount = 0;
+        for (FormerColumn former : columns.reversed()) {
+            if (!former.equals(successors.put(former.getQualifiedName(), former))) {
+                byteCount += SchemaCodec.countBytes(former);
+                if (byteCount > MAX_FORMER_COLUMN_BYTES) {
+                    break;
+                }
+                retained.add(former);
+            }
         }
-        return new SchemaHistory(newRedefinedNames, List.copyOf(columns));
+        return List.copyOf(retained.reversed());
     }
 
     private static int getFilterIndex(Table table) {

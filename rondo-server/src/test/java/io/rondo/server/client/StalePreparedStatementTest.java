@@ -15,7 +15,9 @@ import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
+import com.datastax.oss.protocol.internal.util.Bytes;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Clients that hold the metadata of a statement from before a schema change. */
 class StalePreparedStatementTest {
     private static final String SELECT = "SELECT * FROM ks.t WHERE k = 1";
+    private static final String ONE_FIELD = "0x0000000400000005";
     private static final QueryOptions SKIP_METADATA =
             new QueryOptions(1, List.of(), Map.of(), true, -1, null, 8, 1, null, Integer.MIN_VALUE);
 
@@ -158,6 +161,54 @@ class StalePreparedStatementTest {
             assertThatThrownBy(() -> session.execute(update.bind(100L))).hasMessageContaining("ID mismatch");
             assertThat(session.execute(SELECT)).isEmpty();
         }
+    }
+
+    /** The statement is prepared under the last definition but one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a int; a float; a int", "a int; a float; a int; a float", "a int, b int; b int, a int"})
+    void valuesOfAnEarlierTypeOfTheSameNameAreNeverStored(String definitions) throws IOException {
+        Prepare insert = new Prepare("INSERT INTO ks.w (k, cost) VALUES (1, ?)");
+        List<byte[]> ids = new ArrayList<>();
+        for (String fields : definitions.split(";", -1)) {
+            client.query("DROP TABLE IF EXISTS ks.w");
+            client.query("DROP TYPE IF EXISTS ks.price");
+            client.query("CREATE TYPE ks.price (" + fields + ")");
+            client.query("CREATE TABLE ks.w (k int PRIMARY KEY, cost frozen<price>)");
+            ids.add(((Prepared) client.call(insert)).preparedQueryId);
+        }
+        Execute outdated = createExecute(ids.get(ids.size() - 2), ONE_FIELD);
+
+        assertError(client.call(outdated), ErrorCode.INVALID, "has changed its type");
+
+        client.query("ALTER TYPE ks.price ADD added int");
+        assertThat(((Prepared) client.call(insert)).preparedQueryId).isEqualTo(ids.getLast());
+    }
+
+    @Test
+    void selectAllDescribesItsColumnsBecauseTheClientMayKnowANewerSchema() throws IOException {
+        for (String selectors : List.of("*", "k, v")) {
+            Prepared select = (Prepared) client.call(new Prepare("SELECT " + selectors + " FROM ks.t WHERE k = ?"));
+
+            Rows rows = (Rows) client.call(createExecute(select.preparedQueryId, "0x00000001"));
+
+            assertThat(rows.getMetadata().columnSpecs).hasSize(selectors.equals("*") ? 2 : 0);
+        }
+    }
+
+    private static Execute createExecute(byte[] id, String hexValue) {
+        return new Execute(
+                id,
+                new QueryOptions(
+                        1,
+                        List.of(Bytes.fromHexString(hexValue)),
+                        Map.of(),
+                        true,
+                        -1,
+                        null,
+                        8,
+                        QueryOptions.NO_DEFAULT_TIMESTAMP,
+                        null,
+                        Integer.MIN_VALUE));
     }
 
     private RawClient connect() throws IOException {
