@@ -36,6 +36,10 @@ record BoundQuery(
                 state);
     }
 
+    BoundQuery withState(PagingState nextState) {
+        return new BoundQuery(query, bindings, filter, limit, perPartitionLimit, pageSize, nextState);
+    }
+
     boolean isPaged() {
         return pageSize != Integer.MAX_VALUE;
     }

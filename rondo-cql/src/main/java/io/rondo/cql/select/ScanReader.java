@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Fetches from a {@link ScanSource} until a page is full or the source is exhausted. */
 final class ScanReader implements Callback<List<ReadResult>> {
     /** Stops an aggregate or filter whose client has long given up. */
-    private static final long TIMEOUT_MICROS = 60_000_000;
+    static final long TIMEOUT_MICROS = 60_000_000;
 
     /** A page needs no reservation while it has fetched less. Small scans would otherwise queue behind those that wait for a range. */
     private static final int SMALL_SCAN_BYTES = 64 << 10;

@@ -9,6 +9,7 @@ import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.reclaim.ExpiredRows;
 import io.rondo.cql.row.Limits;
+import io.rondo.cql.term.Bindings;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
@@ -50,11 +51,11 @@ final class SnapshotReader implements Callback<ReadResult> {
             Math.clamp(Runtime.getRuntime().maxMemory() / 16, Limits.MAX_REQUEST_BYTES, 128 << 20);
 
     private final Execution execution;
-    private final BoundQuery query;
+    private BoundQuery query;
     private final PeakBytes rowBytes;
 
     /** Without limits, in result order. */
-    private final List<Span> spans;
+    private List<Span> spans;
 
     /** A prefix of {@link #spans}, with the limits of the current fetch. */
     private List<Span> fetchedSpans = List.of();
@@ -62,6 +63,9 @@ final class SnapshotReader implements Callback<ReadResult> {
     private int fetchCount;
     private int reclaimCount;
     private boolean hasReservation;
+
+    /** Set by the first snapshot that yields no row. */
+    private long deadlineMicros = Long.MAX_VALUE;
 
     SnapshotReader(Execution execution, BoundQuery query, List<Span> spans) {
         this.execution = execution;
@@ -125,7 +129,10 @@ final class SnapshotReader implements Callback<ReadResult> {
             execution.fail(e);
             return;
         }
-        if (page != null) {
+        if (page instanceof Result.Rows rows && rows.rows().getRowCount() == 0 && rows.pagingState() != null) {
+            continueAfter(PagingState.decode(
+                    rows.pagingState(), query.query().layout().table().id()));
+        } else if (page != null) {
             execution.complete(page);
             builder.release();
             if (fetchCount > 1 && execution.isUpgradeComplete()) {
@@ -138,6 +145,28 @@ final class SnapshotReader implements Callback<ReadResult> {
         } else {
             reclaimAndFetch(result);
         }
+    }
+
+    /** Takes the page from the next snapshot, because several drivers take an empty page for the end of the result. */
+    private void continueAfter(PagingState state) {
+        long nowMicros = execution.getClock().getMonotonicMicros();
+        deadlineMicros = Math.min(deadlineMicros, nowMicros + ScanReader.TIMEOUT_MICROS);
+        if (nowMicros > deadlineMicros) {
+            onFailure(Failure.TIMEOUT);
+            return;
+        }
+        Bindings bindings = query.bindings();
+        long liveBytes = bindings.getLiveBytes();
+        try {
+            spans = PartitionSpans.bindSpans(query.query(), bindings, state);
+        } catch (CqlException e) {
+            execution.fail(e);
+            return;
+        }
+        bindings.setLiveBytes(liveBytes);
+        query = query.withState(state);
+        fetchCount = 0;
+        start();
     }
 
     /** Deleting a long run of expired rows takes the place of higher limits, so the fetches stay small. */

@@ -43,15 +43,13 @@ class SnapshotTest {
     }
 
     @Test
-    void filterThatMatchesNothingInASnapshotYieldsAnEmptyPage() {
+    void filterThatMatchesNothingInASnapshotContinuesInTheNext() {
         insertRows(1, 20);
         Plan plan = session.prepare("SELECT c FROM t WHERE k IN (1, 2) AND n = 19 ALLOW FILTERING");
 
-        Result.Rows first = (Result.Rows) session.execute(plan, 10, null, null);
-        assertThat(first.rows().getRowCount()).isZero();
-        Result.Rows second = (Result.Rows) session.execute(plan, 10, first.pagingState(), null);
-        assertThat(second.rows().getRowCount()).isOne();
-        assertThat(second.pagingState()).isNull();
+        Result.Rows page = (Result.Rows) session.execute(plan, 10, null, null);
+        assertThat(page.rows().getRowCount()).isOne();
+        assertThat(page.pagingState()).isNull();
     }
 
     @Test
