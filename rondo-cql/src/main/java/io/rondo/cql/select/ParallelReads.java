@@ -16,25 +16,37 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins concurrent reads whose results are used in order. A read returns at least one row whatever its limit, so results that
- * follow the first {@code maxBytes} are discarded as they arrive. Thread-safe.
+ * follow the first {@code maxBytes} are discarded as they arrive, and later reads do not start. Thread-safe.
  */
 final class ParallelReads {
+    /** Bounds the rows that replicas load and send in vain. */
+    static final int MAX_PENDING_COUNT = 64;
+
     private final @Nullable ReadResult[] results;
+    private final BiConsumer<Integer, Callback<ReadResult>> reader;
     private final long maxBytes;
     private final PeakBytes peakBytes;
     private final Callback<List<ReadResult>> callback;
     private int keptCount;
     private long keptBytes;
+    private int startedCount;
     private int pendingCount;
     private @Nullable Failure firstFailure;
 
-    private ParallelReads(int count, long maxBytes, PeakBytes peakBytes, Callback<List<ReadResult>> callback) {
+    private ParallelReads(
+            int count,
+            long maxBytes,
+            PeakBytes peakBytes,
+            BiConsumer<Integer, Callback<ReadResult>> reader,
+            Callback<List<ReadResult>> callback) {
         this.results = new @Nullable ReadResult[count];
         this.maxBytes = maxBytes;
         this.peakBytes = peakBytes;
         this.callback = callback;
         this.keptCount = count;
-        this.pendingCount = count;
+        this.reader = reader;
+        this.startedCount = Math.min(count, MAX_PENDING_COUNT);
+        this.pendingCount = startedCount;
     }
 
     /** Once all {@code count} reads have ended, {@code callback} gets the results of one or more of the first, or a failure. */
@@ -44,8 +56,8 @@ final class ParallelReads {
             PeakBytes peakBytes,
             BiConsumer<Integer, Callback<ReadResult>> reader,
             Callback<List<ReadResult>> callback) {
-        ParallelReads reads = new ParallelReads(count, maxBytes, peakBytes, callback);
-        for (int index = 0; index < count; index++) {
+        ParallelReads reads = new ParallelReads(count, maxBytes, peakBytes, reader, callback);
+        for (int index = 0; index < Math.min(count, MAX_PENDING_COUNT); index++) {
             reader.accept(index, reads.createCallback(index));
         }
     }
@@ -85,13 +97,18 @@ final class ParallelReads {
     }
 
     private void finishRead(@Nullable Failure failure) {
+        int nextIndex = -1;
         synchronized (this) {
             firstFailure = firstFailure == null ? failure : firstFailure;
-            if (--pendingCount > 0) {
+            if (firstFailure == null && startedCount < keptCount) {
+                nextIndex = startedCount++;
+            } else if (--pendingCount > 0) {
                 return;
             }
         }
-        if (firstFailure == null) {
+        if (nextIndex >= 0) {
+            reader.accept(nextIndex, createCallback(nextIndex));
+        } else if (firstFailure == null) {
             callback.onSuccess(IntStream.range(0, keptCount)
                     .mapToObj(index -> requireNonNull(results[index]))
                     .toList());

@@ -90,6 +90,9 @@ class ScanTest {
             callbacks.get(index).onSuccess(new ReadResult(result.pages(), index, index));
         }
 
+        // Each of the first three results left room for another read.
+        assertThat(callbacks).hasSize(ParallelReads.MAX_PENDING_COUNT + 3);
+        callbacks.stream().skip(ParallelReads.MAX_PENDING_COUNT).forEach(callback -> callback.onSuccess(result));
         assertThat(kept).extracting(ReadResult::committedMicros).containsExactly(0L, 1L, 2L, 3L);
     }
 
