@@ -91,7 +91,8 @@ product : factor (operators+=('*' | '/' | '%') factor)* ;
 factor : ('(' outerTypes+=type ')')* ('(' nativeType ')' signed | '(' innerType=type ')' path) | signed ;
 signed : minus='-'? path ;
 path : atom step* ;
-step : '.' identifier | '[' (key=expression | from=expression? '..' to=expression?) ']' ;
+// Alternatives that both start with an expression would need a lookahead across all of it, at each level of nesting.
+step : '.' identifier | '[' (from=expression (dots='..' to=expression?)? | dots='..' to=expression?) ']' ;
 
 atom
     : value=(STRING | INTEGER | FLOAT | NAN | INFINITY | BOOLEAN | UUID | BLOB | DURATION | NULL)  # literalAtom

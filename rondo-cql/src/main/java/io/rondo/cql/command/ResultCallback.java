@@ -1,11 +1,13 @@
 package io.rondo.cql.command;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.plan.DeferredResultException;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.Costs;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,17 +42,38 @@ public final class ResultCallback implements Callback<byte[]> {
     @Override
     public void onSuccess(byte[] encoded) {
         execution.addCost(storedRowNanos + Costs.estimateWrite(0, 0, encoded.length));
+        formatResult(encoded);
+    }
+
+    private void formatResult(byte[] encoded) {
         Result result;
         try {
             result = formatter.apply(CommandResult.decode(encoded));
+        } catch (DeferredResultException e) {
+            deferResult(encoded, e.getExecutor());
+            return;
         } catch (CqlException e) {
             CqlException error =
                     bindError != null && e.getMessage().equals(Operation.NULL_OPERAND_ERROR) ? bindError : e;
-            // Every error but a timeout tells the client that nothing was applied.
-            execution.fail(CommandResult.isApplied(encoded) ? errorFactory.apply(Failure.TIMEOUT) : error);
+            failResult(encoded, error);
             return;
         }
         execution.complete(result);
+    }
+
+    private void deferResult(byte[] encoded, Executor executor) {
+        try {
+            execution.addWorkingBytes(encoded.length);
+        } catch (CqlException e) {
+            failResult(encoded, e);
+            return;
+        }
+        executor.execute(() -> formatResult(encoded));
+    }
+
+    /** Every error but a timeout tells the client that nothing was applied. */
+    private void failResult(byte[] encoded, CqlException error) {
+        execution.fail(CommandResult.isApplied(encoded) ? errorFactory.apply(Failure.TIMEOUT) : error);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.rondo.cql.request;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.plan.DeferredResultException;
 import io.rondo.cql.priority.Costs;
+import io.rondo.cql.priority.LowPriorityScheduler;
 import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.syntax.ParsedStatement;
 import io.rondo.cql.syntax.StatementParser;
@@ -27,6 +29,7 @@ abstract class BoundedExecution extends MeteredExecution {
     private static final WorkingMemory WORKING_MEMORY =
             new WorkingMemory(Runtime.getRuntime().maxMemory());
 
+    private final LowPriorityScheduler computationScheduler;
     private final int frameBytes;
 
     private long workingBytes;
@@ -41,6 +44,7 @@ abstract class BoundedExecution extends MeteredExecution {
     BoundedExecution(LowPriorityService lowPriority, Session session, int frameBytes) {
         super(lowPriority, session);
 
+        this.computationScheduler = lowPriority.getComputationScheduler();
         this.frameBytes = frameBytes;
     }
 
@@ -95,16 +99,22 @@ abstract class BoundedExecution extends MeteredExecution {
             throw CqlException.invalid("The expressions of the write exceed the limit of %d ms of estimated CPU time"
                     .formatted(MAX_WRITE_COMPUTATION_NANOS / 1_000_000));
         }
-        if (excessNanos < CHECK_INTERVAL_NANOS || isWriteSubmitted()) {
+        if (excessNanos < CHECK_INTERVAL_NANOS) {
             return;
         }
         long nowMicros = getClock().getMonotonicMicros();
         if (deadlineMicros == Long.MAX_VALUE) {
             deadlineMicros = nowMicros + READ_TIMEOUT_MICROS;
+            if (isWriteSubmitted()) {
+                throw new DeferredResultException(
+                        step -> computationScheduler.createExecutor().execute(wrapWithErrorHandler(step)));
+            }
             throw new LongComputationException();
         }
-        if (!isWrite() && (isCancelled() || nowMicros > deadlineMicros)) {
-            throw CqlException.ofReadFailure(Failure.TIMEOUT);
+        if (isCancelled() || nowMicros > deadlineMicros) {
+            throw isWrite()
+                    ? CqlException.ofWriteFailure(Failure.TIMEOUT)
+                    : CqlException.ofReadFailure(Failure.TIMEOUT);
         }
     }
 }

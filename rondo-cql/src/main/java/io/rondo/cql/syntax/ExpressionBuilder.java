@@ -150,8 +150,8 @@ final class ExpressionBuilder {
         for (CqlParser.StepContext step : steps) {
             if (step.identifier() != null) {
                 result = new Expression.Field(result, readIdentifier(step.identifier()));
-            } else if (step.key != null) {
-                result = new Expression.Element(result, build(step.key, innerDepth));
+            } else if (step.dots == null) {
+                result = new Expression.Element(result, build(step.from, innerDepth));
             } else {
                 result = new Expression.Slice(
                         result,

@@ -76,7 +76,7 @@ public final class OrderedEncoding {
                 writer.writeByte(END);
             }
             case StructType struct -> {
-                List<byte @Nullable []> fields = struct.unpack(value);
+                List<byte @Nullable []> fields = StructType.unpackPresent(value);
                 // Without trailing nulls, keys stay the same when a user-defined type gains a field.
                 while (!fields.isEmpty() && fields.getLast() == null) {
                     fields.removeLast();

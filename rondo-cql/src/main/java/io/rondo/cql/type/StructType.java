@@ -21,11 +21,23 @@ public sealed interface StructType extends DataType permits TupleType, UserType 
 
     /** The fields of {@code value}, padded with nulls. A value written under a newer schema may have more. */
     default List<byte @Nullable []> unpack(byte[] value) {
+        return addAbsentFields(unpackPresent(value));
+    }
+
+    /** As {@link #unpack}, without the padding, which can take thousands of steps for an empty value. */
+    static List<byte @Nullable []> unpackPresent(byte[] value) {
         ByteReader reader = new ByteReader(value);
         List<byte @Nullable []> fields = new ArrayList<>();
-        while (reader.getRemaining() > 0 || fields.size() < fieldTypes().size()) {
-            int length = reader.getRemaining() == 0 ? -1 : (int) reader.readFixed(Integer.BYTES);
+        while (reader.getRemaining() > 0) {
+            int length = (int) reader.readFixed(Integer.BYTES);
             fields.add(length < 0 ? null : reader.readRaw(length));
+        }
+        return fields;
+    }
+
+    private List<byte @Nullable []> addAbsentFields(List<byte @Nullable []> fields) {
+        while (fields.size() < fieldTypes().size()) {
+            fields.add(null);
         }
         return fields;
     }
@@ -50,7 +62,7 @@ public sealed interface StructType extends DataType permits TupleType, UserType 
     default byte[] normalize(byte[] value) {
         List<byte @Nullable []> fields;
         try {
-            fields = unpack(value);
+            fields = unpackPresent(value);
         } catch (IndexOutOfBoundsException e) {
             throw invalid("Not enough bytes to read a value of type %s".formatted(this));
         }
@@ -67,6 +79,6 @@ public sealed interface StructType extends DataType permits TupleType, UserType 
             }
         }
         // Absent fields stay absent, because drivers hash a partition key as they serialized it.
-        return isChanged ? pack(fields) : value;
+        return isChanged ? pack(addAbsentFields(fields)) : value;
     }
 }

@@ -6,6 +6,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.dfa.DFA;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,6 +35,18 @@ class PredictionCacheTest {
                             .sum())
                     .isLessThan(PredictionCache.MAX_CONFIG_COUNT + 1000);
         }
+    }
+
+    @Test
+    void subscriptNeedsNoLookaheadAcrossItsContent() {
+        CqlParser parser =
+                StatementParser.createParser("SELECT " + "a[(".repeat(15) + "1" + ")..]".repeat(15) + " FROM t");
+        parser.setProfile(true);
+
+        parser.root();
+
+        assertThat(parser.getParseInfo().getDecisionInfo())
+                .allMatch(decision -> Math.max(decision.SLL_MaxLook, decision.LL_MaxLook) < 10);
     }
 
     private String createNestedType() {

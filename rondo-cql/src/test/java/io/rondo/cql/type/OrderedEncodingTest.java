@@ -2,14 +2,17 @@ package io.rondo.cql.type;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -18,6 +21,7 @@ import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
 
 final class OrderedEncodingTest {
     @Property
@@ -131,5 +135,18 @@ final class OrderedEncodingTest {
         ByteWriter writer = Writers.create(0);
         OrderedEncoding.write(type, value, isDescending, writer);
         return writer.writeByte(nextByte).toArray();
+    }
+
+    @Test
+    void absentFieldsCostNoMemory() {
+        SetType type = new SetType(new TupleType(Collections.nCopies(2000, NativeType.INT)), true);
+        byte[] value = type.pack(Collections.nCopies(10_000, new byte[0]));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        byte[] normalized = type.normalize(value);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(20_000_000);
+        assertThat(type.unpack(normalized)).hasSize(1);
     }
 }

@@ -13,6 +13,7 @@ import io.rondo.cql.priority.LowPriorityScheduler;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
@@ -93,6 +94,29 @@ class StatementExpansionTest {
         cluster.monotonicOffsetMicros.addAndGet(61_000_000);
 
         assertError(client.receive().message, ErrorCode.READ_TIMEOUT, "timed out");
+    }
+
+    @Test
+    void longFilterOfATransactionLeavesTheEventLoop() throws Exception {
+        client.query("CREATE TABLE ks.lists (k int, c int, v list<int>, PRIMARY KEY (k, c))");
+        client.query("UPDATE ks.lists SET v = [1] WHERE k = 1 AND c IN (" + repeat("%d", 2000) + ")");
+        LowPriorityScheduler computations = node.lowPriority.getComputationScheduler();
+        Semaphore resumption = new Semaphore(0);
+        computations.createExecutor().execute(resumption::acquireUninterruptibly);
+
+        client.send(
+                RawClient.encode(
+                        1,
+                        new Query(
+                                "BEGIN TRANSACTION SELECT c FROM ks.lists WHERE k = 1"
+                                        + " AND v CONTAINS 1".repeat(2000)
+                                        + " ALLOW FILTERING; UPDATE ks.lists SET v = v + [2] WHERE k = 1 AND c = 0; COMMIT TRANSACTION")));
+        awaitJobCount(computations, 2);
+        resumption.release();
+
+        assertThat(((Rows) client.receive().message).getData()).hasSize(2000);
+        Rows rows = (Rows) client.query("SELECT collection_count(v) FROM ks.lists WHERE k = 1 AND c = 0");
+        assertThat(rows.getData().element().getFirst().getInt()).isEqualTo(2);
     }
 
     @Test
