@@ -10,7 +10,7 @@ from typing import Any
 from unittest.mock import patch
 from uuid import UUID, uuid4
 
-from cassandra import InvalidRequest
+from cassandra import InvalidRequest, WriteTimeout
 from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, ResponseFuture, Session
 from cassandra.connection import DefaultEndPoint, DefaultEndPointFactory
 from cassandra.policies import RoundRobinPolicy
@@ -108,10 +108,11 @@ class RondoClientTest(unittest.TestCase):
         row = self.other_session.execute("SELECT owner, sales FROM python.items WHERE id = %s", [self.item]).one()
         return row.owner, row.sales
 
-    def test_resend_without_request_id_reports_a_winning_cas_as_not_applied(self) -> None:
+    def test_resend_without_request_id_reports_a_winning_cas_as_unknown(self) -> None:
         self.proxy.next_fault = self.resell_and_disconnect
 
-        self.assertFalse(self.session.execute(self.sell, [self.item]).was_applied)
+        with self.assertRaises(WriteTimeout):
+            self.session.execute(self.sell, [self.item])
         self.assertEqual(self.read_item(), ("cy", 0))
 
     def test_resend_with_request_id_reports_the_first_result(self) -> None:

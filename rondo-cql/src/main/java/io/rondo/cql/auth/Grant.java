@@ -37,6 +37,16 @@ public record Grant(Permission permission, Resource resource) {
                 .toList();
     }
 
+    /** Adds to {@code required} what a request ID needs: even a transaction that only reads then stores its outcome. */
+    public static List<Grant> extendForRequestId(
+            List<Grant> required, Statement statement, boolean hasRequestIdPayload) {
+        return statement instanceof DataStatement.Transaction transaction
+                        && transaction.statements().isEmpty()
+                        && (hasRequestIdPayload || transaction.using().requestId() != null)
+                ? Stream.concat(required.stream(), Stream.of(MODIFY_ANY_TABLE)).toList()
+                : required;
+    }
+
     private static boolean isPublic(Grant grant) {
         String keyspace = grant.resource.keyspace();
         return grant.permission == Permission.SELECT && keyspace != null && SystemSchema.isSystemKeyspace(keyspace);

@@ -12,6 +12,9 @@ public final class KeySpace {
 
     public static final byte TABLE_ROW = Keys.GROUPED_KIND;
 
+    /** Recent writes without a request ID, by which their late copies are recognized. */
+    public static final byte WRITE_RECEIPT = 4;
+
     /** The horizon of a range, in its last token. No key space follows it. */
     public static final byte HORIZON = 0x7F;
 

@@ -18,6 +18,8 @@ public final class Commands {
     /** A {@link #WRITE} with limits on its work, which releases before 0.6.0 do not know. */
     static final int BOUNDED_WRITE = 11;
 
+    static final int STAMPED_WRITE = 20;
+
     private Commands() {}
 
     /** The {@link io.rondo.protocol.api.CommandDecoder} of CQL. */
@@ -26,6 +28,7 @@ public final class Commands {
         int tag = reader.readByte();
         return switch (tag) {
             case WRITE, BOUNDED_WRITE -> WriteCommand.read(reader, encoded);
+            case STAMPED_WRITE -> StampedWriteCommand.read(reader, encoded);
             case READ -> ReadCommand.read(reader);
             case STATUS_BEFORE_UPGRADE -> StatusCommand.readBeforeUpgrade(reader);
             case UNRECORDED_RECLAIM -> UnrecordedReclaimCommand.read(reader);

@@ -152,7 +152,7 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
         List<Row> rows = span.isReversed() ? page.rows().reversed() : page.rows();
         int startIndex = 0;
         for (int index = 0; index <= rows.size(); index++) {
-            if (index == rows.size() || !isExpiredTableRow(rows.get(index), timestampMicros)) {
+            if (index == rows.size() || !isReclaimable(rows.get(index), timestampMicros)) {
                 coverExpiredRun(span, rows, startIndex, index).forEach(part -> deleteSpan(workspace, part));
                 startIndex = index + 1;
             }
@@ -166,8 +166,10 @@ public record ReclaimCommand(List<Span> expiredRows, List<Span> outcomes, List<S
         }
     }
 
-    private static boolean isExpiredTableRow(Row row, long timestampMicros) {
-        return Partition.getTableId(row.key()) != Partition.NO_TABLE && isExpiredRow(row.value(), timestampMicros);
+    private static boolean isReclaimable(Row row, long timestampMicros) {
+        return Partition.getTableId(row.key()) == Partition.NO_TABLE
+                ? WriteReceipt.isExpired(row, timestampMicros)
+                : isExpiredRow(row.value(), timestampMicros);
     }
 
     private static void deleteSpan(Workspace workspace, Span span) {

@@ -123,7 +123,11 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
 
     /** Runs {@code request} and stores its result, unless the ID has an outcome or may have had one. */
     byte[] runOnce(
-            Workspace workspace, long timestampMicros, long[] tokens, long fingerprint, Supplier<byte[]> request) {
+            Workspace workspace,
+            long timestampMicros,
+            long[] tokens,
+            Fingerprint fingerprint,
+            Supplier<byte[]> request) {
         try {
             Outcome stored = findOutcome(workspace, timestampMicros, tokens);
             if (stored != null) {
@@ -242,11 +246,11 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
                 .distinct();
     }
 
-    private byte[] getFirstResult(Outcome outcome, long fingerprint) {
+    private byte[] getFirstResult(Outcome outcome, Fingerprint fingerprint) {
         if (outcome.status() == Status.ABORTED) {
             throw invalid("Request " + id + " was ABORTED by a status query and is never applied");
         }
-        if (outcome.fingerprint() != fingerprint) {
+        if (!outcome.fingerprint().matches(fingerprint)) {
             // Clients match this text.
             throw invalid("Request ID " + id + " was already used for a different statement or different values");
         }

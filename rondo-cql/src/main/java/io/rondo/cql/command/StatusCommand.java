@@ -77,7 +77,7 @@ public record StatusCommand(long token, RequestGuard guard) implements Command {
         }
         Status status = guard.settleStatus(workspace, timestampMicros, token);
         if (status != null) {
-            workspace.write(new Write.Put(statusKey, new Outcome(status, 0, new byte[0]).encode()));
+            workspace.write(new Write.Put(statusKey, new Outcome(status, Fingerprint.NONE, new byte[0]).encode()));
         }
         return status;
     }

@@ -18,7 +18,7 @@ public final class WriteCommand implements Command {
     private final long[] tokens;
     private final long[] guardedTokens;
     private final @Nullable RequestGuard guard;
-    private final long fingerprint;
+    private final Fingerprint fingerprint;
     private final WriteProgram program;
     private final long schemaVersion;
     private final byte[] encoded;
@@ -30,7 +30,7 @@ public final class WriteCommand implements Command {
     private WriteCommand(
             long[] tokens,
             @Nullable RequestGuard guard,
-            long fingerprint,
+            Fingerprint fingerprint,
             WriteProgram program,
             long schemaVersion,
             byte[] encoded) {
@@ -58,13 +58,13 @@ public final class WriteCommand implements Command {
      * Creates a command, and refuses one above the size limit. A {@link WriteProgram#bindError} is thrown if there is no
      * {@code guard}. Otherwise the command only stores the status {@link Status#NOT_APPLIED}.
      *
-     * @param fingerprint equal for two requests if they have the same statement and values
+     * @param fingerprint has a digest exactly if {@code isBounded}
      * @param isBounded whether every node knows {@link Commands#BOUNDED_WRITE}
      */
     public static WriteCommand create(
             long[] tokens,
             @Nullable RequestGuard guard,
-            long fingerprint,
+            Fingerprint fingerprint,
             WriteProgram program,
             long schemaVersion,
             boolean isBounded) {
@@ -86,7 +86,7 @@ public final class WriteCommand implements Command {
         }
         RequestGuard.write(guard, writer);
         if (guard != null) {
-            writer.writeLong(fingerprint);
+            fingerprint.write(writer);
         }
         program.write(writer);
         Limits.check("size in bytes of the request", writer.getLength(), Limits.MAX_REQUEST_BYTES);
@@ -97,7 +97,8 @@ public final class WriteCommand implements Command {
         long[] tokens = new long[reader.readCount()];
         Arrays.setAll(tokens, index -> reader.readLong());
         RequestGuard guard = RequestGuard.read(reader);
-        long fingerprint = guard == null ? 0 : reader.readLong();
+        Fingerprint fingerprint =
+                guard == null ? Fingerprint.NONE : Fingerprint.read(reader, encoded[0] != Commands.WRITE);
         return new WriteCommand(tokens, guard, fingerprint, WriteProgram.read(reader), ANY_SCHEMA_VERSION, encoded);
     }
 
@@ -106,6 +107,10 @@ public final class WriteCommand implements Command {
         callback = resultCallback;
         resultCallback.setBindError(bindError);
         return this;
+    }
+
+    WriteProgram getProgram() {
+        return program;
     }
 
     @Override

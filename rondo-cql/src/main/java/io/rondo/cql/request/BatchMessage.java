@@ -24,6 +24,7 @@ public final class BatchMessage extends Message {
     final DataStatement.Batch.Kind kind;
     final List<Entry> entries = new ArrayList<>();
     final int consistency;
+    final long timestamp;
 
     public BatchMessage(ByteBuf input) {
         super(false, Opcode.BATCH);
@@ -40,7 +41,7 @@ public final class BatchMessage extends Message {
                     StatementMessage.readValues(input, null)));
         }
         consistency = input.readUnsignedShort();
-        StatementMessage.skipIgnoredOptions(input.readByte(), input);
+        timestamp = StatementMessage.readTimestamp(input.readByte(), input);
     }
 
     int getTextLength() {

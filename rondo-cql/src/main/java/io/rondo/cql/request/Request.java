@@ -12,6 +12,7 @@ import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
@@ -93,6 +94,12 @@ final class Request extends BoundedExecution {
     /** Whether the size of the frame alone makes the request expensive. */
     boolean isLarge() {
         return Costs.estimateWrite(0, 0, frame.byteCount()) >= Costs.MIN_EXPENSIVE_NANOS;
+    }
+
+    /** The Java driver's request ID generator puts a text of another length under the same key. */
+    boolean hasRequestId() {
+        byte[] payload = frame.requestId();
+        return payload != null && payload.length == UUID_BYTES;
     }
 
     boolean hasRequestIdPayload() {
@@ -337,6 +344,21 @@ final class Request extends BoundedExecution {
                     "The custom payload '" + RequestFrame.REQUEST_TOKEN_KEY
                             + "' is not the token of a partition of the request, so its status would be wrong; correct the routing key");
         }
+    }
+
+    @Override
+    public @Nullable WriteStamp findWriteStamp() {
+        return getSession()
+                .getDriver()
+                .findStamp(
+                        frame.message(),
+                        arrival.refusedTimestamp(),
+                        getSession().getConnectionId());
+    }
+
+    @Override
+    public void recordRefusedStamp(WriteStamp stamp) {
+        getSession().setRefusedTimestamp(stamp.timestamp());
     }
 
     @Override

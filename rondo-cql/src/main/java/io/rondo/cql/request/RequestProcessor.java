@@ -264,10 +264,12 @@ public final class RequestProcessor {
     }
 
     private void execute(Request request, PlannedStatement statement) {
-        if (isPermitted(request, statement.getRequiredGrants())) {
+        List<Grant> required = Grant.extendForRequestId(
+                statement.getRequiredGrants(), statement.getStatement(), request.hasRequestIdPayload());
+        if (isPermitted(request, required)) {
             executePermitted(request, statement);
         } else {
-            authorize(request, statement.getRequiredGrants(), () -> executePermitted(request, statement));
+            authorize(request, required, () -> executePermitted(request, statement));
         }
     }
 
@@ -311,6 +313,12 @@ public final class RequestProcessor {
     }
 
     private void executeCommand(Request request, Statement statement, @Nullable String keyspace) {
+        if (request.hasRequestId()
+                && !(statement instanceof Statement.Use || statement instanceof Statement.Describe)) {
+            throw CqlException.invalid(
+                    "TRUNCATE and statements on the schema or on roles store no outcome; send them without the custom payload '"
+                            + RequestFrame.REQUEST_ID_KEY + "'");
+        }
         switch (statement) {
             case Statement.Use use ->
                 request.resolve(

@@ -10,6 +10,7 @@ import io.rondo.cql.priority.LowPriorityScheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one client connection that statements depend on. Thread-safe. */
@@ -23,19 +24,21 @@ public final class Session {
     }
 
     /** The state in which a request arrives. The request may wait, and a later {@code USE} or {@code PREPARE} must not apply to it. */
-    public record Snapshot(@Nullable String keyspace, long preparationCount) {}
+    public record Snapshot(@Nullable String keyspace, long preparationCount, long refusedTimestamp) {}
 
     private record Preparation(long index, long schemaVersion) {}
 
     private static final int MAX_PREPARED_VERSION_COUNT = 4096;
 
     private final Responder responder;
+    private final long connectionId = ThreadLocalRandom.current().nextLong();
     private final Map<PreparedStatement.Key, Preparation> preparations = new ConcurrentHashMap<>();
     private final LowPriorityScheduler.Flow dataFlow = new LowPriorityScheduler.Flow();
     private final LowPriorityScheduler.Flow metadataFlow = new LowPriorityScheduler.Flow();
     private final LowPriorityScheduler.Flow computationFlow = new LowPriorityScheduler.Flow();
     private final CostPredictor costPredictor = new CostPredictor();
-    private volatile Snapshot snapshot = new Snapshot(null, 0);
+    private volatile Snapshot snapshot = new Snapshot(null, 0, StatementMessage.NO_TIMESTAMP);
+    private volatile Driver driver = Driver.UNKNOWN;
     private volatile @Nullable Identity identity;
     private volatile boolean isClosed;
 
@@ -89,7 +92,7 @@ public final class Session {
                 preparations.clear();
             }
             preparations.put(statement.getKey(), new Preparation(snapshot.preparationCount(), schemaVersion));
-            snapshot = new Snapshot(snapshot.keyspace(), snapshot.preparationCount() + 1);
+            snapshot = new Snapshot(snapshot.keyspace(), snapshot.preparationCount() + 1, snapshot.refusedTimestamp());
         }
     }
 
@@ -111,6 +114,22 @@ public final class Session {
     }
 
     synchronized void setKeyspace(String keyspace) {
-        snapshot = new Snapshot(keyspace, snapshot.preparationCount());
+        snapshot = new Snapshot(keyspace, snapshot.preparationCount(), snapshot.refusedTimestamp());
+    }
+
+    synchronized void setRefusedTimestamp(long timestamp) {
+        snapshot = new Snapshot(snapshot.keyspace(), snapshot.preparationCount(), timestamp);
+    }
+
+    public Driver getDriver() {
+        return driver;
+    }
+
+    public void setDriver(Driver driver) {
+        this.driver = driver;
+    }
+
+    long getConnectionId() {
+        return connectionId;
     }
 }

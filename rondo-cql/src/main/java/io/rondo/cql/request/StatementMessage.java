@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** An EXECUTE or QUERY message. The library's own take a dozen objects, and one more for each value. */
 public final class StatementMessage extends Message {
     static final byte[] @Nullable [] NO_VALUES = {};
+    static final long NO_TIMESTAMP = Long.MIN_VALUE;
 
     /** The ID of a prepared statement, or null if the message has {@link #text}. */
     final byte @Nullable [] id;
@@ -28,6 +29,7 @@ public final class StatementMessage extends Message {
     final int pageSize;
 
     final byte @Nullable [] pagingState;
+    final long timestamp;
 
     private StatementMessage(byte @Nullable [] id, String text, ByteBuf input) {
         super(false, id == null ? Opcode.QUERY : Opcode.EXECUTE);
@@ -42,7 +44,7 @@ public final class StatementMessage extends Message {
         int requestedPageSize = (flags & QueryFlag.PAGE_SIZE) == 0 ? 0 : input.readInt();
         pageSize = requestedPageSize > 0 ? requestedPageSize : Integer.MAX_VALUE;
         pagingState = (flags & QueryFlag.PAGING_STATE) == 0 ? null : ByteBufPrimitives.readValue(input);
-        skipIgnoredOptions(flags, input);
+        timestamp = readTimestamp(flags, input);
     }
 
     public static StatementMessage readExecute(ByteBuf input) {
@@ -67,9 +69,9 @@ public final class StatementMessage extends Message {
         return values;
     }
 
-    /** Every request is linearizable, and its timestamp comes from consensus. */
-    static void skipIgnoredOptions(int flags, ByteBuf input) {
-        input.skipBytes(((flags & QueryFlag.SERIAL_CONSISTENCY) == 0 ? 0 : Short.BYTES)
-                + ((flags & QueryFlag.DEFAULT_TIMESTAMP) == 0 ? 0 : Long.BYTES));
+    /** Skips the serial consistency, because every request is linearizable, and returns the driver's timestamp. */
+    static long readTimestamp(int flags, ByteBuf input) {
+        input.skipBytes((flags & QueryFlag.SERIAL_CONSISTENCY) == 0 ? 0 : Short.BYTES);
+        return (flags & QueryFlag.DEFAULT_TIMESTAMP) == 0 ? NO_TIMESTAMP : input.readLong();
     }
 }

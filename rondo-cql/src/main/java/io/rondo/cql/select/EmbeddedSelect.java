@@ -9,6 +9,7 @@ import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.ColumnSpec;
+import io.rondo.cql.where.WhereClause;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.row.Span;
 import java.util.List;
@@ -31,6 +32,10 @@ public final class EmbeddedSelect {
 
     public List<ColumnSpec> getResultColumns() {
         return query.selection().columns();
+    }
+
+    public WhereClause getWhereClause() {
+        return query.where();
     }
 
     public List<Integer> getPartitionKeyIndexes() {

@@ -7,8 +7,10 @@ import io.rondo.cql.syntax.QualifiedName;
 import io.rondo.cql.syntax.Relation;
 import io.rondo.cql.syntax.TypeName;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +20,24 @@ import org.jspecify.annotations.Nullable;
  * change, whatever the Java names are. New syntax must leave the text of existing statements as it is.
  */
 final class CanonicalText {
-    private CanonicalText() {}
+    /** The text of releases up to 0.5.0, in which a string can imitate syntax. */
+    static final CanonicalText LEGACY = new CanonicalText(true);
 
-    static String format(List<Table> tables, DataStatement statement) {
-        return formatList(tables, table -> table.keyspace() + "." + table.name()) + " " + formatStatement(statement);
+    /** Prefixes names and literals with their length, and sorts sets and maps. */
+    static final CanonicalText UNAMBIGUOUS = new CanonicalText(false);
+
+    private final boolean isLegacy;
+
+    private CanonicalText(boolean isLegacy) {
+        this.isLegacy = isLegacy;
     }
 
-    private static String formatStatement(@Nullable DataStatement statement) {
+    String format(List<Table> tables, DataStatement statement) {
+        return formatList(tables, table -> escapeText(table.keyspace()) + "." + escapeText(table.name())) + " "
+                + formatStatement(statement);
+    }
+
+    private String formatStatement(@Nullable DataStatement statement) {
         return switch (statement) {
             case null -> "null";
             case DataStatement.Insert insert ->
@@ -33,7 +46,7 @@ final class CanonicalText {
                         insert,
                         "columns=%s, values=%s"
                                 .formatted(
-                                        formatList(insert.columns(), Function.identity()),
+                                        formatList(insert.columns(), this::escapeText),
                                         formatExpressions(insert.values())));
             case DataStatement.InsertJson insert ->
                 formatModification(
@@ -47,7 +60,7 @@ final class CanonicalText {
                         update,
                         "assignments=%s, where=%s"
                                 .formatted(
-                                        formatList(update.assignments(), CanonicalText::formatAssignment),
+                                        formatList(update.assignments(), this::formatAssignment),
                                         formatRelations(update.where())));
             case DataStatement.Delete delete ->
                 formatModification(
@@ -62,7 +75,7 @@ final class CanonicalText {
         };
     }
 
-    private static String formatModification(String label, DataStatement.Modification statement, String fields) {
+    private String formatModification(String label, DataStatement.Modification statement, String fields) {
         String conditionKind = switch (statement.condition().kind()) {
             case NONE -> "NONE";
             case EXISTS -> "EXISTS";
@@ -76,75 +89,83 @@ final class CanonicalText {
                 + ", relations=" + formatRelations(statement.condition().relations()) + "]]";
     }
 
-    private static String formatTransaction(DataStatement.Transaction transaction) {
+    private String formatTransaction(DataStatement.Transaction transaction) {
         return "Transaction[using=" + formatUsing(transaction.using())
-                + ", lets=" + formatList(transaction.lets(), CanonicalText::formatLet)
+                + ", lets=" + formatList(transaction.lets(), this::formatLet)
                 + ", select=" + formatStatement(transaction.select())
-                + ", references=" + formatList(transaction.references(), CanonicalText::formatSelector)
+                + ", references=" + formatList(transaction.references(), this::formatSelector)
                 + ", conditions=" + formatRelations(transaction.conditions())
-                + ", statements=" + formatList(transaction.statements(), CanonicalText::formatStatement) + "]";
+                + ", statements=" + formatList(transaction.statements(), this::formatStatement) + "]";
     }
 
-    private static String formatSelect(DataStatement.Select select) {
+    private String formatSelect(DataStatement.Select select) {
         return "Select[table=" + formatName(select.table())
                 + ", isJson=" + select.isJson()
                 + ", isDistinct=" + select.isDistinct()
-                + ", selectors=" + formatList(select.selectors(), CanonicalText::formatSelector)
+                + ", selectors=" + formatList(select.selectors(), this::formatSelector)
                 + ", where=" + formatRelations(select.where())
-                + ", groupBy=" + formatList(select.groupBy(), Function.identity())
-                + ", orderBy=" + formatList(select.orderBy(), CanonicalText::formatOrdering)
+                + ", groupBy=" + formatList(select.groupBy(), this::escapeText)
+                + ", orderBy=" + formatList(select.orderBy(), this::formatOrdering)
                 + ", perPartitionLimit=" + formatExpression(select.perPartitionLimit())
                 + ", limit=" + formatExpression(select.limit())
                 + ", allowsFiltering=" + select.allowsFiltering() + "]";
     }
 
-    private static String formatLet(DataStatement.Let let) {
-        return "Let[name=" + let.name() + ", select=" + formatSelect(let.select()) + "]";
+    private String formatLet(DataStatement.Let let) {
+        return "Let[name=" + escapeText(let.name()) + ", select=" + formatSelect(let.select()) + "]";
     }
 
-    private static String formatSelector(DataStatement.Selector selector) {
+    private String formatSelector(DataStatement.Selector selector) {
         return "Selector[expression=%s, alias=%s, text=%s]"
-                .formatted(formatExpression(selector.expression()), selector.alias(), selector.text());
+                .formatted(
+                        formatExpression(selector.expression()),
+                        escapeText(selector.alias()),
+                        escapeText(selector.text()));
     }
 
-    private static String formatOrdering(DataStatement.Ordering ordering) {
-        return "Ordering[column=" + ordering.column() + ", isDescending=" + ordering.isDescending() + "]";
+    private String formatOrdering(DataStatement.Ordering ordering) {
+        return "Ordering[column=" + escapeText(ordering.column()) + ", isDescending=" + ordering.isDescending() + "]";
     }
 
-    private static String formatUsing(DataStatement.Using using) {
+    private String formatUsing(DataStatement.Using using) {
         return "Using[ttl=" + formatExpression(using.ttl()) + ", requestId=" + formatExpression(using.requestId())
                 + "]";
     }
 
-    private static String formatAssignment(DataStatement.Assignment assignment) {
+    private String formatAssignment(DataStatement.Assignment assignment) {
         return "Assignment[target=%s, value=%s]"
                 .formatted(formatExpression(assignment.target()), formatExpression(assignment.value()));
     }
 
-    private static String formatRelations(List<Relation> relations) {
-        return formatList(relations, CanonicalText::formatRelation);
+    private String formatRelations(List<Relation> relations) {
+        return formatList(relations, this::formatRelation);
     }
 
-    private static String formatRelation(Relation relation) {
+    private String formatRelation(Relation relation) {
         return "Relation[left=%s, operator=%s, right=%s]"
                 .formatted(formatExpression(relation.left()), relation.operator(), formatExpression(relation.right()));
     }
 
-    private static String formatExpressions(List<Expression> expressions) {
-        return formatList(expressions, CanonicalText::formatExpression);
+    private String formatExpressions(List<Expression> expressions) {
+        return formatList(expressions, this::formatExpression);
     }
 
-    private static String formatExpression(@Nullable Expression expression) {
+    private String formatExpression(@Nullable Expression expression) {
         return switch (expression) {
             case null -> "null";
             case Expression.Literal literal -> formatLiteral(literal);
             case Expression.Null _ -> "Null[]";
-            case Expression.Marker marker -> "Marker[index=" + marker.index() + ", name=" + marker.name() + "]";
-            case Expression.Identifier(String name) -> "Identifier[name=" + name + "]";
+            case Expression.Marker marker ->
+                "Marker[index=" + marker.index() + ", name=" + escapeText(marker.name()) + "]";
+            case Expression.Identifier(String name) -> "Identifier[name=" + escapeText(name) + "]";
             case Expression.ListLiteral list -> "ListLiteral[elements=" + formatExpressions(list.elements()) + "]";
-            case Expression.SetLiteral set -> "SetLiteral[elements=" + formatExpressions(set.elements()) + "]";
+            case Expression.SetLiteral set ->
+                "SetLiteral[elements="
+                        + formatUnordered(
+                                set.elements().stream().map(element -> Map.entry(formatExpression(element), "")))
+                        + "]";
             case Expression.MapLiteral map ->
-                "MapLiteral[entries=" + formatList(map.entries(), CanonicalText::formatEntry) + "]";
+                "MapLiteral[entries=" + formatUnordered(map.entries().stream().map(this::formatEntry)) + "]";
             case Expression.Tuple tuple -> "Tuple[elements=" + formatExpressions(tuple.elements()) + "]";
             case Expression.Call(QualifiedName function, List<Expression> arguments) ->
                 "Call[function=" + formatName(function) + ", arguments=" + formatExpressions(arguments) + "]";
@@ -157,7 +178,7 @@ final class CanonicalText {
                         .formatted(formatExpression(left), operator, formatExpression(right));
             case Expression.Negation(Expression operand) -> "Negation[operand=" + formatExpression(operand) + "]";
             case Expression.Field(Expression target, String name) ->
-                "Field[target=" + formatExpression(target) + ", name=" + name + "]";
+                "Field[target=" + formatExpression(target) + ", name=" + escapeText(name) + "]";
             case Expression.Element(Expression target, Expression key) ->
                 "Element[target=" + formatExpression(target) + ", key=" + formatExpression(key) + "]";
             case Expression.Slice slice ->
@@ -167,7 +188,7 @@ final class CanonicalText {
         };
     }
 
-    private static String formatLiteral(Expression.Literal literal) {
+    private String formatLiteral(Expression.Literal literal) {
         String kind = switch (literal.kind()) {
             case STRING -> "STRING";
             case INTEGER -> "INTEGER";
@@ -177,23 +198,37 @@ final class CanonicalText {
             case BLOB -> "BLOB";
             case DURATION -> "DURATION";
         };
-        return "Literal[kind=" + kind + ", text=" + literal.text() + "]";
+        return "Literal[kind=" + kind + ", text=" + escapeText(literal.text()) + "]";
     }
 
-    private static String formatEntry(Expression.MapLiteral.Entry entry) {
-        return "Entry[key=" + formatExpression(entry.key()) + ", value=" + formatExpression(entry.value()) + "]";
+    private Map.Entry<String, String> formatEntry(Expression.MapLiteral.Entry entry) {
+        return Map.entry(
+                "Entry[key=" + formatExpression(entry.key()), ", value=" + formatExpression(entry.value()) + "]");
     }
 
-    private static String formatType(TypeName type) {
+    private String formatType(TypeName type) {
         return "TypeName[name=%s, arguments=%s]"
-                .formatted(formatName(type.name()), formatList(type.arguments(), CanonicalText::formatType));
+                .formatted(formatName(type.name()), formatList(type.arguments(), this::formatType));
     }
 
-    private static String formatName(QualifiedName name) {
-        return name.keyspace() == null ? name.name() : name.keyspace() + "." + name.name();
+    private String formatName(QualifiedName name) {
+        return name.keyspace() == null
+                ? escapeText(name.name())
+                : escapeText(name.keyspace()) + "." + escapeText(name.name());
     }
 
-    private static <T> String formatList(List<T> elements, Function<T, String> formatter) {
+    private <T> String formatList(List<T> elements, Function<T, String> formatter) {
         return elements.stream().map(formatter).collect(Collectors.joining(", ", "[", "]"));
+    }
+
+    private String escapeText(@Nullable String text) {
+        return isLegacy || text == null ? String.valueOf(text) : text.length() + ":" + text;
+    }
+
+    /** The sort is stable, because the last of several equal keys wins. */
+    private String formatUnordered(Stream<Map.Entry<String, String>> entries) {
+        return formatList(
+                (isLegacy ? entries : entries.sorted(Map.Entry.comparingByKey())).toList(),
+                entry -> entry.getKey() + entry.getValue());
     }
 }

@@ -3,26 +3,28 @@ package io.rondo.cql.write;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.command.Check;
 import io.rondo.cql.command.CommandResult;
+import io.rondo.cql.command.Fingerprint;
 import io.rondo.cql.command.GuardedSubmission;
 import io.rondo.cql.command.InputSizeCheck;
 import io.rondo.cql.command.RequestGuard;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.command.ResultCallback;
+import io.rondo.cql.command.StampedSubmission;
 import io.rondo.cql.command.WriteCommand;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
-import io.rondo.protocol.api.Command;
-import it.unimi.dsi.fastutil.HashCommon;
+import io.rondo.cql.where.WhereClause;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the request ID of a write, and submits its command. */
@@ -32,15 +34,22 @@ final class Submitter {
 
     private final List<OffsetTerm> requestIds;
     private final boolean hasArithmetic;
+    private final boolean canOverwrite;
     private final boolean hasVolatilePartitionKey;
-    private final List<StatementHash> statementHashes;
+    private final RequestHasher hasher;
 
-    Submitter(List<WriteStatement> statements, List<OffsetTerm> requestIds, List<StatementHash> statementHashes) {
+    Submitter(
+            List<WriteStatement> statements,
+            List<WhereClause> readClauses,
+            List<OffsetTerm> requestIds,
+            RequestHasher hasher) {
         this.requestIds = requestIds;
-        this.statementHashes = statementHashes;
+        this.hasher = hasher;
         hasArithmetic = statements.stream().anyMatch(WriteStatement::hasArithmetic);
-        hasVolatilePartitionKey =
-                statements.stream().anyMatch(statement -> statement.where().hasVolatilePartitionKey());
+        canOverwrite = !statements.stream()
+                .allMatch(statement -> statement.isOnCounterTable() && statement.kind() == WriteStatement.Kind.UPDATE);
+        hasVolatilePartitionKey = Stream.concat(statements.stream().map(WriteStatement::where), readClauses.stream())
+                .anyMatch(WhereClause::hasVolatilePartitionKey);
     }
 
     void submit(Execution execution, long[] tokens, WriteProgram program, Function<CommandResult, Result> formatter) {
@@ -88,8 +97,13 @@ final class Submitter {
             ResultCallback callback) {
         execution.expectCost(knownNanos);
         if (requestId == null) {
-            Command command = createCommand(execution, tokens, null, program, callback);
-            InputSizeCheck.submit(execution, command, callback);
+            WriteCommand command = createCommand(execution, tokens, null, program, callback);
+            WriteStamp stamp = canOverwrite && execution.supportsRelease06() ? execution.findWriteStamp() : null;
+            if (stamp == null) {
+                InputSizeCheck.submit(execution, command, callback);
+            } else {
+                new StampedSubmission(execution, command, stamp, callback).start();
+            }
         } else {
             GuardedSubmission.submit(
                     execution,
@@ -99,21 +113,17 @@ final class Submitter {
         }
     }
 
-    private Command createCommand(
+    private WriteCommand createCommand(
             Execution execution,
             long[] tokens,
             @Nullable RequestGuard guard,
             WriteProgram program,
             ResultCallback callback) {
 
-        long fingerprint = guard == null ? 0 : getFingerprint(execution.getValues());
-        return WriteCommand.create(
-                        tokens,
-                        guard,
-                        fingerprint,
-                        program,
-                        execution.getSchemaVersion(),
-                        execution.supportsRelease06())
+        boolean isUpgraded = execution.supportsRelease06();
+        Fingerprint fingerprint =
+                guard == null ? Fingerprint.NONE : hasher.createFingerprint(execution.getValues(), isUpgraded);
+        return WriteCommand.create(tokens, guard, fingerprint, program, execution.getSchemaVersion(), isUpgraded)
                 .reportCostTo(callback);
     }
 
@@ -127,18 +137,5 @@ final class Submitter {
             uuid = value;
         }
         return uuid == null ? null : RequestId.parse(uuid);
-    }
-
-    /** Hashes the request as the client sent it. The command itself differs between retries if it calls now(). */
-    private long getFingerprint(byte[] @Nullable [] values) {
-        long hash = 0;
-        for (StatementHash statementHash : statementHashes) {
-            hash = HashCommon.murmurHash3(hash + statementHash.getHash());
-        }
-        for (byte[] value : values) {
-            long valueHash = value == null ? 1 : Term.isUnset(value) ? 2 : Murmur3Partitioner.getToken(value);
-            hash = HashCommon.murmurHash3(hash + valueHash);
-        }
-        return hash;
     }
 }

@@ -35,6 +35,7 @@ import io.rondo.cql.type.Elements;
 import io.rondo.cql.where.RightOperands;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.bytes.ByteView;
+import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A planned {@code BEGIN TRANSACTION}. Its SELECT and its conditions see the state before its writes. */
@@ -90,11 +92,15 @@ public final class TransactionPlan implements Plan {
         Term requestId = WriteStatementCompiler.compileRequestId(compiler, transaction.using());
         List<Table> tables =
                 compilers.stream().map(each -> each.getLayout().table()).toList();
+        variables = scope.getVariables();
         submitter = new Submitter(
                 statements,
+                Stream.concat(
+                                lets.getAll().stream().map(Lets.Let::where),
+                                Stream.ofNullable(select).map(EmbeddedSelect::getWhereClause))
+                        .toList(),
                 requestId == null ? List.of() : List.of(new Submitter.OffsetTerm(requestId, 0)),
-                List.of(new StatementHash(tables, transaction)));
-        variables = scope.getVariables();
+                new RequestHasher(List.of(new StatementHash(tables, transaction)), variables));
     }
 
     @Override
@@ -128,6 +134,7 @@ public final class TransactionPlan implements Plan {
         long[] tokens = program.getTokens();
         WriteProgram built = program.build(returnedColumnIds, !resultColumns.isEmpty());
         if (tokens.length == 0) {
+            execution.checkStatusToken(tokens);
             execution.complete(formatter.format(new CommandResult(Status.APPLIED, 0, List.of(), null), built.rows()));
         } else {
             submitter.submit(execution, tokens, built, result -> formatter.format(result, built.rows()));
@@ -141,7 +148,13 @@ public final class TransactionPlan implements Plan {
     private Formatter bindFormatter(Execution execution, ProgramBuilder program) {
         Bindings bindings = new Bindings(execution, 0);
         if (select != null) {
-            program.setSelection(select.bindSpans(bindings));
+            List<Span> spans = select.bindSpans(bindings);
+            program.setSelection(spans);
+            if (spans.isEmpty()) {
+                select.getWhereClause()
+                        .bindPartitions(bindings)
+                        .forEach(partition -> program.addToken(partition.token()));
+            }
             Function<ReadResult, Result> formatter = select.bindFormatter(bindings);
             return (result, _) ->
                     formatter.apply(Objects.requireNonNullElse(result.selection(), new ReadResult(List.of(), 0, 0)));

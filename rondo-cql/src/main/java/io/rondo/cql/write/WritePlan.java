@@ -43,7 +43,10 @@ public final class WritePlan implements Plan {
             checkCounters(statements, batchKind);
         }
         submitter = new Submitter(
-                statements, requestIds, entries.stream().map(Entry::hash).toList());
+                statements,
+                List.of(),
+                requestIds,
+                new RequestHasher(entries.stream().map(Entry::hash).toList(), variables));
         conditionalResults = statements.stream().anyMatch(WriteStatement::isConditional)
                 ? new ConditionalResults(statements, batchKind != null)
                 : null;
@@ -108,6 +111,7 @@ public final class WritePlan implements Plan {
         long[] tokens = builder.getTokens();
         WriteProgram program = builder.build(results == null ? NO_COLUMNS : results.getColumnIds(), false);
         if (tokens.length == 0) {
+            execution.checkStatusToken(tokens);
             execution.complete(Result.EMPTY);
         } else if (results == null) {
             submitter.submit(execution, tokens, program, result -> Result.EMPTY);

@@ -76,8 +76,9 @@ record WriteStatement(
         Function<byte[], List<Operation>> operationsOfRow = bindExactClustering(rowOperations, bindings);
         boolean usesStaticRow = !staticUpdates.isEmpty() || hasCondition(true);
         if (where.namesOneRow() && !usesStaticRow) {
-            int rowIndex =
-                    addSpan(Span.ofKey(where.bindRowKey(bindings)), operationsOfRow, ttlSeconds, returnsRows, program);
+            Span span = Span.ofKey(where.bindRowKey(bindings));
+            program.addToken(span.getFirstToken());
+            int rowIndex = addSpan(span, operationsOfRow, ttlSeconds, returnsRows, program);
             addChecks(bindings, program, statementIndex, NO_ROW, rowIndex, earlierMutationCount);
             return;
         }

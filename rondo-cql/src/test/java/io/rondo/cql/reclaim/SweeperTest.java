@@ -3,6 +3,7 @@ package io.rondo.cql.reclaim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.command.ReclaimCommand;
+import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
@@ -37,6 +38,21 @@ final class SweeperTest {
         database.advanceSeconds(3600);
         sweep();
         assertThat(database.getRowCount()).isEqualTo(2000 + 1 + CheckedDatabase.RANGES.dataRangeCount());
+    }
+
+    @Test
+    void deletesWriteReceiptsAfterAnHour() {
+        for (int index = 0; index < 300; index++) {
+            session.setWriteStamp(new WriteStamp(index, index, true, 0));
+            insertItem(index < 100 ? index : 0, 0, "TTL 0");
+        }
+        database.advanceSeconds(3000);
+        sweep();
+        assertThat(database.getRowCount()).isEqualTo(100 + 300);
+
+        database.advanceSeconds(3600);
+        sweep();
+        assertThat(database.getRowCount()).isEqualTo(100);
     }
 
     @Test

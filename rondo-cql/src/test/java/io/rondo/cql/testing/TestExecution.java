@@ -4,6 +4,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.plan.WriteStamp;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
@@ -21,6 +22,7 @@ public record TestExecution(
         Clock getClock,
         boolean isUpgradeComplete,
         boolean supportsRelease06,
+        WriteStamp findWriteStamp,
         List<Object> answers)
         implements Execution {
     @Override

@@ -10,6 +10,7 @@ import io.rondo.cql.ddl.SchemaEditor;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.planner.Planner;
 import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.schema.Schema;
@@ -34,6 +35,7 @@ public final class TestSession {
     private Schema schema = Schema.EMPTY;
     private boolean isUpgradeComplete = true;
     private boolean supportsRelease06 = true;
+    private WriteStamp writeStamp;
     private InheritedHorizon inheritedHorizon = InheritedHorizon.NONE;
 
     public TestSession(String... definitions) {
@@ -51,6 +53,10 @@ public final class TestSession {
 
     public void setSupportsRelease06(boolean isSupported) {
         supportsRelease06 = isSupported;
+    }
+
+    public void setWriteStamp(WriteStamp stamp) {
+        writeStamp = stamp;
     }
 
     public Schema getSchema() {
@@ -125,6 +131,7 @@ public final class TestSession {
                 database,
                 isUpgradeComplete,
                 isUpgradeComplete && supportsRelease06,
+                writeStamp,
                 new ArrayList<>());
         plan.execute(execution);
         assertThat(execution.answers()).hasSize(1);

@@ -9,6 +9,7 @@ import com.datastax.oss.protocol.internal.response.Authenticate;
 import com.datastax.oss.protocol.internal.response.Ready;
 import com.datastax.oss.protocol.internal.response.Supported;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.request.Driver;
 import io.rondo.cql.request.Session;
 import io.rondo.cql.system.SystemSchema;
 import java.util.HashSet;
@@ -92,9 +93,11 @@ final class Handshake {
             throw CqlException.protocol("Unsupported compression algorithm '" + compression + "'; use " + LZ4);
         }
         usesCompression = compression != null;
-        String driverName = startup.options.getOrDefault("DRIVER_NAME", "");
-        isJavaDriver = driverName.contains("Java ");
-        skipsBootstrappingNodes = isJavaDriver || driverName.contains("Python ");
+        Driver driver = new Driver(
+                startup.options.getOrDefault("DRIVER_NAME", ""), startup.options.getOrDefault("CLIENT_ID", ""));
+        session.setDriver(driver);
+        isJavaDriver = driver.isJava();
+        skipsBootstrappingNodes = isJavaDriver || driver.isPython();
         isStarted = true;
         return requiresLogin ? new Authenticate(AUTHENTICATOR) : new Ready();
     }

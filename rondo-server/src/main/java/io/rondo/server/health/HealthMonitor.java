@@ -108,9 +108,10 @@ public final class HealthMonitor {
         }
         Health previousHealth = health;
         health = shedding.getHealth();
-        healthExpiryMicros = sample.hasBusyPeers()
-                ? EventLoop.getMonotonicMicros() + ACTIVE_INTERVAL_MICROS + HealthSample.MIN_PAUSE_MICROS
-                : Long.MAX_VALUE;
+        healthExpiryMicros = EventLoop.getMonotonicMicros()
+                + (sample.hasBusyPeers()
+                        ? ACTIVE_INTERVAL_MICROS + HealthSample.MIN_PAUSE_MICROS
+                        : HealthSample.LONG_PAUSE_MICROS);
         if (health != previousHealth) {
             boolean isShedding = health != Health.GOOD;
             engines.runOnEach(engine -> engine.setShedding(isShedding));

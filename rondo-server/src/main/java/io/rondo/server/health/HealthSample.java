@@ -29,6 +29,10 @@ record HealthSample(
     private static final long MIN_HEAVY_REQUESTS_PER_LOOP_SECOND = 2500;
 
     static final long MIN_PAUSE_MICROS = 1_000_000;
+
+    /** After this long, the receipts that identify the late writes in the sockets of the node are about to expire. */
+    static final long LONG_PAUSE_MICROS = 600_000_000;
+
     private static final double MAX_PAUSED_UTILIZATION = 0.2;
 
     boolean followsPause() {

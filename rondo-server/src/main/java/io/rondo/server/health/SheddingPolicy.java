@@ -40,6 +40,7 @@ final class SheddingPolicy {
 
     private long healthyMicros;
     private long otherCauseMicros;
+    private long remainingPauseRefusalMicros;
     private long servingMicros = RELAPSE_WINDOW_MICROS;
     private long recoveryMicros = MIN_RECOVERY_MICROS;
 
@@ -70,7 +71,10 @@ final class SheddingPolicy {
             impairedMicros = Math.min(2 * CONFIRMATION_MICROS, impairedMicros + elapsedMicros);
             healthyMicros = Math.max(0, healthyMicros - MIN_RECOVERY_MICROS);
         }
-        if (confirmed == Health.GOOD && sample.followsPause() && hadBusyPeers) {
+        remainingPauseRefusalMicros = sample.delayMicros() >= HealthSample.LONG_PAUSE_MICROS
+                ? MAX_RECOVERY_MICROS
+                : Math.max(0, remainingPauseRefusalMicros - elapsedMicros);
+        if (remainingPauseRefusalMicros > 0 || (confirmed == Health.GOOD && sample.followsPause() && hadBusyPeers)) {
             confirmed = Health.PAUSED;
             healthyMicros = 0;
             recoveryMicros = MIN_RECOVERY_MICROS;

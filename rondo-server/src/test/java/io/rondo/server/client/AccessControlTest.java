@@ -239,6 +239,30 @@ class AccessControlTest {
         assertError(user.query(write), ErrorCode.INVALID, "");
     }
 
+    @Test
+    void readWithARequestIdNeedsModify() throws IOException {
+        String transaction = "BEGIN TRANSACTION %s " + SELECT + "; COMMIT TRANSACTION";
+        run(admin, "CREATE ROLE reader WITH PASSWORD = 'secret' AND LOGIN = true", "GRANT SELECT ON ks.t TO reader");
+        try (RawClient reader = RawClient.start(cluster.nodes.getFirst().address)) {
+            logIn(reader, "reader", "secret");
+            run(reader, transaction.formatted(""));
+            assertError(
+                    reader.query(transaction.formatted("USING REQUEST_ID now()")), ErrorCode.UNAUTHORIZED, "MODIFY");
+            assertError(reader.query(transaction.formatted(""), Uuids.timeBased()), ErrorCode.UNAUTHORIZED, "MODIFY");
+
+            run(admin, "GRANT MODIFY ON ks.t TO reader");
+            run(reader, transaction.formatted("USING REQUEST_ID now()"));
+        } finally {
+            run(admin, "DROP ROLE reader");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE ks.t", "DROP TABLE IF EXISTS ks.absent", "DROP ROLE IF EXISTS team"})
+    void statementThatStoresNoOutcomeRefusesARequestId(String statement) throws IOException {
+        assertError(admin.query(statement, Uuids.timeBased()), ErrorCode.INVALID, "request-id");
+    }
+
     private static Message logIn(RawClient client, String role, String password) throws IOException {
         return client.call(new AuthResponse(UTF_8.encode("\0" + role + "\0" + password)));
     }

@@ -10,11 +10,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rondo.cql.request.ByteBufPrimitives;
+import io.rondo.cql.request.RequestFrame;
+import io.rondo.cql.type.Values;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.UUID;
 
 /** A blocking connection that sends exactly the frames or bytes that a test gives it. */
 final class RawClient implements AutoCloseable {
@@ -59,6 +63,13 @@ final class RawClient implements AutoCloseable {
 
     Message query(String text) throws IOException {
         return call(new Query(text));
+    }
+
+    Message query(String text, UUID requestId) throws IOException {
+        Map<String, ByteBuffer> payload =
+                Map.of(RequestFrame.REQUEST_ID_KEY, ByteBuffer.wrap(Values.ofUuid(requestId)));
+        send(ByteBufUtil.getBytes(CODEC.encode(Frame.forRequest(4, 1, false, payload, new Query(text)))));
+        return receive().message;
     }
 
     void createTestTable() throws IOException {

@@ -137,6 +137,15 @@ class SheddingPolicyTest {
     }
 
     @Test
+    void nodeRefusesItsBacklogAfterALongPauseEvenInAnIdleCluster() {
+        peerLoad = ClientLoad.NOT_SERVING;
+        policy.addSample(new HealthSample(600_000_000, 600_000_000, GOOD, false, true, false, 2, 0, load, peerLoad));
+
+        assertThat(addSamples(GOOD, 7900)).isEqualTo(Health.PAUSED);
+        assertThat(addSamples(GOOD, 200)).isEqualTo(GOOD);
+    }
+
+    @Test
     void eachRelapseDoublesTheRecoveryTime() {
         for (int recoveryMillis : new int[] {500, 1000, 2000, 4000, 8000, 8000}) {
             addSamples(SLOW, 400);

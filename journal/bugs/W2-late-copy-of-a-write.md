@@ -1,0 +1,39 @@
+# W2: the late copy of a resent write undid a later write
+
+- **Found by** a tester (a model), on release 0.5.0.
+- **Symptom.** The Node.js Mapper wrote 100 and then 250 while one node was paused, or one TCP stream stalled. Afterwards 9 of 30 wallets held 100.
+- **Cause.** Drivers resend plain writes, because in Cassandra the older timestamp loses. Rondo discarded that timestamp, and ran the first copy late.
+- **Tests.** `ResentWriteTest`, `SweeperTest.deletesWriteReceiptsAfterAnHour`, `SheddingPolicyTest.nodeRefusesItsBacklogAfterALongPauseEvenInAnIdleCluster`.
+
+## Fix
+
+Each write without a request ID stores a receipt in its first token, under a hash of the statement, its values and the driver's client ID. The Node.js and Python drivers
+keep one timestamp for all copies, so it is part of the hash. Java driver 4 generates one for each copy, so its receipt holds the highest.
+A write whose timestamp is not above its receipt's may be a copy, unless the same connection repeats that timestamp. It runs only if its rows are as the other copy left them, or if its condition fails. Otherwise it gets an error.
+
+Timestamps of different clients are never ordered, and none is compared with a node's clock. The sweep deletes a receipt after an hour, and a node that was paused for 10 minutes refuses its backlog.
+
+The copy of a conditional write that was applied gets `WriteTimeout`. It used to be answered "not applied".
+
+## Rejected on paper
+
+| Design | Reason |
+|---|---|
+| Refuse a frame that was long in transit, judged by the connection's earlier timestamps | An idle connection has none. A resend after a closed connection can follow within milliseconds. |
+| Acknowledge a copy without applying it | If the application sets timestamps, a new write would be dropped silently. |
+| Refuse any write below the client's highest timestamp on the token | It refuses concurrent writes of one session to one partition. |
+
+## What remains
+
+- With speculative execution in Java driver 4, the *first* execution can win and the second be late. It has a higher timestamp, so it is the same frame as a new, equal write that another thread
+  sent at that moment. Refusing both is safe, but fails ordinary contended writes. A bound on transit time could narrow this, and was not tried.
+- gocql renews the timestamp and sends no client ID. It resends nothing at its defaults.
+- If one Java session has sent the same statement and values three times in a burst, a copy is recognized only once it is 250 ms late. Otherwise threads that overtake each other would get errors.
+- A copy that runs on unchanged rows repeats a list append. Counter updates have no receipt. Both can apply twice, as in Cassandra.
+- Until every node runs 0.6.0, there are no receipts.
+
+## Cost
+
+A new command tag and key space. Each such write reads and stores one more row of 51 bytes, for an hour and until the sweep reaches it, and hashes the rows that it names.
+It allocates about 6 KB instead of under 2.8 KB, and the two budgets of `StatementAllocationTest` were raised for that. An application that repeats a write with a timestamp
+of its own that does not advance can get one error on each connection.
