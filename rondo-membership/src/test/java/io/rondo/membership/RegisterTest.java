@@ -114,6 +114,31 @@ class RegisterTest {
                 .hasMessageContaining("limited to");
     }
 
+    @Test
+    void joinerDiscardsRegistersOfAnInterruptedJoinToAnotherCluster() {
+        FakeNode foreignNode = cluster.getNode(1);
+        write(foreignNode, 0, new byte[] {7});
+        FakeCluster target = FakeCluster.start(3);
+        FakeNode joiner = target.addNodes(1, 3).getFirst();
+        joiner.files.put("schema", foreignNode.files.get("schema"));
+        joiner.files.put("roles", foreignNode.files.get("schema"));
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            joiner.start();
+            target.waitUntilStable();
+            target.events.runFor(3 * SECOND);
+
+            for (FakeNode node : target.nodes) {
+                assertThat(getSchema(node).getCached().version()).isZero();
+                assertThat(node.membership
+                                .getRegister(RegisterName.ROLES)
+                                .getCached()
+                                .version())
+                        .isZero();
+            }
+        }
+    }
+
     private static Register getSchema(FakeNode node) {
         return node.membership.getRegister(RegisterName.SCHEMA);
     }

@@ -49,6 +49,13 @@ public final class RegisterCache {
         listeners.add(listener);
     }
 
+    /** Durably forgets the value. Only a node that is in no cluster may do so. */
+    void discardValue() {
+        if (value.version() > 0) {
+            publish(EMPTY);
+        }
+    }
+
     /** Applies those of {@code revisions} that continue the cached value. */
     void advance(List<Revision> revisions) {
         Register.Value newest = value;

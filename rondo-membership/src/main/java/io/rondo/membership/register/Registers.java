@@ -39,6 +39,10 @@ public final class Registers {
             caches.add(cache);
             registers.add(new ReplicatedRegister(context, name, cache, this));
         }
+        if (get(RegisterName.CLUSTER).getCached().version() == 0) {
+            // An interrupted join leaves the other registers, and the next join may reach another cluster.
+            caches.forEach(RegisterCache::discardValue);
+        }
     }
 
     /** Thread-safe. */

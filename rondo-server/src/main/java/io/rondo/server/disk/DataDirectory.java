@@ -1,9 +1,13 @@
 package io.rondo.server.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.rondo.membership.host.FileStore;
 import io.rondo.membership.rollback.Progress;
+import io.rondo.server.format.Json;
 import io.rondo.storage.DurableFiles;
 import io.rondo.storage.Storage;
 import java.io.Closeable;
@@ -33,6 +37,8 @@ public final class DataDirectory implements FileStore, Closeable {
 
     private final Path path;
     private final FileChannel lockChannel;
+    private @Nullable Identity savedIdentity;
+    private @Nullable MembershipManifest manifest;
 
     private DataDirectory(Path path, FileChannel lockChannel) {
         this.path = path;
@@ -67,17 +73,63 @@ public final class DataDirectory implements FileStore, Closeable {
             }
             RecordFile.write(file, new Identity(newLoopCount, null, List.of()));
         }
-        Identity identity = RecordFile.read(file, Identity.class);
+        JsonNode stored = RecordFile.read(file, JsonNode.class);
+        Identity identity = Json.MAPPER.treeToValue(stored, Identity.class);
         if (!identity.runs().isEmpty() && !(Storage.exists(path) && DurableFiles.exists(path.resolve(MEMBERSHIP)))) {
             throw new InvalidDiskException(path + " belongs to a member, but lacks its storage or membership files");
         }
-        RecordFile.write(file, identity);
+        manifest = stored.has(MEMBERSHIP)
+                ? Json.MAPPER.treeToValue(stored.get(MEMBERSHIP), MembershipManifest.class)
+                : MembershipManifest.createUnmigrated(identity);
+        saveIdentity(identity);
+        if (!getManifest().isMigrated()) {
+            migrateMembershipFiles();
+        }
         return identity;
+    }
+
+    /** The next start repeats it after a crash. */
+    private void migrateMembershipFiles() throws IOException {
+        DurableFiles.createDirectories(path.resolve(MEMBERSHIP));
+        List<String> names;
+        try (Stream<Path> files = Files.list(path.resolve(MEMBERSHIP))) {
+            names = files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.matches("[a-z]+"))
+                    .sorted()
+                    .toList();
+        }
+        for (String name : names) {
+            Path file = path.resolve(MEMBERSHIP).resolve(name);
+            byte[] stored = Files.readAllBytes(file);
+            if (!getManifest().hasTrailer(stored)) {
+                DurableFiles.write(file, getManifest().appendTrailer(stored));
+            }
+        }
+        addToManifest(names);
+    }
+
+    /** Must precede the node's first use of the contents of {@code name}. */
+    private void requireFile(String name) throws IOException {
+        if (!getManifest().fileNames().contains(name)) {
+            addToManifest(List.of(name));
+        }
+    }
+
+    private void addToManifest(List<String> names) throws IOException {
+        manifest = getManifest().addFiles(names);
+        saveIdentity(requireNonNull(savedIdentity));
+    }
+
+    private MembershipManifest getManifest() {
+        return requireNonNull(manifest, "loadIdentity has not run");
     }
 
     /** Stores {@code identity} durably. It must precede the first journal record of its last run. */
     public void saveIdentity(Identity identity) throws IOException {
-        RecordFile.write(path.resolve(IDENTITY), identity);
+        ObjectNode stored = Json.MAPPER.valueToTree(identity);
+        stored.set(MEMBERSHIP, Json.MAPPER.valueToTree(getManifest()));
+        RecordFile.write(path.resolve(IDENTITY), stored);
+        savedIdentity = identity;
     }
 
     /** Leaves a note for operators and tools that the node has left its cluster. */
@@ -117,7 +169,19 @@ public final class DataDirectory implements FileStore, Closeable {
     public byte @Nullable [] read(String name) {
         Path file = path.resolve(MEMBERSHIP).resolve(name);
         try {
-            return DurableFiles.exists(file) ? Files.readAllBytes(file) : null;
+            if (!DurableFiles.exists(file)) {
+                if (getManifest().fileNames().contains(name)) {
+                    throw new InvalidDiskException(file + " is missing");
+                }
+                return null;
+            }
+            byte[] stored = Files.readAllBytes(file);
+            if (!getManifest().hasTrailer(stored)) {
+                throw new InvalidDiskException(file + " is damaged, or belongs to another data directory");
+            }
+            // A crash may have followed the file's first write.
+            requireFile(name);
+            return MembershipManifest.removeTrailer(stored);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -127,7 +191,9 @@ public final class DataDirectory implements FileStore, Closeable {
     public void write(String name, byte[] contents) {
         try {
             DurableFiles.createDirectories(path.resolve(MEMBERSHIP));
-            DurableFiles.write(path.resolve(MEMBERSHIP).resolve(name), contents);
+            DurableFiles.write(
+                    path.resolve(MEMBERSHIP).resolve(name), getManifest().appendTrailer(contents));
+            requireFile(name);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

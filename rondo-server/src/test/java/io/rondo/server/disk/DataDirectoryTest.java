@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
     private static final UUID HOST_ID = new UUID(1, 2);
@@ -70,7 +72,7 @@ class DataDirectoryTest {
 
         assertThat(directory.loadIdentity(8).loopCount()).isEqualTo(4);
         assertThatThrownBy(() -> RecordFile.read(path.resolve("identity"), 1, Identity.class))
-                .hasMessageContaining("format version 3");
+                .hasMessageContaining("format version 4");
     }
 
     @Test
@@ -97,7 +99,7 @@ class DataDirectoryTest {
 
     @Test
     void quarantineMovesOnlyOwnFilesAndLeavesEmptyNode() throws IOException {
-        directory.write("state", new byte[] {1});
+        Files.write(Files.createDirectory(path.resolve("membership")).resolve("state"), new byte[] {1});
         Files.writeString(path.resolve("notes.txt"), "the operator's");
         assertThatThrownBy(() -> directory.loadIdentity(1)).isInstanceOf(InvalidDiskException.class);
 
@@ -105,8 +107,8 @@ class DataDirectoryTest {
 
         assertThat(quarantine.resolve("membership/state")).hasBinaryContent(new byte[] {1});
         assertThat(path.resolve("notes.txt")).exists();
-        assertThat(directory.read("state")).isNull();
         assertThat(directory.loadIdentity(1).runs()).isEmpty();
+        assertThat(directory.read("state")).isNull();
     }
 
     @Test
@@ -167,5 +169,52 @@ class DataDirectoryTest {
         RecordFile.write(path.resolve("observations"), 2, Map.of("peers", peers));
 
         assertThat(directory.loadLegacyObservations()).isEqualTo(peers);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"identity", "cluster", "schema", "roles", "clock", "addresses"})
+    void detectsMissingMembershipFile(String name) throws IOException {
+        Identity identity = directory.loadIdentity(1);
+        assertThat(directory.read(name)).isNull();
+        directory.write(name, new byte[] {1});
+        directory.saveIdentity(identity);
+        Files.delete(path.resolve("membership").resolve(name));
+
+        directory.loadIdentity(1);
+
+        assertThatThrownBy(() -> directory.read(name)).hasCauseInstanceOf(InvalidDiskException.class);
+    }
+
+    @Test
+    void detectsMembershipFileOfAnotherDirectory(@TempDir Path otherPath) throws IOException {
+        try (DataDirectory other = DataDirectory.lock(otherPath)) {
+            other.loadIdentity(1);
+            other.write("schema", new byte[] {2});
+        }
+        directory.loadIdentity(1);
+        directory.write("cluster", new byte[] {1});
+        Files.copy(otherPath.resolve("membership/schema"), path.resolve("membership/schema"));
+
+        directory.loadIdentity(1);
+
+        assertThat(directory.read("cluster")).containsExactly(1);
+        assertThatThrownBy(() -> directory.read("schema")).hasCauseInstanceOf(InvalidDiskException.class);
+    }
+
+    @Test
+    void resumesInterruptedMigrationOfMembershipFiles() throws IOException {
+        RecordFile.write(path.resolve("identity"), 3, new Identity(1, null, List.of()));
+        Path membership = Files.createDirectory(path.resolve("membership"));
+        Files.write(membership.resolve("cluster"), new byte[] {1});
+        Files.write(membership.resolve("schema"), new byte[] {2});
+        Path unreadableFile = Files.createDirectory(membership.resolve("roles"));
+        assertThatThrownBy(() -> directory.loadIdentity(1)).isInstanceOf(IOException.class);
+        Files.delete(unreadableFile);
+
+        directory.loadIdentity(1);
+        Files.delete(membership.resolve("schema"));
+
+        assertThat(directory.read("cluster")).containsExactly(1);
+        assertThatThrownBy(() -> directory.read("schema")).hasCauseInstanceOf(InvalidDiskException.class);
     }
 }

@@ -1,0 +1,11 @@
+# W42: a node served without one of its membership files
+
+- **Found by** two testers (models), on real nodes.
+- **Symptom.** Without `membership/cluster`, a node took an old ring from a stale seed, and served ranges that it had handed over. Without `membership/schema`,
+  it voted with a schema from before a `TRUNCATE`. Both lost rows and gave two CAS winners.
+- **Cause.** A missing file counted as one that was never written.
+- **Fix.** The identity file lists each membership file before the node uses its contents, and each of those ends with the directory's random ID. A missing or
+  foreign file leads to the quarantine. The first start of 0.6.0 converts older files, and resumes after a crash.
+- **Not covered.** Older directories have no list. If one lost `schema`, `roles` or `clock` before that first start, it looks like one that never had the file.
+- **Tests.** `DataDirectoryTest`: `detectsMissingMembershipFile`, `detectsMembershipFileOfAnotherDirectory`, `resumesInterruptedMigrationOfMembershipFiles`.
+- **Cost.** Part of data format 4. The first write of each file also rewrites the identity. A node that loses such a file copies all of its ranges again.
