@@ -92,6 +92,7 @@ public final class NodeCommand implements Callable<Integer> {
     private static void stopServer(Server server) {
         try {
             server.stop();
+            server.exitIfFailed(CommandLine.ExitCode.SOFTWARE);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -10,6 +10,7 @@ import io.rondo.server.loop.Sockets;
 import io.rondo.storage.CorruptStorageException;
 import io.rondo.storage.Storage;
 import io.rondo.storage.StorageOptions;
+import io.rondo.storage.linux.SystemCall;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,6 +27,7 @@ public final class Server {
     private final NodeConfig config;
     private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
     private final CountDownLatch stopped = new CountDownLatch(1);
+    private volatile boolean hasOpenStorage;
 
     public Server(NodeConfig config) {
         this.config = config;
@@ -65,12 +67,23 @@ public final class Server {
         stopped.await();
     }
 
+    /**
+     * Ends the process with {@code exitCode} if a failure has left the storage open. Call it after {@link #stop}. The JVM's own exit runs
+     * RocksDB's static destructors, which wait forever for a compaction that calls into the stopped JVM.
+     */
+    public void exitIfFailed(int exitCode) {
+        if (hasOpenStorage) {
+            SystemCall.EXIT_GROUP.call(exitCode, 0);
+        }
+    }
+
     private void runNode(DataDirectory directory) throws IOException, InterruptedException {
         Identity identity = loadIdentity(directory);
         CompletableFuture<Boolean> termination = stopRequest.copy();
         LoopGroup loops = new LoopGroup(identity.loopCount(), termination::completeExceptionally);
         Storage storage = Storage.open(
                 new StorageOptions(directory.getPath(), identity.loopCount(), config.storageMemoryBytes()), loops);
+        hasOpenStorage = true;
         try {
             RunningNode node = new RunningNode(config, directory, identity, loops, storage, termination);
             node.start();
@@ -84,6 +97,7 @@ public final class Server {
             throw e;
         }
         storage.close();
+        hasOpenStorage = false;
         LOGGER.info("Stopped");
     }
 

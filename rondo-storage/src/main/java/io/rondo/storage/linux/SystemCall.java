@@ -15,6 +15,7 @@ import java.lang.invoke.MethodHandle;
 public enum SystemCall {
     CLOSE(3, 57),
     EVENTFD2(290, 19),
+    EXIT_GROUP(231, 94),
     FADVISE(221, 223),
     IO_DESTROY(207, 1),
     IO_GETEVENTS(208, 4),

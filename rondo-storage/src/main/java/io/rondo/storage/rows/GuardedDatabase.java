@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.UnaryOperator;
@@ -32,6 +33,10 @@ import org.slf4j.LoggerFactory;
  */
 final class GuardedDatabase implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(GuardedDatabase.class);
+    private static final long FLUSH_POLL_INTERVAL_NANOS = 500_000;
+
+    /** A new background error may be that of a compaction, while the flush has yet to start. */
+    private static final int MAX_IDLE_FLUSH_POLLS = 4000;
 
     @FunctionalInterface
     interface Operation<T extends @Nullable Object> {
@@ -401,9 +406,20 @@ final class GuardedDatabase implements AutoCloseable {
         return exception.getStatus() != null && exception.getStatus().getCode() == code;
     }
 
+    /** Without paranoid checks, RocksDB neither repeats a failed flush nor ends a wait for it, so this polls. */
     static void flushMemtable(RocksDB database) throws RocksDBException {
+        long earlierErrorCount = database.getLongProperty("rocksdb.background-errors");
         try (FlushOptions flushOptions = new FlushOptions()) {
-            database.flush(flushOptions.setWaitForFlush(true).setAllowWriteStall(true));
+            database.flush(flushOptions.setWaitForFlush(false).setAllowWriteStall(true));
+        }
+        int idlePollCount = 0;
+        while (database.getLongProperty("rocksdb.num-immutable-mem-table") > 0) {
+            LockSupport.parkNanos(FLUSH_POLL_INTERVAL_NANOS);
+            idlePollCount = database.getLongProperty("rocksdb.num-running-flushes") == 0 ? idlePollCount + 1 : 0;
+            if (idlePollCount > MAX_IDLE_FLUSH_POLLS
+                    && database.getLongProperty("rocksdb.background-errors") > earlierErrorCount) {
+                throw new RocksDBException("a flush failed; " + database.getName() + "/LOG has the cause");
+            }
         }
     }
 
