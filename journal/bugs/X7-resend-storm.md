@@ -6,8 +6,11 @@
 `ReadRows` got another copy.
 
 **Fix.** A replication keeps its tally, and resends only to peers that have answered a later ping. `TransferThrottle` makes the other engines wait in turn, in proportion to the size,
-before they send a large decision or recover a large definition.
+before they send a large decision or recover a large definition. With turns of one copy at 80 Mbit/s for each loop, the storm remained at 100 Mbit/s.
 
 **Test.** `SlowTransferScenarioTest` counts the copies.
 
-**Cost.** After its coordinator fails, a transaction of several tokens and 128 KiB or more is finished later, by 0.1 to 0.2 s for each MB. Each loop still journals the whole outcome.
+**Cost.** After its coordinator fails, a transaction of several tokens and 128 KiB or more is finished later, by 0.2 to 0.4 s for each MB. If only another loop than that of its first token needs it, each loop in between adds 1 s for each MB.
+
+**Open.** Each loop still journals the whole definition and outcome (`LargeOutcomeIT`). With 16 loops, 15 MB became over 240 MB on each node, and many writes failed for up to 8 s on a busy
+shared disk. One copy for each node would make a loop's durability depend on another's journal; that was not tried.

@@ -114,8 +114,12 @@ public final class TestCluster implements AutoCloseable {
 
     /** The value of {@code rondo_events_total} for {@code event}. */
     long readEventCount(int nodeNumber, String event) throws IOException {
+        return readMetric(nodeNumber, "rondo_events_total{event=\"" + event + "\"}");
+    }
+
+    long readMetric(int nodeNumber, String series) throws IOException {
         URI uri = URI.create("http://" + getHost(nodeNumber) + ":" + Addresses.ADMIN_PORT + "/metrics");
-        String prefix = "rondo_events_total{event=\"" + event + "\"} ";
+        String prefix = series + " ";
         return IOUtils.toString(uri, StandardCharsets.UTF_8)
                 .lines()
                 .filter(line -> line.startsWith(prefix))

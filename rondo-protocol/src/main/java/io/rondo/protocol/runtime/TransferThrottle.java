@@ -21,8 +21,11 @@ import java.util.Map;
 public final class TransferThrottle {
     private static final int MIN_LARGE_BYTES = 128 << 10;
 
-    /** 80 Mbit/s. On a slower link, several engines send a copy before the first has arrived. */
-    private static final int ASSUMED_BYTES_PER_MICRO = 10;
+    /** Two copies at 80 Mbit/s. On a slower link, several engines send theirs before the first has arrived. */
+    private static final int ASSUMED_BYTES_PER_MICRO = 5;
+
+    /** More than the usual number of replicas, so that their copies arrive before the next event loops send theirs. */
+    private static final int TURNS_PER_LOOP = 5;
 
     private record ReplyKey(Address receiver, TxnId id, Class<?> type, long firstToken) {}
 
@@ -113,7 +116,8 @@ public final class TransferThrottle {
             int voterIndex = ring.getShards(range).voters().indexOf(self.getNodeId());
             if (voterIndex >= 0) {
                 int firstLoopIndex = Ranges.getLoopIndex(range, self.getLoopCount());
-                return voterIndex + Math.floorMod(self.getLoopIndex() - firstLoopIndex, self.getLoopCount());
+                return voterIndex
+                        + TURNS_PER_LOOP * Math.floorMod(self.getLoopIndex() - firstLoopIndex, self.getLoopCount());
             }
         }
         return 0;
