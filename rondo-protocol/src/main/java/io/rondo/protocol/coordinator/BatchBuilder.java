@@ -35,6 +35,11 @@ final class BatchBuilder {
                 && (requests.size() == readOnlyCount || request.command.isReadOnly() || !request.hasLimitedRead());
     }
 
+    /** A batch stalls, or is dropped, as a whole. So it must need no replicas that one of its requests does not need. */
+    boolean hasReplicaSetsOf(Request request) {
+        return requests.isEmpty() || requests.getFirst().getReplicaSets().equals(request.getReplicaSets());
+    }
+
     void add(Request request) {
         requests.add(request.command.isReadOnly() ? readOnlyCount++ : requests.size(), request);
         byteCount += request.encoded.length;

@@ -233,7 +233,8 @@ final class CommandQueue implements Proposal.Listener {
             } else if (bottleneck != null) {
                 releaseClaims(request);
                 batcher.admission.holdOrRefuse(request, bottleneck);
-            } else if (!excludedTokens.isEmpty() && LongStream.of(tokens).anyMatch(excludedTokens::contains)) {
+            } else if ((isMultiToken && !batch.hasReplicaSetsOf(request))
+                    || (!excludedTokens.isEmpty() && LongStream.of(tokens).anyMatch(excludedTokens::contains))) {
                 excluded.add(request);
             } else {
                 request.leaseBytes();

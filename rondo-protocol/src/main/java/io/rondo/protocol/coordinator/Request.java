@@ -5,8 +5,11 @@ import io.rondo.protocol.admission.Waiter;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Scheduler;
+import java.util.Arrays;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A client command, from its admission until its transaction ends. */
@@ -18,6 +21,8 @@ final class Request implements Waiter {
     boolean isRetry;
     boolean isAnswered;
     private final Batcher batcher;
+    private Set<Shards> replicaSets = Set.of();
+    private int replicaSetEpoch;
     private Scheduler.Timer byteLease = Scheduler.Timer.NONE;
 
     Request(Batcher batcher, Command command, Callback<byte[]> callback) {
@@ -72,6 +77,15 @@ final class Request implements Waiter {
             }
         }
         return false;
+    }
+
+    /** The distinct shards of the command's tokens in the current epoch. */
+    Set<Shards> getReplicaSets() {
+        if (replicaSetEpoch != batcher.ring.getEpoch()) {
+            replicaSetEpoch = batcher.ring.getEpoch();
+            replicaSets = Set.copyOf(Arrays.asList(batcher.ring.getShards(command.getTokens(), replicaSetEpoch)));
+        }
+        return replicaSets;
     }
 
     private void markAnswered() {

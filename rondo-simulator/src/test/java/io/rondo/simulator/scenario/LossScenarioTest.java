@@ -12,6 +12,7 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rondo.membership.state.Move;
 import io.rondo.protocol.message.CatchUpChunk;
@@ -130,9 +131,9 @@ class LossScenarioTest {
     }
 
     @Test
-    void requestOfHealthyRangeSurvivesTheLossOfItsBatch() {
+    void requestOfHealthyRangeIsNotDroppedWithOthersOnItsToken() {
         scenario.block(decisions().and(sentBy(1)));
-        // Commands that wait for the same token join one batch.
+        // These commands wait for the same token, and are batched.
         for (int index = 0; index < 8; index++) {
             scenario.append(1, TOKEN_B, TOKEN_A);
         }
@@ -141,8 +142,24 @@ class LossScenarioTest {
         scenario.runFor(5 * SECOND);
         scenario.forceRange(3, REMAINING_NODE_IDS);
 
-        long version = scenario.readVersion(4, TOKEN_B);
-        KnownBug.expectFailure("K4", () -> assertThat(version).isEqualTo(write.getId()));
+        assertThat(scenario.readVersion(4, TOKEN_B)).isEqualTo(write.getId());
+    }
+
+    @Test
+    void invalidationThatHasNotReachedTheHealthyRangeStaysFinal() {
+        Interception replies =
+                scenario.block(sentBy(4).or(sentBy(5)).or(sentBy(6)).and(sentTo(1, 2, 3)));
+        Operation write = scenario.append(3, TOKEN_A, TOKEN_B);
+        scenario.runUntil(replies::hasPackets);
+        scenario.runFor(MILLISECOND);
+        scenario.block(sentBy(1).or(sentBy(2)).or(sentBy(3)).and(sentTo(4, 5, 6)));
+        assertThat(scenario.awaitAnswer(write)).isInstanceOf(Operation.Answer.Failed.class);
+        scenario.loseNodes(1, 2);
+        scenario.runFor(5 * SECOND);
+        scenario.forceRange(3, REMAINING_NODE_IDS);
+
+        Throwable violation = catchThrowable(() -> scenario.runFor(10 * SECOND));
+        KnownBug.expectFailure("K4", () -> assertThat(violation).isNull());
     }
 
     @Test

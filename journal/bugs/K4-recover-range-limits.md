@@ -1,0 +1,25 @@
+# K4: three limits of recover-range
+
+**Found by.** The developers (models), as documented limits.
+
+**Symptom.** (1) An acknowledged write to a healthy range was dropped if it was batched with a transaction on a lost range. (2) A
+replica that failed just after the command blocked a dropped transaction for good. (3) If the engines of the remaining nodes
+cannot reach each other between the loss and the command, an invalidated transaction can commit on its healthy range. All three
+were shown in the simulator only.
+
+**Cause.** (1) A batch is dropped as a whole. (2) The drop waits for every replica that is not lost, and nothing could declare
+that one lost. (3) The invalidation is stored only on the forced range, and the command relies on 5 s for it to spread.
+
+**Fix.** (1) Commands share a batch only if their tokens have the same replica sets. Running the healthy commands of a dropped
+batch was rejected, because their results may differ from those acknowledged. (2) After an earlier recovery, the command accepts a
+node whose removal has started, even if it has no range to force. (3) Open, and not tried. The survey proves only that the control
+connections work.
+
+**Test.** `LossScenarioTest`: (1) `requestOfHealthyRangeIsNotDroppedWithOthersOnItsToken`; (2)
+`dropThatWaitsForAnotherDeadReplicaEndsOnceThatIsDeclaredLost`, with
+`RangeRecoveryTest.nodeThatIsBeingRemovedAfterRecoveryCanBeDeclaredLost`; (3)
+`invalidationThatHasNotReachedTheHealthyRangeStaysFinal`, which is expected to fail.
+
+**Cost.** Contended transactions over many replica sets form smaller batches. `bench --workload trade --players 20 --clients 400`
+on 12 small nodes with 4 shared CPUs, one run each: 1,265 trades a second before, and 1,296 after. A patched build that treated
+each of the 64 ranges as its own replica set, as in a cluster of about 200 nodes, reached 426, and refused 21% with `Overloaded`.
