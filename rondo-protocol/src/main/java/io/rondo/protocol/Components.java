@@ -177,7 +177,17 @@ final class Components {
                 decisions,
                 stalls,
                 memoryGuard);
-        rowSource = new RowSource(self, settings, ring, scheduler, outbox, commandDecoder, state, waits, decisions);
+        rowSource = new RowSource(
+                self,
+                settings,
+                ring,
+                scheduler,
+                outbox,
+                commandDecoder,
+                state,
+                waits,
+                decisions,
+                host.largeInputLocks());
         reader = new Reader(
                 self,
                 settings,

@@ -1,5 +1,6 @@
 package io.rondo.protocol;
 
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.execution.Program;
 import io.rondo.protocol.message.Accept;
@@ -131,8 +132,10 @@ final class Dispatcher {
             }
             case Accept accept -> components.acceptor.onAccept(sender, accept);
             case Recover recover -> components.acceptor.onRecover(sender, recover);
-            case ReadRows readRows -> components.rowSource.onReadRows(sender, readRows, Program.ALL_COMMANDS);
-            case ReadCommandRows read -> components.rowSource.onReadRows(sender, read.request(), read.commandIndex());
+            case ReadRows readRows ->
+                components.rowSource.onReadRows(sender, readRows, Program.ALL_COMMANDS, Command.UNLIMITED_INPUT);
+            case ReadCommandRows read ->
+                components.rowSource.onReadRows(sender, read.request(), read.commandIndex(), read.maxBytes());
             case OutcomeQuery query -> components.outcomeSearch.onQuery(sender, query);
         }
     }
@@ -182,8 +185,9 @@ final class Dispatcher {
                 components.coordinator.onAccepted(sender, accepted);
                 components.resolver.onAccepted(sender, accepted);
             }
-            case Rows rows -> components.executor.onRows(rows, Program.ALL_COMMANDS);
-            case CommandRows reply -> components.executor.onRows(reply.rows(), reply.commandIndex());
+            case Rows rows -> components.executor.onRows(rows, Program.ALL_COMMANDS, false);
+            case CommandRows reply ->
+                components.executor.onRows(reply.rows(), reply.commandIndex(), reply.isOversized());
             case RowsTooLarge reply -> components.executor.onRowsTooLarge(reply.id());
             case OutcomeStored stored -> components.replicator.onStored(sender, stored);
             case NoOutcome reply -> components.outcomeSearch.onNoOutcome(sender, reply);

@@ -65,6 +65,11 @@ final class Evaluation {
         }
     }
 
+    /** Passes over the next command, whose input exceeds its limit. */
+    void refuseCommand() {
+        results.add(program.getCommands().get(nextIndex++).getOversizedResult());
+    }
+
     boolean isComplete() {
         return nextIndex == program.getCommands().size()
                 || resultBytes >= MAX_RESULT_BYTES

@@ -2,6 +2,7 @@ package io.rondo.protocol.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
@@ -17,6 +18,9 @@ import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Timestamp;
 import io.rondo.protocol.txn.TokenRows;
 import io.rondo.protocol.txn.TxnId;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +38,9 @@ final class Execution {
         /** A replica that executes on its own rows, and sends nothing if the coordinator is a replica too. */
         REPLICA
     }
+
+    /** The rows of a single command are requested from so many tokens at a time, which bounds those in transit. */
+    private static final int MAX_REQUESTED_TOKENS = 4;
 
     private final Executor executor;
     private final RowSource rowSource;
@@ -60,7 +67,19 @@ final class Execution {
 
     private long inputBytes;
     private int missingCount;
-    private boolean hasRequestedRows;
+
+    /** The tokens below this index have been requested. */
+    private int requestedCount;
+
+    /** The indexes that count towards {@link #MAX_REQUESTED_TOKENS}. */
+    private IntSet windowIndexes = IntSets.emptySet();
+
+    /** Whether the input of the current command exceeds its limit, so that only labels are needed. */
+    private boolean isOversized;
+
+    /** Created once the rows of the current command are very large. */
+    private @Nullable InputLease lease;
+
     private boolean hasPrefetch;
     private boolean isFinished;
 
@@ -114,6 +133,9 @@ final class Execution {
     /** Called once, when the execution has finished or is cancelled. */
     void stop() {
         isFinished = true;
+        releaseLease();
+        // Queued reads still refer to this execution.
+        Arrays.fill(inputs, null);
         cancelRetry();
         if (hasPrefetch) {
             for (long token : program.getTokens()) {
@@ -164,21 +186,90 @@ final class Execution {
                         && (inputs[index] != null || !(isExact || isUpToDate(rows.label(), commit, index))))) {
             return;
         }
+        if (commandIndex != Program.ALL_COMMANDS) {
+            addCommandRows(index, rows);
+            return;
+        }
         inputs[index] = rows;
         inputBytes += Row.countBytes(rows.rows());
-        if (commandIndex == Program.ALL_COMMANDS
-                && (rows.isTooLarge() || inputBytes > executor.settings.maxInputBytes())) {
+        if (rows.isTooLarge() || inputBytes > executor.settings.maxInputBytes()) {
             gatherRowsOfCommand(0);
         } else if (commit != null && --missingCount == 0) {
             evaluate(commit);
         }
     }
 
+    private void addCommandRows(int index, TokenRows rows) {
+        if (commit == null || isWaitingForLease() || (rows.isTooLarge() && role == Role.DROPPER)) {
+            return; // The answer to an earlier attempt.
+        }
+        inputs[index] = rows;
+        inputBytes += Row.countBytes(rows.rows());
+        if (!isOversized && (rows.isTooLarge() || getRemainingBytes() < 0)) {
+            isOversized = true;
+            releaseLease();
+            for (int tokenIndex = 0; tokenIndex < inputs.length; tokenIndex++) {
+                TokenRows input = inputs[tokenIndex];
+                inputs[tokenIndex] = input == null ? null : new TokenRows(input.token(), input.label(), List.of());
+            }
+        }
+        if (--missingCount == 0) {
+            evaluate(commit);
+            return;
+        }
+        if (!isOversized && rowSource.needsLock(inputBytes)) {
+            renewLease();
+        }
+        if (windowIndexes.remove(index)) {
+            int requestedIndex = commandIndex;
+            executor.scheduler.defer(() -> {
+                if (!isFinished && commandIndex == requestedIndex) {
+                    cancelRetry();
+                    requestRowsFrom(requestedCount);
+                }
+            });
+        }
+    }
+
+    private void renewLease() {
+        if (lease == null) {
+            lease = new InputLease(
+                    rowSource.locks.execution(),
+                    executor.scheduler,
+                    executor.settings.requestTimeoutMicros(),
+                    () -> gatherRowsOfCommand(commandIndex),
+                    this::requestMissingRows);
+        }
+        lease.renew();
+    }
+
+    private boolean isWaitingForLease() {
+        return lease != null && lease.isWaiting();
+    }
+
+    private void releaseLease() {
+        if (lease != null) {
+            lease.release();
+            lease = null;
+        }
+    }
+
+    /** What the rows so far leave of the current command's limit. A dropper lacks some tokens, so it cannot apply the limit. */
+    private long getRemainingBytes() {
+        long maxBytes = commandIndex == Program.ALL_COMMANDS || role == Role.DROPPER
+                ? Command.UNLIMITED_INPUT
+                : program.getCommands().get(commandIndex).getMaxInputBytes();
+        return maxBytes == Command.UNLIMITED_INPUT ? maxBytes : isOversized ? -1 : maxBytes - inputBytes;
+    }
+
     /** Discards the input. The first command also reads the tokens that it has no rows of, for their labels. */
     private void gatherRowsOfCommand(int nextIndex) {
         commandIndex = nextIndex;
         cancelRetry();
-        hasRequestedRows = false;
+        requestedCount = 0;
+        windowIndexes = new IntArraySet();
+        inputBytes = 0;
+        isOversized = false;
         Arrays.fill(isReadingLocally, false);
         Arrays.fill(triedMasks, 0);
         Commit decision = commit;
@@ -237,10 +328,22 @@ final class Execution {
 
     /** The proposal cancels a coordinator's execution. Any other ends a request timeout after its last request. */
     void requestMissingRows() {
+        requestRowsFrom(lease != null && lease.isAdvancing() ? requestedCount : 0);
+    }
+
+    private void requestRowsFrom(int startIndex) {
+        if (isWaitingForLease()) {
+            return;
+        }
         int requestedIndex = commandIndex;
-        for (int index = 0; index < inputs.length && !isFinished; index++) {
+        for (int index = startIndex; index < inputs.length && !isFinished; index++) {
+            boolean isRepeated = index < requestedCount;
+            if (!isRepeated && windowIndexes.size() >= MAX_REQUESTED_TOKENS) {
+                break;
+            }
+            requestedCount = Math.max(requestedCount, index + 1);
             if (inputs[index] == null) {
-                requestRows(requireNonNull(commit), index);
+                requestRows(requireNonNull(commit), index, isRepeated);
             }
             if (commandIndex != requestedIndex) {
                 return;
@@ -249,7 +352,6 @@ final class Execution {
         if (!isFinished) {
             scheduleRetry();
         }
-        hasRequestedRows = true;
     }
 
     private void scheduleRetry() {
@@ -274,7 +376,7 @@ final class Execution {
     /** Asks another replica of {@code token} at once, unless all that are live have refused. */
     void onRowsRefused(int nodeId, long token) {
         int index = Arrays.binarySearch(program.getTokens(), token);
-        if (commit == null || index < 0 || inputs[index] != null) {
+        if (commit == null || index < 0 || inputs[index] != null || isWaitingForLease()) {
             return;
         }
         Shards shards = executor.ring.getShards(executor.ring.getRange(token));
@@ -282,7 +384,7 @@ final class Execution {
         if (refusedMask != refusedMasks[index] && selectReader(token, shards, refusedMask) != 0) {
             refusedMasks[index] = refusedMask;
             triedMasks[index] = refusedMask;
-            requestRows(commit, index);
+            requestRows(commit, index, true);
         }
     }
 
@@ -296,7 +398,7 @@ final class Execution {
     }
 
     /** Reads locally if possible. Once that has taken a timeout, other replicas are asked too, in turn. */
-    private void requestRows(Commit decision, int index) {
+    private void requestRows(Commit decision, int index, boolean isRepeated) {
         long token = program.getTokens()[index];
         int requestedIndex = commandIndex;
         ReadRows request = new ReadRows(
@@ -305,10 +407,16 @@ final class Execution {
                 token,
                 decision.dependencies().get(index),
                 program.getSpans(index, requestedIndex));
+        long maxBytes = getRemainingBytes();
+        if (requestedIndex != Program.ALL_COMMANDS
+                && !isOversized
+                && !request.spans().isEmpty()) {
+            windowIndexes.add(index);
+        }
         boolean isReadable = rowSource.findReadableRange(token) != null;
         if (isReadable && !isReadingLocally[index]) {
             isReadingLocally[index] = true;
-            rowSource.readExactly(request, requestedIndex, rows -> {
+            rowSource.readExactly(request, requestedIndex, maxBytes, rows -> {
                 isReadingLocally[index] &= commandIndex != requestedIndex;
                 if (rows != null) {
                     offerRows(rows, requestedIndex, true);
@@ -316,8 +424,9 @@ final class Execution {
             });
         }
         if (role != Role.REPLICA
+                && !isFinished
                 && inputs[index] == null
-                && (!isReadable || (hasRequestedRows && !rowSource.isAdvancing(token)))) {
+                && (!isReadable || (isRepeated && !rowSource.isAdvancing(token)))) {
             Shards shards = executor.ring.getShards(executor.ring.getRange(token));
             if (selectReader(token, shards, triedMasks[index]) == 0) {
                 triedMasks[index] = 0;
@@ -330,7 +439,7 @@ final class Execution {
                         nodeId,
                         requestedIndex == Program.ALL_COMMANDS
                                 ? request
-                                : new ReadCommandRows(requestedIndex, request));
+                                : new ReadCommandRows(requestedIndex, maxBytes, request));
             }
         }
     }
@@ -355,10 +464,15 @@ final class Execution {
         if (evaluation == null) {
             evaluation = new Evaluation(program, decision, executor.ring, role == Role.DROPPER);
         }
-        evaluation.runCommands(rows, commandIndex == Program.ALL_COMMANDS ? Integer.MAX_VALUE : 1);
+        if (isOversized) {
+            evaluation.refuseCommand();
+        } else {
+            evaluation.runCommands(rows, commandIndex == Program.ALL_COMMANDS ? Integer.MAX_VALUE : 1);
+        }
         if (evaluation.isComplete()) {
             finish(decision, evaluation.createOutcome(rows, executor.deltaBuffer));
         } else {
+            releaseLease();
             gatherRowsOfCommand(commandIndex + 1);
         }
     }

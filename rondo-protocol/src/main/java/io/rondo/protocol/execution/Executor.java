@@ -132,11 +132,13 @@ public final class Executor {
         }
     }
 
-    public void onRows(Rows message, int commandIndex) {
+    public void onRows(Rows message, int commandIndex, boolean isOversized) {
         Execution execution = executions.get(message.id());
         if (execution != null) {
             execution.offerRows(
-                    new TokenRows(message.token(), message.label(), message.rows()), commandIndex, message.isExact());
+                    new TokenRows(message.token(), message.label(), message.rows(), isOversized),
+                    commandIndex,
+                    message.isExact());
         }
     }
 

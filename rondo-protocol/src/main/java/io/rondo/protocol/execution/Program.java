@@ -56,13 +56,15 @@ public final class Program {
         return spansByToken.get(tokenIndex);
     }
 
-    /** The spans of one command, or of {@link #ALL_COMMANDS}. */
+    /** The distinct spans of one command, or those of {@link #ALL_COMMANDS}. */
     List<Span> getSpans(int tokenIndex, int commandIndex) {
-        return commandIndex == ALL_COMMANDS
-                ? getSpans(tokenIndex)
-                : commands.get(commandIndex).getReads().stream()
-                        .filter(span -> span.getFirstToken() == tokens[tokenIndex])
-                        .toList();
+        if (commandIndex == ALL_COMMANDS) {
+            return getSpans(tokenIndex);
+        }
+        List<Span> spans = new ArrayList<>(commands.get(commandIndex).getReads());
+        spans.removeIf(span -> span.getFirstToken() != tokens[tokenIndex]);
+        Span.sortAndDeduplicate(spans);
+        return spans;
     }
 
     List<Command> getCommands() {

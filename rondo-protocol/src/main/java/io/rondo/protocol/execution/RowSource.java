@@ -2,12 +2,16 @@ package io.rondo.protocol.execution;
 
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.CommandDecoder;
+import io.rondo.protocol.host.Cancellation;
+import io.rondo.protocol.host.LargeInputLocks;
+import io.rondo.protocol.host.LargeInputLocks.PolledLock;
 import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.ReadRows;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.message.RowsTooLarge;
+import io.rondo.protocol.replica.ChunkedRead;
 import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.ring.Ring;
@@ -48,6 +52,8 @@ public final class RowSource {
     /** An input is small up to {@code maxInputBytes} divided by this. Any number of those are read early and concurrently. */
     private static final int SMALL_INPUT_DIVISOR = 64;
 
+    private static final int LOCKED_INPUT_DIVISOR = 4;
+
     private final Identity self;
     private final Settings settings;
     private final Ring ring;
@@ -57,6 +63,7 @@ public final class RowSource {
     private final ReplicaState state;
     private final DependencyWaits waits;
     private final DecisionSource decisions;
+    final LargeInputLocks locks;
     private final Set<RemoteRead> remoteReads = new HashSet<>();
     private final Long2ObjectMap<Map<TxnId, Prefetch>> prefetchesByToken = new Long2ObjectOpenHashMap<>();
 
@@ -72,7 +79,9 @@ public final class RowSource {
             CommandDecoder commandDecoder,
             ReplicaState state,
             DependencyWaits waits,
-            DecisionSource decisions) {
+            DecisionSource decisions,
+            LargeInputLocks locks) {
+        this.locks = locks;
         this.self = self;
         this.settings = settings;
         this.ring = ring;
@@ -114,12 +123,12 @@ public final class RowSource {
     }
 
     /** A repeated request joins the one that still waits for its dependencies. */
-    public void onReadRows(Address sender, ReadRows request, int commandIndex) {
+    public void onReadRows(Address sender, ReadRows request, int commandIndex, long maxCommandBytes) {
         RemoteRead read = new RemoteRead(sender, request.id(), request.token(), commandIndex);
         if (!remoteReads.add(read)) {
             return;
         }
-        readExactly(request, commandIndex, rows -> {
+        readExactly(request, commandIndex, maxCommandBytes, rows -> {
             remoteReads.remove(read);
             if (rows != null) {
                 sendRows(sender, request.id(), commandIndex, rows, true);
@@ -133,6 +142,11 @@ public final class RowSource {
                 }
             }
         });
+    }
+
+    /** Whether an input of {@code byteCount} bytes may grow further only under one of the {@link LargeInputLocks}. */
+    boolean needsLock(long byteCount) {
+        return byteCount > settings.maxInputBytes() / LOCKED_INPUT_DIVISOR;
     }
 
     boolean isAdvancing(long token) {
@@ -187,8 +201,11 @@ public final class RowSource {
         });
     }
 
-    /** Passes on the rows just before the transaction, or null if this engine cannot produce them. */
-    void readExactly(ReadRows request, int commandIndex, Consumer<@Nullable TokenRows> consumer) {
+    /**
+     * Passes on the rows just before the transaction, or null if this engine cannot produce them. Those of a single command are
+     * {@linkplain TokenRows#isTooLarge too large} exactly if they exceed {@code maxCommandBytes}.
+     */
+    void readExactly(ReadRows request, int commandIndex, long maxCommandBytes, Consumer<@Nullable TokenRows> consumer) {
         long token = request.token();
         RangeState range = findReadableRange(token);
         Timestamp timestamp = request.id().toTimestamp(request.micros());
@@ -206,13 +223,13 @@ public final class RowSource {
             } else if (commandIndex == Program.ALL_COMMANDS && prefetch != null && prefetch.isValid()) {
                 prefetch.readRows(rows -> {
                     if (rows == null) {
-                        readInput(range, request, getMaxBytes(request.id(), commandIndex), checkedConsumer);
+                        readInput(range, request, commandIndex, maxCommandBytes, checkedConsumer);
                     } else {
                         checkedConsumer.accept(labelRows(range, token, rows, false));
                     }
                 });
             } else {
-                readInput(range, request, getMaxBytes(request.id(), commandIndex), checkedConsumer);
+                readInput(range, request, commandIndex, maxCommandBytes, checkedConsumer);
             }
         });
     }
@@ -226,9 +243,20 @@ public final class RowSource {
     }
 
     /** Large inputs are read one at a time, so that concurrent transactions do not hold them together. */
-    private void readInput(RangeState range, ReadRows request, long maxBytes, Consumer<@Nullable TokenRows> consumer) {
+    private void readInput(
+            RangeState range,
+            ReadRows request,
+            int commandIndex,
+            long maxCommandBytes,
+            Consumer<@Nullable TokenRows> consumer) {
+        boolean isOneCommand = commandIndex != Program.ALL_COMMANDS;
+        long maxBytes = isOneCommand ? maxCommandBytes : getMaxBytes(request.id());
+        if (maxBytes < 0) {
+            consumer.accept(labelRows(range, request.token(), List.of(), true));
+            return;
+        }
         readRows(range, request.token(), request.spans(), Math.min(maxBytes, getMaxSmallBytes()), rows -> {
-            if (rows == null || !rows.isTooLarge() || maxBytes <= getMaxSmallBytes()) {
+            if (rows == null || !rows.isTooLarge() || (!isOneCommand && maxBytes <= getMaxSmallBytes())) {
                 consumer.accept(rows);
                 return;
             }
@@ -249,10 +277,45 @@ public final class RowSource {
             }
         };
         if (request.id().toTimestamp(request.micros()).isAfter(state.getFrontier(range, request.token()))) {
-            readRows(range, request.token(), request.spans(), maxBytes, continuation);
+            readInChunks(range, request, maxBytes, continuation);
         } else {
             continuation.accept(null); // Another engine has executed the transaction meanwhile.
         }
+    }
+
+    private void readInChunks(
+            RangeState range, ReadRows request, long maxBytes, Consumer<@Nullable TokenRows> consumer) {
+        // A coordinator of release 0.5.0 repeats a key for each statement that names it.
+        List<Span> spans = new ArrayList<>(request.spans());
+        Span.sortAndDeduplicate(spans);
+        List<Row> rows = new ArrayList<>();
+        ChunkedRead.Receiver receiver = new ChunkedRead.Receiver() {
+            @Override
+            public void onPages(List<Page> pages) {
+                rows.addAll(joinPages(pages));
+            }
+
+            @Override
+            public long getDelayMicros(long byteCount) {
+                return needsLock(byteCount) && !locks.tokenRead().tryAcquire(this) ? PolledLock.POLL_MICROS : 0;
+            }
+
+            @Override
+            public void onEnd(long byteCount) {
+                locks.tokenRead().release(this);
+                boolean isTooLarge = byteCount > maxBytes;
+                consumer.accept(labelRows(range, request.token(), isTooLarge ? List.of() : rows, isTooLarge));
+            }
+
+            @Override
+            public void onAbort() {
+                locks.tokenRead().release(this);
+                consumer.accept(null);
+            }
+        };
+        int copyCount = range.getCopyCount();
+        Cancellation cancellation = () -> !range.isCurrent() || range.getCopyCount() != copyCount;
+        new ChunkedRead(state, scheduler, range, spans, maxBytes, cancellation, receiver).start();
     }
 
     private boolean isSmall(TokenRows rows) {
@@ -267,11 +330,7 @@ public final class RowSource {
         return Math.min(getMaxSmallBytes(), getMaxBytesPerToken(tokenCount));
     }
 
-    /** The submitter bounds the rows of a single command. */
-    private long getMaxBytes(TxnId id, int commandIndex) {
-        if (commandIndex != Program.ALL_COMMANDS) {
-            return Long.MAX_VALUE;
-        }
+    private long getMaxBytes(TxnId id) {
         TxnState txn = state.findTxn(id);
         Definition definition = txn == null ? null : txn.getDefinition();
         return getMaxBytesPerToken(definition == null ? 1 : definition.tokens().length);
@@ -309,7 +368,7 @@ public final class RowSource {
     private void sendRows(Address receiver, TxnId id, int commandIndex, TokenRows rows, boolean isExact) {
         Rows message = new Rows(id, rows.token(), rows.label(), rows.rows(), isExact);
         if (commandIndex != Program.ALL_COMMANDS) {
-            outbox.send(receiver, new CommandRows(commandIndex, message));
+            outbox.send(receiver, new CommandRows(commandIndex, message, rows.isTooLarge()));
         } else if (rows.isTooLarge() || Row.countBytes(rows.rows()) > settings.maxInputBytes()) {
             outbox.send(receiver, new RowsTooLarge(id));
         } else {

@@ -24,6 +24,7 @@ public record Host(
         Journal journal,
         RowStore rowStore,
         StreamingBudget streamingBudget,
+        LargeInputLocks largeInputLocks,
         CommandDecoder commandDecoder,
         TopologyRequests topologyRequests,
         LongSupplier schemaFence,

@@ -8,6 +8,7 @@ import io.rondo.protocol.Engine;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.host.Host;
+import io.rondo.protocol.host.LargeInputLocks;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.StreamingBudget;
@@ -64,6 +65,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
         membership = environment.membership();
         observations = environment.observations();
         ranges = state.topology().ranges();
+        LargeInputLocks largeInputLocks = new LargeInputLocks();
         StreamingBudget streamingBudget =
                 StreamingBudget.create(environment.settings().snapshotBytesPerSecond());
         router = new MessageRouter(ranges, loops.size());
@@ -81,6 +83,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
                     observations.getJournal(index),
                     environment.storage().getRowStore(index),
                     streamingBudget,
+                    largeInputLocks,
                     environment.decoder(),
                     membership::requestTopology,
                     member.schemaFence()::getVersion,

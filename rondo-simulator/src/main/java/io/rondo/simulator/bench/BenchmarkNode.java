@@ -9,6 +9,7 @@ import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.host.Host;
 import io.rondo.protocol.host.Journal;
+import io.rondo.protocol.host.LargeInputLocks;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.host.RowFile;
@@ -64,6 +65,7 @@ final class BenchmarkNode implements Network, Journal, RowStore {
                 this,
                 this,
                 StreamingBudget.create(Long.MAX_VALUE),
+                new LargeInputLocks(),
                 PlayerCommand::new,
                 (_, _) -> {},
                 () -> 0,

@@ -6,6 +6,7 @@ import io.rondo.protocol.Engine;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.host.Host;
+import io.rondo.protocol.host.LargeInputLocks;
 import io.rondo.protocol.host.Network;
 import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.Message;
@@ -66,6 +67,7 @@ public final class EngineLoop implements Replica, Network {
                 journal,
                 new SimulatedRowStore(process, storage, loopIndex),
                 streamingBudget,
+                new LargeInputLocks(),
                 context.commandDecoder(),
                 context.topologyRequests(),
                 process.getMachine()::getSchemaFence,

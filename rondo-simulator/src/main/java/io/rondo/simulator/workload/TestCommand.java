@@ -78,6 +78,18 @@ public record TestCommand(int id, List<Statement> statements) implements Command
         return ByteBufUtil.getBytes(result);
     }
 
+    /** The negative argument of a first GET sets a limit. */
+    @Override
+    public long getMaxInputBytes() {
+        Statement first = statements.getFirst();
+        return first.kind() == Statement.Kind.GET && first.argument() < 0 ? -first.argument() : UNLIMITED_INPUT;
+    }
+
+    @Override
+    public byte[] getOversizedResult() {
+        return ByteBuffer.allocate(Integer.BYTES + Long.BYTES + 1).putInt(id).array();
+    }
+
     @Override
     public void recordLoss(Workspace workspace, long token, long timestampMicros) {
         workspace.write(new Write.Put(TestRows.getKey(token, TestRows.LOSS_ROW), createValue(new byte[0])));

@@ -23,6 +23,16 @@ public record VersionedCommand(TestCommand command, long schemaVersion, boolean 
     }
 
     @Override
+    public long getMaxInputBytes() {
+        return command.getMaxInputBytes();
+    }
+
+    @Override
+    public byte[] getOversizedResult() {
+        return command.getOversizedResult();
+    }
+
+    @Override
     public byte[] encode() {
         return command.encode();
     }

@@ -14,11 +14,14 @@ import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
 import io.rondo.simulator.workload.Statement.Kind;
 import io.rondo.simulator.workload.TestRows;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each row of token B, on nodes 4 to 6, holds half of {@code maxInputBytes}. Node 1 coordinates a batch that reads all. */
 class LargeInputScenarioTest {
@@ -80,6 +83,67 @@ class LargeInputScenarioTest {
         replies.remove();
         assertThat(scenario.readVersion(2, TOKEN_A)).isEqualTo(last.getId());
         scenario.finish();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, true", "1, -1, false", "4, 0, true", "4, -1, false"})
+    void limitOfACommandIsExact(int coordinatorId, int marginBytes, boolean isApplied) {
+        int rowBytes = TestRows.getKey(TOKEN_B, 1).length + Integer.BYTES + MAX_INPUT_BYTES / 2;
+        Operation write = scenario.awaitSuccess(submitBoundedCommand(coordinatorId, 40 * rowBytes + marginBytes));
+
+        assertThat(scenario.readVersion(2, TOKEN_A) == write.getId()).isEqualTo(isApplied);
+    }
+
+    @Test
+    void substituteRefusesAnOversizedCommandWithoutFetchingItsRows() {
+        Interception blocked = scenario.block(ofType(CommandRows.class));
+        Operation write = submitBoundedCommand(1, MAX_INPUT_BYTES);
+        scenario.runUntil(blocked::hasPackets);
+        scenario.crash(1);
+        blocked.remove();
+        Interception replies = scenario.observe(ofType(CommandRows.class));
+
+        assertThat(scenario.readVersion(2, TOKEN_A)).isNotEqualTo(write.getId());
+        assertThat(replies.getPayloads())
+                .filteredOn(reply -> !((CommandRows) reply).isOversized())
+                .hasSizeBetween(1, 39);
+    }
+
+    @Test
+    void veryLargeInputsAreGatheredInTurnAndAStuckOneYields() {
+        Statement[] first = createBoundedStatements(TOKEN_A, TOKEN_B, Integer.MAX_VALUE);
+        Statement[] second = createBoundedStatements(TOKEN_A + 1, TOKEN_B + 100, Integer.MAX_VALUE);
+        Interception blocked = scenario.block(packet ->
+                packet.payload() instanceof CommandRows reply && reply.rows().token() == TOKEN_B + 40);
+        Operation stuckWrite = scenario.submit(1, first);
+        scenario.runUntil(blocked::hasPackets);
+        Interception replies = scenario.observe(packet ->
+                packet.payload() instanceof CommandRows reply && reply.rows().token() > TOKEN_B + 100);
+        Operation laterWrite = scenario.submit(1, second);
+        scenario.runFor(30_000);
+
+        assertThat(replies.getPayloads()).hasSizeBetween(1, 8);
+        scenario.runFor(30_000_000);
+        assertThat(scenario.readVersion(2, TOKEN_A + 1)).isEqualTo(laterWrite.getId());
+        blocked.remove();
+        scenario.runFor(30_000_000);
+        assertThat(scenario.readVersion(2, TOKEN_A)).isEqualTo(stuckWrite.getId());
+        scenario.finish();
+    }
+
+    private Operation submitBoundedCommand(int coordinatorId, int maxInputBytes) {
+        return scenario.submit(coordinatorId, createBoundedStatements(TOKEN_A, TOKEN_B, maxInputBytes));
+    }
+
+    /** The command reads 40 tokens after {@code baseToken}, each with a row of half of {@code MAX_INPUT_BYTES}. */
+    private Statement[] createBoundedStatements(long writtenToken, long baseToken, int maxInputBytes) {
+        List<Statement> statements = new ArrayList<>();
+        for (long token = baseToken + 1; token <= baseToken + 40; token++) {
+            scenario.awaitSuccess(scenario.submit(4, new Statement(Kind.PUT, token, 1, MAX_INPUT_BYTES / 2)));
+            statements.add(new Statement(Kind.GET, token, 1, -maxInputBytes));
+        }
+        statements.add(Statement.createAppend(writtenToken));
+        return statements.toArray(Statement[]::new);
     }
 
     private List<Operation> submitBatch() {

@@ -1,0 +1,13 @@
+# K8: unmeasured rows exhausted every replica's heap
+
+- **Found by** the project's audit; a model showed it on real clusters.
+- **Symptom.** An UPDATE of 64 rows of 7 MB stopped all replicas, again at each restart.
+- **Cause.** A request of up to 64 rows was not measured, rows could grow after the measurement, and the execution had no limit of its own.
+- **Fix.** The rows are no longer decoded ([X2](X2-small-elements-exhaust-heap.md)). Once every node runs 0.6.0, the execution of a write counts its rows exactly
+  (`ChunkedRead`) and refuses it above 192 MiB. It does not rely on the store's own estimate, which may differ between replicas. It asks four tokens
+  at a time, and a node gathers one input above 16 MiB at a time (`InputLease`), because legal inputs also exceed the heap together.
+- **Tests.** `LargeInputScenarioTest` and `LargeInputIT`.
+- **Cost.** `ReadCommandRows` and `CommandRows` have new forms. Concurrent requests with very large inputs run in turn, and block their own partitions for longer.
+  A refused write stores no outcome, so its status is `ABORTED`, as after the measurement.
+- **What remains.** A write that was committed before the upgrade was complete has no limit, because an earlier release may have applied it.
+  Its rows must fit the heap, as stored.
