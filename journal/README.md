@@ -1,6 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, the failures and the choice.
+[bugs/](bugs) has one file for each bug. The testers who found them are models.
 
 The tag `baseline`, commit `9218a23588bbdb0a3114f7103a92bae9d25f5ff7`, is the first that ran the whole main job. Later
 versions are measured against it.

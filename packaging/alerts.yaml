@@ -13,7 +13,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} does not vote on all its ranges. Run 'rondo admin status'."
+          summary: "{{ $labels.instance }} refuses clients, or does not vote on all its ranges. Run 'rondo admin status'."
       - alert: RondoRequestsFailing
         expr: sum by (event) (rate(rondo_events_total{event=~"request_(unavailable|timed_out|overloaded)"}[1m])) > 0
         for: 2m

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The final result of a write.
  *
- * @param applied false if a condition of the write was false
+ * @param applied false if a condition of the write was false, or a status query found that its evaluation had failed
  * @param rows the server's result rows, such as the current values after a failed condition; empty if the write has no
  *     result rows or the outcome came from a status query
  */
