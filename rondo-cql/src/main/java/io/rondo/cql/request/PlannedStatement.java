@@ -38,6 +38,7 @@ final class PlannedStatement {
     private final boolean mayBeRedefined;
     private final boolean hasKnownResultColumns;
     private final long derivedBytes;
+    private final long sharedBytes;
     private final ResultMetadata.Cache metadataCache = new ResultMetadata.Cache();
     private final CostPredictor costPredictor = new CostPredictor();
 
@@ -59,6 +60,7 @@ final class PlannedStatement {
         Responses.checkMetadataSize(resultColumns);
         scope.addDerivedColumns(resultColumns.size());
         derivedBytes = scope.getDerivedBytes();
+        sharedBytes = scope.getSharedBytes();
         requiredGrants = Grant.getRequired(parsed.statement(), scope);
         tables = scope.getUsedTables();
         if (isWrite() && tables.stream().anyMatch(table -> SystemSchema.isSystemKeyspace(table.keyspace()))) {
@@ -97,7 +99,8 @@ final class PlannedStatement {
         return Math.toIntExact(HEAP_BYTES_PER_STATEMENT
                 + HEAP_BYTES_PER_CHARACTER * textLength
                 + parsed.estimateHeapBytes()
-                + derivedBytes);
+                + derivedBytes
+                + sharedBytes);
     }
 
     long getSchemaVersion() {

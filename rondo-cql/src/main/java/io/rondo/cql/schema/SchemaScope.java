@@ -4,8 +4,10 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.syntax.QualifiedName;
 import io.rondo.cql.syntax.TypeName;
 import io.rondo.cql.type.DataType;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public final class SchemaScope {
     private final Set<Table> usedTables = new HashSet<>();
     private final Set<Table> revealedTables = new LinkedHashSet<>();
     private final Set<Integer> expandedTableIds = new HashSet<>();
+    private final Map<Integer, Integer> sharedColumnCounts = new HashMap<>();
     private long derivedBytes;
     private boolean usesSessionKeyspace;
 
@@ -92,6 +95,18 @@ public final class SchemaScope {
         if (expandedTableIds.add(table.id())) {
             addDerivedColumns(table.columns().size());
         }
+    }
+
+    /** As {@link #addExpandedTable}, for entries that other plans share too. */
+    public void addSharedTable(Table table) {
+        sharedColumnCounts.put(table.id(), table.columns().size());
+    }
+
+    public long getSharedBytes() {
+        return DERIVED_BYTES_PER_COLUMN
+                * sharedColumnCounts.values().stream()
+                        .mapToLong(Integer::longValue)
+                        .sum();
     }
 
     public long getDerivedBytes() {

@@ -124,7 +124,7 @@ final class WriteStatementCompiler {
 
     private WhereClause compileInsertJson(DataStatement.InsertJson insert) {
         JsonColumns columns = JsonColumns.of(layout);
-        compiler.getSchema().addExpandedTable(layout.table());
+        compiler.getSchema().addSharedTable(layout.table());
         Term json = compiler.compile(insert.json(), "[json]", NativeType.TEXT);
         byte[] omitted = insert.isDefaultUnset() ? Execution.UNSET : null;
         jsonColumns = columns;
