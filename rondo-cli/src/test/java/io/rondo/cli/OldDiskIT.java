@@ -107,6 +107,21 @@ class OldDiskIT {
         assertThat(client.readValue(3, 1)).isEqualTo(2);
     }
 
+    @Test
+    void nodeThatLostOnlyItsSchemaWaitsForItsPeers() throws Exception {
+        cluster.run("kill --all");
+        Files.delete(getDataDirectory().resolve("membership/schema"));
+        Files.delete(cluster.getNodeDirectory(1).resolve("node.log"));
+
+        cluster.run("restart --no-wait --node 1");
+        waitForLog(1, WAIT_MESSAGE, "Serving CQL");
+
+        assertThat(cluster.readLog(1)).doesNotContain("Serving CQL");
+        cluster.run("restart --node 2,3");
+        waitForLog(1, "Serving CQL");
+        assertThat(client.readValue(1, 1)).isZero();
+    }
+
     private void copyDiskAndSell() throws IOException, InterruptedException {
         cluster.run("kill --node 3");
         cluster.run("pause --node 1");

@@ -239,6 +239,11 @@ public final class Membership {
         return registers.get(name);
     }
 
+    /** The cached version of each register. Thread-safe. */
+    public List<Long> getRegisterVersions() {
+        return registers.getVersions();
+    }
+
     /** Thread-safe. */
     public NodeHealth getHealth(int nodeId) {
         return gossiper.getTable().getHealth(nodeId);

@@ -2,6 +2,9 @@ package io.rondo.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rondo.membership.Membership;
+import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.register.Registers;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.rollback.RollbackCheck;
 import io.rondo.membership.state.AdminResult;
@@ -38,6 +41,7 @@ final class DiskGuard implements RollbackCheck.Host {
     private final Connector connector;
     private final Handshaker handshaker;
     private final LocalMember member;
+    private final Membership membership;
     private final UUID hostId;
     private final RollbackCheck check;
     private final CompletableFuture<Optional<DiskMarker>> result = new CompletableFuture<>();
@@ -48,7 +52,9 @@ final class DiskGuard implements RollbackCheck.Host {
             PeerDirectory peers,
             Connector connector,
             Handshaker handshaker,
-            LocalMember member) {
+            LocalMember member,
+            Membership membership) {
+        this.membership = membership;
         this.loop = loop;
         this.directory = directory;
         this.peers = peers;
@@ -91,6 +97,11 @@ final class DiskGuard implements RollbackCheck.Host {
     }
 
     @Override
+    public long getSchemaVersion() {
+        return membership.getRegister(RegisterName.SCHEMA).getCached().version();
+    }
+
+    @Override
     public void askPeer(Node peer, Consumer<Optional<RollbackCheck.Answer>> callback) {
         var _ = handshaker
                 .askPeer(loop, connector, peer)
@@ -126,9 +137,15 @@ final class DiskGuard implements RollbackCheck.Host {
         });
     }
 
+    /** A marker is no proof for a disk that has lost a register version, but still shows that the journal was rolled back. */
     private @Nullable Progress readMarker() {
         try {
-            return DiskMarker.readProgress(directory.getPath(), hostId).orElse(null);
+            boolean hasLostRegister = Registers.hasNewer(
+                    DiskMarker.readRegisterVersions(directory.getPath()), membership.getRegisterVersions());
+            return DiskMarker.readProgress(directory.getPath(), hostId)
+                    .filter(marker -> !hasLostRegister
+                            || !marker.isCoveredBy(member.identity().runs()))
+                    .orElse(null);
         } catch (IOException e) {
             LOGGER.warn("Cannot read the disk marker: {}", e.toString());
             return null;
@@ -137,10 +154,23 @@ final class DiskGuard implements RollbackCheck.Host {
 
     private Optional<DiskMarker> createMarker() {
         try {
-            return Optional.of(DiskMarker.create(directory.getPath(), hostId, member.getRun()));
+            DiskMarker marker = DiskMarker.create(directory.getPath(), hostId, member.getRun());
+            recordRegisterVersions();
+            for (RegisterName name : RegisterName.values()) {
+                membership.getRegister(name).addListener(_ -> recordRegisterVersions());
+            }
+            return Optional.of(marker);
         } catch (IOException e) {
             LOGGER.warn("Cannot create the disk marker, so the next start needs all other replicas: {}", e.toString());
             return Optional.empty();
+        }
+    }
+
+    private void recordRegisterVersions() {
+        try {
+            DiskMarker.writeRegisterVersions(directory.getPath(), membership.getRegisterVersions());
+        } catch (IOException e) {
+            LOGGER.warn("Cannot record the register versions beside the disk marker: {}", e.toString());
         }
     }
 }

@@ -162,7 +162,11 @@ final class RunningNode implements MembershipListener, AdministeredNode {
             throw new CorruptFileException(io.rondo.membership.runtime.Identity.FILE_NAME);
         }
         peerDirectory = new PeerDirectory(membership.getState());
-        handshaker = new Handshaker(peerDirectory::findState, observations, termination::completeExceptionally);
+        handshaker = new Handshaker(
+                peerDirectory::findState,
+                () -> membership.getRegister(RegisterName.SCHEMA).getCached().version(),
+                observations,
+                termination::completeExceptionally);
         acceptor = new Acceptor(tls == null ? null : tls.peerServer(), handshaker, controlTransport);
     }
 
@@ -229,7 +233,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         updatePeers(state);
         handshaker.setMember(localMember);
         driverView = new DriverView(membership, controlLoop, schemaFence, state, nodeId);
-        diskGuard = new DiskGuard(controlLoop, directory, peerDirectory, connector, handshaker, localMember);
+        diskGuard =
+                new DiskGuard(controlLoop, directory, peerDirectory, connector, handshaker, localMember, membership);
         var _ = diskGuard.checkDisk().whenComplete((marker, failure) -> {
             if (failure != null) {
                 termination.completeExceptionally(failure);

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,19 +23,21 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>the marker, which holds the node's progress in this machine's memory, outside the disk;
  *   <li>the answer of every node that shares a range with it. An old disk has an old topology too, so a majority of the
- *       metadata replicas must also answer, and an answer counts only once this node knows its epoch;
+ *       metadata replicas must also answer, and an answer counts only once this node has its epoch and schema;
  *   <li>an operator's confirmation.
  * </ul>
  *
  * The peers are asked in any case, since the node may have run on another machine after it wrote the marker.
  */
 public final class RollbackCheck {
-    /** What a peer has {@code observed} of this node, and the newest topology {@code epoch} that it knows. */
-    public record Answer(int epoch, Progress observed) {}
+    /** What a peer has {@code observed} of this node, and the newest topology and schema that it stores. */
+    public record Answer(int epoch, long schemaVersion, Progress observed) {}
 
     /** Makes all calls to the check on one thread, and none from within its own methods. */
     public interface Host {
         ClusterState getState();
+
+        long getSchemaVersion();
 
         /** Calls {@code callback} once, with no answer after a failure or a timeout. */
         void askPeer(Node peer, Consumer<Optional<Answer>> callback);
@@ -98,18 +101,19 @@ public final class RollbackCheck {
             return new TreeSet<>();
         }
         NavigableSet<Integer> peerIds = listReplicaPeerIds();
-        NodeSet metadataReplicas =
-                host.getState().getReplicas(host.getState().topology().ranges().getMetadataRange());
-        if (2 * metadataReplicas.stream().filter(this::hasAnswered).count() < metadataReplicas.size()) {
-            metadataReplicas.stream().forEach(peerIds::add);
+        if (!hasMetadataMajorityAnswered()) {
+            getMetadataReplicas().stream().forEach(peerIds::add);
         }
-        peerIds.removeIf(peerId -> peerId == nodeId || hasAnswered(peerId) || isPredecessor(peerId));
+        peerIds.removeIf(peerId ->
+                peerId == nodeId || hasAnswered(peerId) || isPredecessor(peerId) || isRemovedFromOtherSets(peerId));
         return peerIds;
     }
 
     private boolean hasAnswered(int peerId) {
         Answer answer = answers.get(peerId);
-        return answer != null && answer.epoch() <= host.getState().getEpoch();
+        return answer != null
+                && answer.epoch() <= host.getState().getEpoch()
+                && answer.schemaVersion() <= host.getSchemaVersion();
     }
 
     /** The node that this one replaces at its address had stopped before this one first ran. */
@@ -122,6 +126,27 @@ public final class RollbackCheck {
                 && self.state() == NodeState.JOINING
                 && peer.state() == NodeState.REMOVING
                 && peer.getAddress().equals(self.getAddress());
+    }
+
+    /** A node that is being removed, and is in no replica set with this one, was in no majority that counted this node's vote. */
+    private boolean isRemovedFromOtherSets(int peerId) {
+        ClusterState state = host.getState();
+        Node peer = state.findNode(peerId);
+        return peer != null
+                && peer.state() == NodeState.REMOVING
+                && hasMetadataMajorityAnswered()
+                && state.topology().placements().stream()
+                        .flatMap(placement -> Stream.of(placement.source(), placement.target()))
+                        .noneMatch(replicas -> replicas.contains(nodeId) && replicas.contains(peerId));
+    }
+
+    private boolean hasMetadataMajorityAnswered() {
+        return 2 * getMetadataReplicas().stream().filter(this::hasAnswered).count()
+                >= getMetadataReplicas().size();
+    }
+
+    private NodeSet getMetadataReplicas() {
+        return host.getState().getReplicas(host.getState().topology().ranges().getMetadataRange());
     }
 
     private NavigableSet<Integer> listReplicaPeerIds() {

@@ -14,6 +14,7 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
+import io.rondo.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,10 +31,12 @@ class RollbackCheckTest implements RollbackCheck.Host {
     private static final List<Progress> RUNS = List.of(new Progress(1, 11, 0), new Progress(2, 12, 500));
     private static final Progress COVERED = new Progress(1, 11, 500);
     private static final Progress LOST = new Progress(1, 11, 501);
+    private static final long PEER_SCHEMA_VERSION = 7;
 
     private final Map<Integer, Consumer<Optional<Answer>>> callbacks = new HashMap<>();
     private final List<Runnable> timers = new ArrayList<>();
     private final List<String> verdicts = new ArrayList<>();
+    private long schemaVersion = PEER_SCHEMA_VERSION;
     private ClusterState state = createState(1, NodeSet.of(1, 2, 3));
 
     @Test
@@ -97,6 +100,58 @@ class RollbackCheckTest implements RollbackCheck.Host {
     }
 
     @Test
+    void diskThatLacksOnlyASchemaWaitsForThatSchema() {
+        schemaVersion = PEER_SCHEMA_VERSION - 1;
+        startCheck(null);
+        answer(COVERED, 1, 2, 3, 4, 5, 6);
+        runTimers();
+        assertThat(verdicts).isEmpty();
+
+        schemaVersion = PEER_SCHEMA_VERSION;
+        runTimers();
+
+        assertThat(verdicts).containsExactly("current");
+    }
+
+    @Test
+    void nodeThatTakesOverARangeNeedsOnlyItsIntactReplicas() {
+        List<Node> nodes = IntStream.rangeClosed(1, 6)
+                .mapToObj(id -> createNode(id, id, id == 2 ? NodeState.REMOVING : NodeState.ACTIVE))
+                .toList();
+        Placement move = new Placement(1, Placement.Phase.JOINT, NodeSet.of(2, 3, 4), NodeSet.of(1, 3, 4));
+        Topology topology = new Topology(1, new Ranges(2), List.of(move, move, state.getMetadataPlacement()));
+        state = new ClusterState(state.clusterId(), 3, 7, nodes, List.of(), topology, state.plan());
+        RollbackCheck check = startCheck(null);
+        answer(COVERED, 1, 4, 5, 6);
+        runTimers();
+        assertThat(check.listMissingPeerIds()).containsExactly(3);
+
+        answer(COVERED, 1, 3);
+
+        assertThat(verdicts).containsExactly("current");
+    }
+
+    @Test
+    void rebootedNodeWithACurrentDiskStartsWhileOneReplicaIsDead() {
+        startCheck(null);
+        answer(COVERED, 1, 3, 4, 5, 6);
+        runTimers();
+
+        KnownBug.expectFailure("K17", () -> assertThat(verdicts).containsExactly("current"));
+    }
+
+    @Test
+    void rollbackWithItsMarkerIsDetectedByALateAnswer() {
+        startCheck(COVERED);
+        answer(COVERED, 1, 3);
+        runTimers();
+
+        answer(LOST, 1, 2);
+
+        KnownBug.expectFailure("K2", () -> assertThat(verdicts).containsExactly("rolled back"));
+    }
+
+    @Test
     void markerIsProofWithoutAnyAnswer() {
         startCheck(COVERED);
         runTimers();
@@ -122,6 +177,11 @@ class RollbackCheckTest implements RollbackCheck.Host {
     @Override
     public ClusterState getState() {
         return state;
+    }
+
+    @Override
+    public long getSchemaVersion() {
+        return schemaVersion;
     }
 
     @Override
@@ -152,7 +212,8 @@ class RollbackCheckTest implements RollbackCheck.Host {
 
     private void answer(Progress observed, int epoch, int... peerIds) {
         for (int peerId : peerIds) {
-            requireNonNull(callbacks.remove(peerId)).accept(Optional.of(new Answer(epoch, observed)));
+            requireNonNull(callbacks.remove(peerId))
+                    .accept(Optional.of(new Answer(epoch, PEER_SCHEMA_VERSION, observed)));
         }
     }
 

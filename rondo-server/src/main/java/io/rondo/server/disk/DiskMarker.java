@@ -19,8 +19,10 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * A node's {@link Progress} in a memory-mapped tmpfs file. It outlives the process but not the boot, and no copy of the
@@ -28,7 +30,10 @@ import java.util.UUID;
  *
  * <pre>
  * marker = journalOffset:8 incarnation:4 runId:8 hostId:16 dataDirectory
+ * registers = version:8*
  * </pre>
+ *
+ * <p>A second file holds the versions of the cached registers, which change without a journal record.
  */
 public final class DiskMarker {
     private static final String FILE_SUFFIX = ".marker";
@@ -55,6 +60,7 @@ public final class DiskMarker {
     public static DiskMarker create(Path dataDirectory, UUID hostId, Progress run) throws IOException {
         Path file = getFile(dataDirectory);
         deleteObsoleteMarkers(hostId);
+        deleteFiles(file);
         byte[] path = dataDirectory.toRealPath().toString().getBytes(UTF_8);
         ByteBuffer contents = ByteBuffer.allocate(HEADER_BYTES + path.length)
                 .putLong(run.journalOffset())
@@ -72,8 +78,24 @@ public final class DiskMarker {
     /** Deletes the marker of {@code dataDirectory}, as a reboot does. */
     public static void delete(Path dataDirectory) throws IOException {
         if (DurableFiles.exists(dataDirectory)) {
-            Files.deleteIfExists(getFile(dataDirectory));
+            deleteFiles(getFile(dataDirectory));
         }
+    }
+
+    /** Records the versions of the registers that {@code dataDirectory} holds. Call only after {@link #create}. */
+    public static void writeRegisterVersions(Path dataDirectory, List<Long> versions) throws IOException {
+        ByteBuffer contents = ByteBuffer.allocate(versions.size() * Long.BYTES);
+        versions.forEach(contents::putLong);
+        DurableFiles.write(getRegisterFile(getFile(dataDirectory)), contents.array());
+    }
+
+    /** The last versions of {@link #writeRegisterVersions}, or none. */
+    public static List<Long> readRegisterVersions(Path dataDirectory) throws IOException {
+        Path file = getRegisterFile(getFile(dataDirectory));
+        ByteBuffer contents = ByteBuffer.wrap(DurableFiles.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+        return Stream.generate(contents::getLong)
+                .limit(contents.remaining() / Long.BYTES)
+                .toList();
     }
 
     /** Makes no system call. Thread-safe. */
@@ -91,7 +113,7 @@ public final class DiskMarker {
                 if (readContents(file)
                         .filter(other -> other.hostId().equals(hostId) || Files.notExists(other.dataDirectory()))
                         .isPresent()) {
-                    Files.deleteIfExists(file);
+                    deleteFiles(file);
                 }
             }
         }
@@ -112,6 +134,15 @@ public final class DiskMarker {
                 new Progress(buffer.getInt(), buffer.getLong(), journalOffset),
                 new UUID(buffer.getLong(), buffer.getLong()),
                 Path.of(UTF_8.decode(buffer).toString())));
+    }
+
+    private static void deleteFiles(Path markerFile) throws IOException {
+        Files.deleteIfExists(markerFile);
+        Files.deleteIfExists(getRegisterFile(markerFile));
+    }
+
+    private static Path getRegisterFile(Path markerFile) {
+        return Path.of(markerFile + ".registers");
     }
 
     private static Path getFile(Path dataDirectory) throws IOException {

@@ -16,6 +16,7 @@ import java.util.UUID;
  * @param destinationNodeId the node that the sender expects at the other end
  * @param observed what the sender has seen of that node, from which the node learns whether its disk was rolled back
  * @param epoch the newest topology epoch that the sender knows; 0 from release 0.4.0 and earlier, which omit and ignore it
+ * @param schemaVersion the version of the schema that the sender stores; 0 from release 0.5.0 and earlier
  */
 record Handshake(
         int messageVersion,
@@ -28,7 +29,8 @@ record Handshake(
         int loopCount,
         int destinationNodeId,
         Progress observed,
-        int epoch) {
+        int epoch,
+        long schemaVersion) {
     static final int CONTROL = -1;
 
     private static final int MAGIC = 0x524f4e44;
@@ -47,7 +49,7 @@ record Handshake(
 
     /** A handshake without an identity: that of a control connection, or a refusal. */
     static Handshake createAnonymous(Status status) {
-        return new Handshake(MessageCodec.VERSION, status, new UUID(0, 0), 0, 0, 0, CONTROL, 1, 0, Progress.NONE, 0);
+        return new Handshake(MessageCodec.VERSION, status, new UUID(0, 0), 0, 0, 0, CONTROL, 1, 0, Progress.NONE, 0, 0);
     }
 
     ByteBuf encodeFrame() {
@@ -68,7 +70,8 @@ record Handshake(
                 .writeInt(observed.incarnation())
                 .writeLong(observed.runId())
                 .writeLong(observed.journalOffset())
-                .writeInt(epoch));
+                .writeInt(epoch)
+                .writeLong(schemaVersion));
     }
 
     static Handshake decode(ByteBuf payload) {
@@ -86,7 +89,8 @@ record Handshake(
                 payload.readByte(),
                 payload.readInt(),
                 new Progress(payload.readInt(), payload.readLong(), payload.readLong()),
-                payload.isReadable() ? payload.readInt() : 0);
+                payload.isReadable() ? payload.readInt() : 0,
+                payload.isReadable() ? payload.readLong() : 0);
         if (handshake.loopCount < 1
                 || handshake.loopCount > NodeConfig.MAX_LOOP_COUNT
                 || handshake.loopIndex < CONTROL

@@ -12,20 +12,26 @@ import io.rondo.server.peer.Handshake.Status;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and judges the handshakes of engine connections. Thread-safe. */
 public final class Handshaker {
     private final Supplier<@Nullable ClusterState> states;
+    private final LongSupplier schemaVersion;
     private final Observations observations;
     private final Consumer<Throwable> failureHandler;
     private volatile @Nullable LocalMember member;
 
     /** @param failureHandler receives an {@link InvalidDiskException} when a peer proves that the disk was rolled back */
     public Handshaker(
-            Supplier<@Nullable ClusterState> states, Observations observations, Consumer<Throwable> failureHandler) {
+            Supplier<@Nullable ClusterState> states,
+            LongSupplier schemaVersion,
+            Observations observations,
+            Consumer<Throwable> failureHandler) {
         this.states = states;
+        this.schemaVersion = schemaVersion;
         this.observations = observations;
         this.failureHandler = failureHandler;
     }
@@ -45,7 +51,7 @@ public final class Handshaker {
         return connection.getPeerHandshake().handle((answer, failure) -> {
             connection.close();
             return failure == null && answer.clusterId().equals(request.clusterId()) && answer.nodeId() == peer.id()
-                    ? Optional.of(new RollbackCheck.Answer(answer.epoch(), answer.observed()))
+                    ? Optional.of(new RollbackCheck.Answer(answer.epoch(), answer.schemaVersion(), answer.observed()))
                     : Optional.empty();
         });
     }
@@ -68,7 +74,8 @@ public final class Handshaker {
                 local == null ? 1 : local.identity().loopCount(),
                 destinationNodeId,
                 observations.getProgress(destinationNodeId),
-                state.getEpoch());
+                state.getEpoch(),
+                schemaVersion.getAsLong());
     }
 
     /** Returns {@code READY} if engine messages may flow on the connection that delivered {@code received}. */

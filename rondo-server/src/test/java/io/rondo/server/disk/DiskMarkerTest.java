@@ -6,6 +6,7 @@ import io.rondo.membership.rollback.Progress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,17 @@ class DiskMarkerTest {
 
         assertThat(DiskMarker.readProgress(directory, hostId)).contains(new Progress(2, 12, 300));
         assertThat(DiskMarker.readProgress(directory, UUID.randomUUID())).isEmpty();
+    }
+
+    @Test
+    void holdsRegisterVersionsUntilTheNextMarker() throws IOException {
+        DiskMarker.create(directory, hostId, RUN);
+        DiskMarker.writeRegisterVersions(directory, List.of(3L, 9L, 0L));
+        assertThat(DiskMarker.readRegisterVersions(directory)).containsExactly(3L, 9L, 0L);
+
+        DiskMarker.create(directory, UUID.randomUUID(), RUN);
+
+        assertThat(DiskMarker.readRegisterVersions(directory)).isEmpty();
     }
 
     @Test

@@ -59,7 +59,8 @@ final class TestPeer implements EngineTransport.Receiver {
         loops = Stream.generate(() -> new EventLoop("loop", failure::complete))
                 .limit(loopCount)
                 .toList();
-        handshaker = new Handshaker(() -> state, new Observations(List.of(), observations), failure::complete);
+        handshaker = new Handshaker(
+                () -> state, storedFenceVersion::get, new Observations(List.of(), observations), failure::complete);
         acceptor = new Acceptor(null, handshaker, controlTransport);
         controlLoop.start();
         loops.forEach(EventLoop::start);

@@ -249,7 +249,9 @@ class TransportTest {
     void peerAnswersWithItsEpochAndObservation() {
         joinWithRestartedFirstNode(699);
 
-        assertThat(first.askPeer(state.getNode(2))).contains(new RollbackCheck.Answer(1, new Progress(1, 11, 700)));
+        second.storedFenceVersion.set(9);
+
+        assertThat(first.askPeer(state.getNode(2))).contains(new RollbackCheck.Answer(1, 9, new Progress(1, 11, 700)));
     }
 
     @Test

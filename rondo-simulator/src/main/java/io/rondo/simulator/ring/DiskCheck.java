@@ -60,6 +60,12 @@ final class DiskCheck implements RollbackCheck.Host {
         return requireNonNull(node.getState());
     }
 
+    /** A simulated rollback always loses a journal record, so the schema is not needed as evidence. */
+    @Override
+    public long getSchemaVersion() {
+        return 0;
+    }
+
     @Override
     public void askPeer(Node peer, Consumer<Optional<RollbackCheck.Answer>> callback) {
         AtomicBoolean isAnswered = new AtomicBoolean();
@@ -126,7 +132,8 @@ final class DiskCheck implements RollbackCheck.Host {
     private RollbackCheck.Answer createAnswer(NodeContext asker) {
         Observations observations = process.openStorage(context).getObservations();
         observations.rejectEarlierRuns(asker.nodeId(), asker.incarnation());
-        return new RollbackCheck.Answer(getState().getEpoch(), observations.getProgress(asker.nodeId()));
+        return new RollbackCheck.Answer(
+                getState().getEpoch(), getSchemaVersion(), observations.getProgress(asker.nodeId()));
     }
 
     /** The check of the process that runs as {@code peer}, or null. */

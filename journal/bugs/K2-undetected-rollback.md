@@ -1,0 +1,19 @@
+# K2: some rollbacks of a disk are not detected
+
+**Found by** the project, which admitted three kinds. A model that tested real nodes got two winners of one CAS from the first.
+
+| Kind | State |
+|---|---|
+| After a reboot, no answering node remembers the lost records, as when two replicas return to copies | Impossible. Every disk and memory is as in a run in which the lost write never happened. |
+| The marker is as old as the disk, and the replica that knows better is silent for 1 s | Impossible without [K17](K17-reboot-waits-for-dead-replica.md) at every restart. The node has the same inputs as at an ordinary restart beside a paused replica, for any timeout. |
+| The copy lacks only a cached schema or topology | Fixed. |
+
+**Cause of the third.** The marker and the peers knew only journal offsets, and a register changes without a journal record.
+
+**Fix.** A file beside the marker holds the versions of the registers. A node that has lost one has no marker's proof, and needs its peers. A peer's answer counts only
+once the node has that peer's schema, as it did for the epoch.
+
+**Tests.** `RollbackCheckTest.diskThatLacksOnlyASchemaWaitsForThatSchema`, `OldDiskIT.nodeThatLostOnlyItsSchemaWaitsForItsPeers`. Expected to fail:
+`RollbackCheckTest.rollbackWithItsMarkerIsDetectedByALateAnswer`.
+
+**Cost.** Eight bytes in the peer handshake, and one small write to tmpfs for each register version.
