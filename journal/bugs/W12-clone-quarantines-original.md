@@ -14,6 +14,6 @@ is accepted only while the member with its ID is down.
 **What it does not cover.** A copy that has never registered other addresses is a rolled-back member, and is treated as one. A clone can take a newer register
 from an original that has the clone's seeds, while that node's own copy is down.
 
-**Test.** `ClonedClusterTest`.
+**Test.** `ClonedClusterTest`, in which `cloneIgnoresAnOriginalWhoseCopyIsDown` is expected to fail.
 
 **Cost.** The new file `membership/addresses`. The first contact with a node that has moved or just joined takes one more round trip.

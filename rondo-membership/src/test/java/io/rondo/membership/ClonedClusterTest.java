@@ -9,7 +9,9 @@ import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.Node;
+import io.rondo.testing.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,21 +19,9 @@ class ClonedClusterTest {
     @ParameterizedTest
     @CsvSource({"3, true", "3, false", "9, true", "9, false"})
     void clusterAndItsCloneStaySeparateDespiteWrongSeeds(int nodeCount, boolean isCloneMisconfigured) {
-        FakeCluster cluster = FakeCluster.start(nodeCount);
-        List<FakeNode> originals = List.copyOf(cluster.nodes);
-        originals.forEach(FakeNode::kill);
-        List<FakeNode> clones = cluster.addNodes(nodeCount, 3);
-        for (int index = 0; index < nodeCount; index++) {
-            clones.get(index).wipe();
-            clones.get(index).files.putAll(originals.get(index).files);
-            clones.get(index).seeds = listAddresses(clones);
-            originals.get(index).hasDatabase = false;
-        }
-        clones.forEach(FakeNode::start);
-        cluster.events.runFor(30 * SECOND);
-        clones.getFirst().membership.getRegister(RegisterName.SCHEMA).compareAndSet(0, new byte[] {1}, new Answer<>());
-        originals.forEach(FakeNode::start);
-        cluster.events.runFor(10 * SECOND);
+        FakeCluster cluster = startClusterAndClone(nodeCount);
+        List<FakeNode> originals = cluster.nodes.subList(0, nodeCount);
+        List<FakeNode> clones = cluster.nodes.subList(nodeCount, 2 * nodeCount);
 
         List<FakeNode> callers = isCloneMisconfigured ? clones : originals;
         callers.getFirst().seeds = listAddresses(isCloneMisconfigured ? originals : clones);
@@ -54,6 +44,50 @@ class ClonedClusterTest {
                         .flatMap(node -> node.warnings.stream())
                         .anyMatch(warning -> warning.contains("a copy of this node")))
                 .isEqualTo(isCloneMisconfigured);
+    }
+
+    @Test
+    void cloneIgnoresAnOriginalWhoseCopyIsDown() {
+        FakeCluster cluster = startClusterAndClone(3);
+        FakeNode original = cluster.getNode(1);
+        List<FakeNode> runningClones = cluster.nodes.subList(4, 6);
+        runningClones.forEach(node -> node.hasDatabase = false);
+        cluster.getNode(4).kill();
+        original.hasDatabase = true;
+        original.membership.getRegister(RegisterName.ROLES).compareAndSet(0, new byte[] {1}, new Answer<>());
+        cluster.waitUntil(SECOND, () -> getRolesVersion(original) == 1);
+        original.hasDatabase = false;
+
+        original.seeds = listAddresses(runningClones);
+        original.start();
+        cluster.getNode(3).kill();
+        cluster.events.runFor(120 * SECOND);
+
+        KnownBug.expectFailure("W12", () -> assertThat(runningClones).allMatch(node -> getRolesVersion(node) == 0));
+    }
+
+    /** The first {@code nodeCount} nodes are the originals. Only the clone has a schema. */
+    private static FakeCluster startClusterAndClone(int nodeCount) {
+        FakeCluster cluster = FakeCluster.start(nodeCount);
+        List<FakeNode> originals = List.copyOf(cluster.nodes);
+        originals.forEach(FakeNode::kill);
+        List<FakeNode> clones = cluster.addNodes(nodeCount, 3);
+        for (int index = 0; index < nodeCount; index++) {
+            clones.get(index).wipe();
+            clones.get(index).files.putAll(originals.get(index).files);
+            clones.get(index).seeds = listAddresses(clones);
+            originals.get(index).hasDatabase = false;
+        }
+        clones.forEach(FakeNode::start);
+        cluster.events.runFor(30 * SECOND);
+        clones.getFirst().membership.getRegister(RegisterName.SCHEMA).compareAndSet(0, new byte[] {1}, new Answer<>());
+        originals.forEach(FakeNode::start);
+        cluster.events.runFor(10 * SECOND);
+        return cluster;
+    }
+
+    private static long getRolesVersion(FakeNode node) {
+        return node.membership.getRegister(RegisterName.ROLES).getCached().version();
     }
 
     private static List<Address> listAddresses(List<FakeNode> nodes) {
