@@ -3,9 +3,11 @@ package io.rondo.cql.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Failure;
+import io.rondo.testing.KnownBug;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -56,9 +58,23 @@ final class InputSizeCheckTest {
     }
 
     @Test
+    void unmeasuredWriteHasAnInputLimit() {
+        assertThat(getInputLimitOfAWrite()).isEqualTo(Limits.MAX_INPUT_BYTES);
+
+        session.setSupportsRelease06(false);
+        long limitDuringUpgrade = getInputLimitOfAWrite();
+        KnownBug.expectFailure("K8", () -> assertThat(limitDuringUpgrade).isEqualTo(Limits.MAX_INPUT_BYTES));
+    }
+
+    @Test
     void timeoutOfTheMeasurementIsADefiniteError() {
         session.getDatabase().setFailure(Failure.TIMEOUT);
         assertThatThrownBy(() -> session.run(UPDATE)).hasMessageContaining("nothing was applied");
+    }
+
+    private long getInputLimitOfAWrite() {
+        session.run("UPDATE documents SET flag = 1 WHERE id IN " + formatKeys(64));
+        return session.getDatabase().getCommands().getLast().getMaxInputBytes();
     }
 
     private static String formatKeys(int count) {
