@@ -14,7 +14,6 @@ statement
     ;
 
 // Only the shell starts at these two rules.
-wholeExpression : expression EOF ;
 copy : COPY name ('(' identifiers ')')? (FROM | TO) STRING (WITH properties)? ';'* EOF ;
 
 use : USE identifier ;

@@ -1,7 +1,12 @@
 package io.rondo.cql.request;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.term.Term;
+import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.ColumnSpec;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.UserType;
+import io.rondo.protocol.bytes.ByteReader;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +31,41 @@ final class BoundValues {
         if (variables.size() != valueCount) {
             throw CqlException.invalid("The statement has " + variables.size() + " bind markers, but the request has "
                     + valueCount + " values");
+        }
+    }
+
+    /** Refuses positional {@code values} that contain a value of a user-defined type without its last fields. */
+    static void checkHasAllFields(List<ColumnSpec> variables, byte[] @Nullable [] values) {
+        for (int index = 0; index < Math.min(variables.size(), values.length); index++) {
+            byte[] value = values[index];
+            try {
+                if (value != null && !Term.isUnset(value)) {
+                    checkHasAllFields(variables.get(index).type(), new ByteReader(value), value.length);
+                }
+            } catch (IndexOutOfBoundsException e) {
+                throw CqlException.invalid("Not enough bytes to read the value of "
+                        + variables.get(index).name());
+            }
+        }
+    }
+
+    private static void checkHasAllFields(DataType type, ByteReader reader, int byteCount) {
+        List<DataType> subtypes = type.getSubtypes();
+        if (byteCount <= 0 || subtypes.isEmpty()) {
+            reader.skip(Math.max(byteCount, 0));
+            return;
+        }
+        int remainingAtEnd = reader.getRemaining() - byteCount;
+        reader.skip(type instanceof CollectionType ? Integer.BYTES : 0);
+        int partCount = 0;
+        while (reader.getRemaining() > remainingAtEnd) {
+            checkHasAllFields(
+                    subtypes.get(partCount++ % subtypes.size()), reader, (int) reader.readFixed(Integer.BYTES));
+        }
+        if (type instanceof UserType userType && partCount < subtypes.size()) {
+            throw CqlException.invalid(
+                    "Type %s has gained the field %s since the statement was prepared, and the driver would drop its value; prepare the statement again"
+                            .formatted(userType.name(), userType.fieldNames().get(partCount)));
         }
     }
 

@@ -5,6 +5,7 @@ import io.rondo.cql.bytes.Digest;
 import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.term.Term;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +16,22 @@ import org.jspecify.annotations.Nullable;
 public record Driver(String name, String clientId) {
     public static final Driver UNKNOWN = new Driver("", "");
 
+    private static final Pattern GOCQL_NAME = Pattern.compile("gocql", Pattern.CASE_INSENSITIVE);
+
     public boolean isJava() {
         return name.contains("Java ");
     }
 
     public boolean isPython() {
         return name.contains("Python ");
+    }
+
+    boolean isNodeJs() {
+        return name.contains("Node.js ");
+    }
+
+    boolean isGocql() {
+        return GOCQL_NAME.matcher(name).find();
     }
 
     /**

@@ -1,7 +1,9 @@
 package io.rondo.cql.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.FormerColumn;
@@ -9,6 +11,7 @@ import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaHistory;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.syntax.Identifiers;
+import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.UserType;
@@ -46,7 +49,13 @@ final class PreparedStatement {
     private final String text;
     private final PlannedStatement planned;
     private final byte[] id;
+    /** {@link #id}, followed by a hash of the variables and result columns if those may have changed. */
+    private final byte[] metadataId;
+
     private final long metadataVersion;
+
+    /** Whether an earlier preparation may have had variables of a user-defined type with other fields. */
+    private final boolean mayHaveChangedFields;
 
     /** @param findPrevious returns the same statement under another version of the schema */
     PreparedStatement(
@@ -56,7 +65,16 @@ final class PreparedStatement {
             Function<Key, @Nullable PreparedStatement> findPrevious) {
         this.text = text;
         this.planned = planned;
+        mayHaveChangedFields = planned.getTables().stream().anyMatch(schema.history()::mayBeRedefined)
+                && planned.getVariables().stream().map(ColumnSpec::type).anyMatch(PlannedStatement::containsUserType);
         id = computeId(text, planned, schema);
+        metadataId = mayHaveChangedMetadata()
+                ? appendHash(
+                        id,
+                        describeColumns(planned.getVariables())
+                                + describeColumns(
+                                        requireNonNull(planned.getPlan()).getResultColumns()))
+                : id;
         PreparedStatement previous = findPrevious.apply(Key.of(id));
         metadataVersion = previous != null && previous.planned.getTables().equals(planned.getTables())
                 ? Math.min(previous.metadataVersion, planned.getSchemaVersion())
@@ -71,16 +89,46 @@ final class PreparedStatement {
         return planned;
     }
 
-    byte[] getId() {
-        return id;
+    byte[] getId(Driver driver) {
+        return usesMetadataId(driver) ? metadataId : id;
     }
 
-    boolean hasId(byte[] otherId) {
-        return Arrays.equals(id, otherId);
+    /** Whether an earlier preparation of the statement may have had other variables or result columns. */
+    boolean mayHaveChangedMetadata() {
+        return id.length > Key.BYTE_COUNT || planned.mayHaveChangedResultColumns() || mayHaveChangedFields;
     }
 
-    boolean hasRetypedColumn() {
-        return id.length > Key.BYTE_COUNT;
+    /**
+     * Refuses a client that has encoded {@code values}, or would decode the rows, by outdated metadata.
+     *
+     * @param preparedVersion that of {@link Request#getPreparedVersion}
+     */
+    PlannedStatement checkCurrent(
+            Request request, byte[] requestedId, long preparedVersion, byte[] @Nullable [] values) {
+        Driver driver = request.getSession().getDriver();
+        boolean hasCurrentId = Arrays.equals(requestedId, getId(driver));
+        boolean dependsOnMetadata =
+                mayHaveChangedFields || (planned.mayHaveChangedResultColumns() && request.skipsMetadata());
+        if (usesMetadataId(driver)
+                ? !hasCurrentId
+                : preparedVersion < metadataVersion && (!hasCurrentId || dependsOnMetadata)) {
+            throw new UnpreparedException(requestedId);
+        }
+        if (!hasCurrentId) {
+            throw CqlException.invalid(
+                    "A column has changed its type since the statement was prepared; prepare it again in a new session");
+        }
+        // These drivers encode exactly the fields of their metadata, and silently drop any others of the application's
+        // value.
+        if (mayHaveChangedFields && (driver.isPython() || driver.isNodeJs())) {
+            BoundValues.checkHasAllFields(planned.getVariables(), values);
+        }
+        return planned;
+    }
+
+    /** gocql accepts a new ID, and its goroutines can still hold old metadata after their connection has prepared again. */
+    private boolean usesMetadataId(Driver driver) {
+        return mayHaveChangedMetadata() && driver.isGocql();
     }
 
     Key getKey() {
@@ -106,12 +154,21 @@ final class PreparedStatement {
                         .map(former -> describeConflict(former, table, schema.history())))
                 .sorted()
                 .collect(Collectors.joining(","));
-        return retypedColumns.isEmpty()
-                ? key
-                : ByteBuffer.allocate(key.length + SUFFIX_BYTE_COUNT)
-                        .put(key)
-                        .put(computeHash(retypedColumns, SUFFIX_BYTE_COUNT))
-                        .array();
+        return retypedColumns.isEmpty() ? key : appendHash(key, retypedColumns);
+    }
+
+    private static byte[] appendHash(byte[] prefix, String input) {
+        return ByteBuffer.allocate(prefix.length + SUFFIX_BYTE_COUNT)
+                .put(prefix)
+                .put(computeHash(input, SUFFIX_BYTE_COUNT))
+                .array();
+    }
+
+    private static String describeColumns(List<ColumnSpec> columns) {
+        return columns.stream()
+                .map(column -> Identifiers.quoteString(column.name()) + describeStructure(column.type()))
+                .toList()
+                .toString();
     }
 
     /**

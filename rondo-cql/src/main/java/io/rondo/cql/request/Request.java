@@ -8,6 +8,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.OverloadedException;
 import io.rondo.cql.StaleSchemaException;
 import io.rondo.cql.StoredValue;
+import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
@@ -264,9 +265,30 @@ final class Request extends BoundedExecution {
             runInNewJob(kind, () -> dispatcher.accept(this));
         } else if (error instanceof StaleSchemaException || isStaleRead()) {
             restart();
+        } else if (mayLackSchemaChange(error)) {
+            retryIfSchemaAdvances(error);
         } else {
             respondWithError(error);
         }
+    }
+
+    /** A value, such as that of INSERT JSON, can name a column or field that this node does not know yet. */
+    private boolean mayLackSchemaChange(CqlException error) {
+        return error instanceof UnknownNameException
+                && schemaVersion != Command.ANY_SCHEMA_VERSION
+                && !isWriteSubmitted;
+    }
+
+    private void retryIfSchemaAdvances(CqlException error) {
+        long plannedVersion = schemaVersion;
+        resetAttempt();
+        continueAfter(environment.schema().refresh(), schema -> {
+            if (schema.version() > plannedVersion && ++restartCount <= MAX_RESTART_COUNT) {
+                dispatcher.accept(this);
+            } else {
+                respondWithError(error);
+            }
+        });
     }
 
     /** Replicas refuse a stale write before it commits. A read has no effect, so it is checked after it has run. */

@@ -190,35 +190,17 @@ public final class RequestProcessor {
     }
 
     private void executePrepared(Request request, byte[] id) {
+        byte[] @Nullable [] values = ((StatementMessage) request.getMessage()).values;
         PreparedStatement statement = getPreparedStatement(id);
         long preparedVersion = request.getPreparedVersion(statement);
         request.setPredictor(statement.getPlanned().getCostPredictor());
         if (statement.getPlanned().getSchemaVersion() == environment.schema().getVersion()) {
-            execute(request, checkCurrent(request, id, preparedVersion, statement));
+            execute(request, statement.checkCurrent(request, id, preparedVersion, values));
         } else {
             request.resolve(
                     schema -> preparedStatements.replan(statement, schema),
-                    current -> execute(request, checkCurrent(request, id, preparedVersion, current)));
+                    current -> execute(request, current.checkCurrent(request, id, preparedVersion, values)));
         }
-    }
-
-    /**
-     * Refuses a client that would encode its values, or decode the rows, by outdated metadata. gocql ignores the
-     * metadata of a result if it has asked to skip it, so it must prepare the statement again.
-     */
-    private static PlannedStatement checkCurrent(
-            Request request, byte[] id, long preparedVersion, PreparedStatement statement) {
-        PlannedStatement planned = statement.getPlanned();
-        boolean hasCurrentId = statement.hasId(id);
-        if (preparedVersion < statement.getMetadataVersion()
-                && (!hasCurrentId || (planned.mayHaveChangedResultColumns() && request.skipsMetadata()))) {
-            throw new UnpreparedException(id);
-        }
-        if (!hasCurrentId) {
-            throw CqlException.invalid(
-                    "A column has changed its type since the statement was prepared; prepare it again in a new session");
-        }
-        return planned;
     }
 
     private void prepare(Request request, String text) {
@@ -232,7 +214,9 @@ public final class RequestProcessor {
                         text, new PlannedStatement(parsed, request.getKeyspace(), schema), schema.value()),
                 statement -> {
                     request.getSession().recordPreparation(statement);
-                    request.respond(statement.getPlanned().toPrepared(statement.getId()));
+                    request.respond(statement
+                            .getPlanned()
+                            .toPrepared(statement.getId(request.getSession().getDriver())));
                 });
     }
 
@@ -362,14 +346,12 @@ public final class RequestProcessor {
             if (id != null) {
                 PreparedStatement statement = getPreparedStatement(id);
                 long preparedVersion = request.getPreparedVersion(statement);
-                planners.add(schema -> checkCurrent(
-                        request,
-                        id,
-                        preparedVersion,
-                        replanned.compute(
+                planners.add(schema -> replanned
+                        .compute(
                                 statement,
                                 (_, latest) -> preparedStatements.replan(
-                                        Objects.requireNonNullElse(latest, statement), schema))));
+                                        Objects.requireNonNullElse(latest, statement), schema))
+                        .checkCurrent(request, id, preparedVersion, entry.values()));
             } else {
                 ParsedStatement parsed = request.parseStatement(entry.text());
                 planners.add(schema -> planUnprepared(request, parsed, schema));

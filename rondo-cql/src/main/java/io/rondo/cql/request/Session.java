@@ -86,8 +86,7 @@ public final class Session {
 
     synchronized void recordPreparation(PreparedStatement statement) {
         long schemaVersion = statement.getPlanned().getSchemaVersion();
-        if ((statement.getPlanned().mayHaveChangedResultColumns() || statement.hasRetypedColumn())
-                && getPreparedVersion(statement, snapshot) != schemaVersion) {
+        if (statement.mayHaveChangedMetadata() && getPreparedVersion(statement, snapshot) != schemaVersion) {
             if (preparations.size() >= MAX_PREPARED_VERSION_COUNT) {
                 preparations.clear();
             }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.priority.LowPriorityThread;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -149,7 +150,7 @@ public final class Json {
             boolean isQuoted = key.length() > 1 && key.startsWith("\"") && key.endsWith("\"");
             int index = names.indexOf(isQuoted ? key.substring(1, key.length() - 1) : key.toLowerCase(Locale.ROOT));
             if (index < 0) {
-                throw invalid("The JSON object has the unknown column or field " + key);
+                throw new UnknownNameException("The JSON object has the unknown column or field " + key);
             }
             parser.nextToken();
             values.set(index, readValue(types.get(index), parser));

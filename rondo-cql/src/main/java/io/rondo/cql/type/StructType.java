@@ -2,6 +2,7 @@ package io.rondo.cql.type;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
@@ -67,7 +68,7 @@ public sealed interface StructType extends DataType permits TupleType, UserType 
             throw invalid("Not enough bytes to read a value of type %s".formatted(this));
         }
         if (fields.size() > fieldTypes().size()) {
-            throw invalid("Invalid value of type %s: expected %d fields, got %d"
+            throw new UnknownNameException("Invalid value of type %s: expected %d fields, got %d"
                     .formatted(this, fieldTypes().size(), fields.size()));
         }
         boolean isChanged = false;

@@ -90,7 +90,7 @@ record WriteStatement(
             int staticIndex = usesStaticRow
                     ? program.addRow(layout, partition.getKey(Slice.STATIC_ROW.start()), returnsRows && isConditional())
                     : NO_ROW;
-            if (!staticOperations.isEmpty()) {
+            if (!staticOperations.isEmpty() && (isStaticOnly || !slices.isEmpty())) {
                 program.addUpdate(staticIndex, ttlSeconds, staticOperations);
             }
             int rowIndex = staticIndex;

@@ -43,6 +43,15 @@ class EdgeCaseAnswersTest {
     }
 
     @Test
+    void emptyClusteringInChangesNoStaticColumn() {
+        session.run("UPDATE t SET s = 2 WHERE k = 1");
+        session.run("DELETE s, b FROM t WHERE k = 1 AND c IN ()");
+        session.run("UPDATE t SET s = 1, b = 1 WHERE k = 2 AND c IN ()");
+
+        assertThat(session.run("SELECT s FROM t")).containsExactly("2");
+    }
+
+    @Test
     void nanWithSignBitIsGreatest() {
         session.run("INSERT INTO t (k, c, d) VALUES (1, 1, " + NEGATIVE_NAN + ")");
         session.run("INSERT INTO t (k, c, d) VALUES (1, 2, -1)");

@@ -39,6 +39,7 @@ final class Handshake {
     private final Session session;
     private final Set<String> eventTypes = new HashSet<>();
     private boolean isStarted;
+    private boolean hasAskedForOptions;
     private boolean usesCompression;
     private boolean isJavaDriver;
     private boolean skipsBootstrappingNodes;
@@ -52,6 +53,7 @@ final class Handshake {
     @Nullable
     Message answer(Message request) {
         if (request instanceof Options) {
+            hasAskedForOptions = true;
             return SUPPORTED;
         }
         if (request instanceof Startup startup) {
@@ -93,13 +95,20 @@ final class Handshake {
             throw CqlException.protocol("Unsupported compression algorithm '" + compression + "'; use " + LZ4);
         }
         usesCompression = compression != null;
-        Driver driver = new Driver(
-                startup.options.getOrDefault("DRIVER_NAME", ""), startup.options.getOrDefault("CLIENT_ID", ""));
+        Driver driver = new Driver(getDriverName(startup), startup.options.getOrDefault("CLIENT_ID", ""));
         session.setDriver(driver);
         isJavaDriver = driver.isJava();
         skipsBootstrappingNodes = isJavaDriver || driver.isPython();
         isStarted = true;
         return requiresLogin ? new Authenticate(AUTHENTICATOR) : new Ready();
+    }
+
+    /** Early versions of gocql send no name. They ask for the supported CQL version, and then ignore it. */
+    private String getDriverName(Startup startup) {
+        String name = startup.options.getOrDefault("DRIVER_NAME", "");
+        boolean isGocql =
+                name.isEmpty() && hasAskedForOptions && "3.0.0".equals(startup.options.get(Startup.CQL_VERSION_KEY));
+        return isGocql ? "gocql" : name;
     }
 
     private Message register(Register register) {

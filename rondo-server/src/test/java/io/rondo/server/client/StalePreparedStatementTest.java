@@ -10,18 +10,24 @@ import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.request.Execute;
+import com.datastax.oss.protocol.internal.request.Options;
 import com.datastax.oss.protocol.internal.request.Prepare;
+import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
+import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import com.datastax.oss.protocol.internal.util.Bytes;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -193,6 +199,78 @@ class StalePreparedStatementTest {
 
             assertThat(rows.getMetadata().columnSpecs).hasSize(selectors.equals("*") ? 2 : 0);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Apache Cassandra Java Driver, true",
+        "Apache Cassandra Node.js Driver, false",
+        "DataStax Python Driver, false"
+    })
+    void writeIsUnpreparedAfterItsTypeGainsAField(String driverName, boolean mayOmitField) throws IOException {
+        client.query("CREATE TYPE ks.item (kind int)");
+        client.query("CREATE TABLE ks.w (k int PRIMARY KEY, items list<frozen<item>>)");
+        Prepare update = new Prepare("UPDATE ks.w SET items = ? WHERE k = 1");
+        try (RawClient driver = new RawClient(cluster.nodes.getFirst().address)) {
+            driver.call(new Startup(Map.of("DRIVER_NAME", driverName)));
+            byte[] id = ((Prepared) driver.call(update)).preparedQueryId;
+            Execute withoutField = createExecute(id, "0x00000001" + "00000004" + "ffffffff");
+            client.query("ALTER TYPE ks.item ADD gems int");
+
+            assertUnprepared(driver, withoutField);
+            driver.call(update);
+            if (mayOmitField) {
+                assertThat(driver.call(withoutField)).isInstanceOf(Result.class);
+            } else {
+                assertError(driver.call(withoutField), ErrorCode.INVALID, "has gained the field gems");
+            }
+            assertThat(driver.call(createExecute(id, "0x00000001" + "00000008" + "ffffffff".repeat(2))))
+                    .isInstanceOf(Result.class);
+        }
+    }
+
+    @Test
+    void gocqlIsUnpreparedEvenAfterItsConnectionHasPreparedAgain() throws IOException {
+        try (RawClient gocql = new RawClient(cluster.nodes.getFirst().address)) {
+            gocql.call(Options.INSTANCE);
+            gocql.call(new Startup());
+            for (String column : List.of("a", "b")) {
+                Execute outdated = prepareSelect(gocql);
+                client.query("ALTER TABLE ks.t ADD " + column + " int");
+
+                assertThat(gocql.call(prepareSelect(gocql))).isInstanceOf(Rows.class);
+                assertUnprepared(gocql, outdated);
+            }
+        }
+    }
+
+    @Test
+    void valuesOfAForgottenTypeAreNeverStored() throws IOException {
+        client.query("CREATE TABLE ks.w (k int PRIMARY KEY, a int)");
+        Prepared insert = (Prepared) client.call(new Prepare("INSERT INTO ks.w (k, a) VALUES (1, ?)"));
+        client.query("DROP TABLE ks.w");
+        String columns = IntStream.range(0, 400)
+                .mapToObj(index -> "c".repeat(1000) + index + " int")
+                .collect(Collectors.joining(", "));
+        client.query("CREATE TABLE ks.wide (k int PRIMARY KEY, " + columns + ")");
+        assertThat(client.query("DROP TABLE ks.wide")).isInstanceOf(SchemaChange.class);
+        client.query("CREATE TABLE ks.w (k int PRIMARY KEY, a float)");
+
+        KnownBug.expectFailure(
+                "K3", () -> assertUnprepared(client, createExecute(insert.preparedQueryId, "0x00000005")));
+    }
+
+    @Test
+    void idOfARecreatedTableIsThatOfRelease04WhileItsNodesRemain() throws IOException {
+        cluster.isUpgradeComplete = false;
+        Prepare insert = new Prepare("INSERT INTO ks.t (k, v) VALUES (1, ?)");
+        byte[] idOfRelease04 = ((Prepared) client.call(insert)).preparedQueryId;
+        client.query("DROP TABLE ks.t");
+        client.query("CREATE TABLE ks.t (k int PRIMARY KEY, v int)");
+
+        byte[] id = ((Prepared) client.call(insert)).preparedQueryId;
+
+        KnownBug.expectFailure("U12", () -> assertThat(id).isEqualTo(idOfRelease04));
     }
 
     private static Execute createExecute(byte[] id, String hexValue) {

@@ -1,0 +1,8 @@
+# W36: a prepared write dropped a new field
+
+- **Found by** a model that tested real clusters.
+- **Symptom.** After `ALTER TYPE ADD`, acknowledged writes of Node.js and gocql stored null in the new field.
+- **Cause.** Only a change of the result columns led to `UNPREPARED`, so the drivers went on encoding the old fields.
+- **Fix.** A statement that binds a user-defined type gets `UNPREPARED` too. The Python driver keeps its old metadata even then, and Node.js may have encoded already, so their values without the new field are refused. A node cannot tell whether the application had set the field.
+- **Test.** `StalePreparedStatementTest.writeIsUnpreparedAfterItsTypeGainsAField`.
+- **Cost.** After `ALTER TYPE ADD`, a Python application must prepare such statements again, even if it never sets the field.
