@@ -14,6 +14,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.server.client.AnnouncementDelay;
 import io.rondo.server.health.HealthMonitor;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.peer.SchemaFence;
@@ -75,8 +76,10 @@ final class DriverView implements ClusterView {
     /** Call on the control loop. */
     void setState(ClusterState state) {
         Map<Integer, List<Long>> tokens = RingTokens.compute(state);
-        snapshot = new Snapshot(
-                state, tokens, state.getJoinProgress(), state.isUpgradeComplete(), state.supportsRelease06());
+        // A driver must know the joiners before the nodes that it knows have left.
+        boolean hasLeaver = state.nodes().stream().anyMatch(node -> node.state() == NodeState.LEAVING);
+        double joinProgress = hasLeaver ? AnnouncementDelay.NO_DELAY_PROGRESS : state.getJoinProgress();
+        snapshot = new Snapshot(state, tokens, joinProgress, state.isUpgradeComplete(), state.supportsRelease06());
         for (int nodeId : List.copyOf(announcedAddresses.keySet())) {
             // The protocol has no event for a new address.
             if (!tokens.containsKey(nodeId)
@@ -110,9 +113,19 @@ final class DriverView implements ClusterView {
     /** Call on the control loop. Does nothing if {@code isUp} is outdated. */
     void announceLiveness(io.rondo.membership.state.Node node, boolean isUp) {
         if (announcedAddresses.containsKey(node.id())
-                && membership.getHealth(node.id()).isUp() == isUp) {
+                && membership.getHealth(node.id()).isUp() == isUp
+                && (isUp || reachesEveryMajority())) {
             announce(isUp ? Change.UP : Change.DOWN, getClientAddress(node));
         }
+    }
+
+    /** Otherwise this node may be the one that is cut off, and a DOWN event would make gocql abandon a node that serves. */
+    private boolean reachesEveryMajority() {
+        return findImpairment() == null
+                && snapshot.state()
+                        .topology()
+                        .intersectsEveryMajority(
+                                nodeId -> membership.getHealth(nodeId).isUp());
     }
 
     void setHealthMonitor(HealthMonitor monitor) {

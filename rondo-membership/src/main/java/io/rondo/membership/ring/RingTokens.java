@@ -8,12 +8,14 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The tokens from which a driver's {@code NetworkTopologyStrategy} computes the true replicas. The replicas of a run of
@@ -36,9 +38,14 @@ public final class RingTokens {
         Ranges ranges = state.topology().ranges();
         Map<Address, Integer> newestNodeIds = new HashMap<>();
         state.nodes().forEach(node -> newestNodeIds.put(node.getAddress(), node.id()));
+        // Drivers identify a node by its address, so a replaced node must not appear beside its replacement.
+        Predicate<Node> isListed = node ->
+                !node.getAddress().isVacated() && Objects.equals(newestNodeIds.get(node.getAddress()), node.id());
+        BitSet holderIds = new BitSet();
         long zoneCount = state.nodes().stream().map(Node::getZone).distinct().count();
         Map<Integer, List<Long>> tokens = new TreeMap<>();
         for (int range = 0; range < ranges.dataRangeCount(); range++) {
+            state.getReplicas(range).stream().forEach(holderIds::set);
             NodeSet replicas = getAdvertisedReplicas(state, range);
             NodeSet next = isFixedBoundary(range, ranges.dataRangeCount())
                     ? NodeSet.of()
@@ -54,10 +61,7 @@ public final class RingTokens {
                     .toList();
             for (int index = 0; index < nodes.size(); index++) {
                 Node node = nodes.get(index);
-                // Drivers identify a node by its address, so a replaced node must not appear beside its replacement.
-                boolean isListed = !node.getAddress().isVacated()
-                        && Objects.equals(newestNodeIds.get(node.getAddress()), node.id());
-                if (isListed && !(areZonesIndependent && next.contains(node.id()))) {
+                if (isListed.test(node) && !(areZonesIndependent && next.contains(node.id()))) {
                     long rank = Math.floorMod((long) index + HashCommon.mix(range), nodes.size());
                     // A newer node precedes the stale token of the node from which it took the range.
                     long token = ranges.getLastToken(range) - (rank << NODE_ID_BITS) - node.id();
@@ -66,6 +70,11 @@ public final class RingTokens {
                 }
             }
         }
+        // Drivers drop a node without tokens. One that still serves ranges keeps a token at the start of the ring, with
+        // almost no key.
+        state.nodes().stream()
+                .filter(node -> holderIds.get(node.id()) && node.state() != NodeState.REMOVING && isListed.test(node))
+                .forEach(node -> tokens.putIfAbsent(node.id(), List.of(ranges.getFirstToken(0) + node.id())));
         return tokens;
     }
 

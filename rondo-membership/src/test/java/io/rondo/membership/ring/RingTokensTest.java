@@ -108,6 +108,17 @@ class RingTokensTest {
                 .containsOnlyKeys(2, 3);
     }
 
+    @Test
+    void leaversStayListedUntilJoinersHaveTheirRanges() {
+        PlannedRing before = PlannedRing.create(3, 3, 3);
+        PlannedRing after = before.addNodes(3, 3).removeNode(1).removeNode(2).removeNode(3);
+
+        Map<Integer, List<Long>> tokens = RingTokens.compute(createPlannedState(
+                before, after, node -> node.withState(node.id() > 3 ? NodeState.JOINING : NodeState.LEAVING)));
+
+        assertThat(tokens).containsOnlyKeys(1, 2, 3, 4, 5, 6).containsAllEntriesOf(RingTokens.compute(after.toState()));
+    }
+
     /** The state in which {@code after} is planned and no move has started. */
     private static ClusterState createPlannedState(
             PlannedRing before, PlannedRing after, UnaryOperator<Node> transition) {

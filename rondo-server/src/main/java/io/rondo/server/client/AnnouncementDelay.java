@@ -11,7 +11,10 @@ import java.util.function.DoubleSupplier;
  * of the moves has finished. A joiner's first clients thus arrive while it holds few ranges, and their number grows with
  * its ranges. See journal/slow-start.md.
  */
-final class AnnouncementDelay {
+public final class AnnouncementDelay {
+    /** The join progress at which every event is due, whatever the window. */
+    public static final double NO_DELAY_PROGRESS = Double.POSITIVE_INFINITY;
+
     private static final long POLL_INTERVAL_MILLIS = 250;
 
     private final Channel channel;
@@ -28,15 +31,17 @@ final class AnnouncementDelay {
 
     /** Runs {@code delivery} on the channel's event loop, unless the channel closes first. */
     void schedule(Runnable delivery) {
-        var _ = channel.eventLoop().schedule(() -> deliverIfDue(delivery), minDelayNanos, TimeUnit.NANOSECONDS);
+        long dueNanos = System.nanoTime() + minDelayNanos;
+        channel.eventLoop().execute(() -> deliverIfDue(delivery, dueNanos));
     }
 
-    private void deliverIfDue(Runnable delivery) {
-        if (joinProgress.getAsDouble() > fraction) {
+    private void deliverIfDue(Runnable delivery, long dueNanos) {
+        double progress = joinProgress.getAsDouble();
+        if (progress >= NO_DELAY_PROGRESS || (progress > fraction && System.nanoTime() - dueNanos >= 0)) {
             delivery.run();
         } else if (channel.isActive()) {
             var _ = channel.eventLoop()
-                    .schedule(() -> deliverIfDue(delivery), POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                    .schedule(() -> deliverIfDue(delivery, dueNanos), POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 }
