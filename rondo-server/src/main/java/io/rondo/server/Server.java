@@ -40,6 +40,7 @@ public final class Server {
     public void run() throws IOException, InterruptedException {
         try {
             DataDirectory directory = DataDirectory.lock(config.dataDirectory());
+            config.seedResolver().startRetries();
             // This port opens last. A new node would otherwise become a replica, and then exit.
             Sockets.checkCanListen(
                     config.getSocketAddress(config.getDescriptor().clientPort()));

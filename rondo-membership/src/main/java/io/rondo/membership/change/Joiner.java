@@ -26,12 +26,10 @@ public final class Joiner {
 
     public Joiner(Context context, List<Address> seeds, int replacedNodeId) {
         this.context = context;
-        this.seeds = seeds.stream()
-                .filter(seed -> !seed.equals(context.descriptor.address()))
-                .toList();
+        this.seeds = seeds;
         this.replacedNodeId = replacedNodeId;
         this.failureReason =
-                "none of the seeds " + seeds + " has answered as a member; a new cluster needs 'admin init'";
+                "none of the seeds " + listOtherSeeds() + " has answered as a member; a new cluster needs 'admin init'";
         this.nextWarningMicros = context.getNowMicros() + WARNING_INTERVAL_MICROS;
     }
 
@@ -48,8 +46,10 @@ public final class Joiner {
         }
         // Peers of release 0.4.0 ignore a gossiped address, so the node's own engines may be unreachable.
         List<Address> contacts = state == null
-                ? seeds
-                : Stream.concat(seeds.stream(), state.nodes().stream().map(Node::getAddress))
+                ? listOtherSeeds()
+                : Stream.concat(
+                                listOtherSeeds().stream(),
+                                state.nodes().stream().map(Node::getAddress))
                         .toList();
         if (!contacts.isEmpty() && !context.isAddressRegistered()) {
             context.send(contacts.get(Math.floorMod(attemptCount++, contacts.size())), request);
@@ -66,5 +66,11 @@ public final class Joiner {
 
     public void onRefusal(JoinRefusal refusal) {
         failureReason = refusal.reason();
+    }
+
+    private List<Address> listOtherSeeds() {
+        return seeds.stream()
+                .filter(seed -> !seed.equals(context.descriptor.address()))
+                .toList();
     }
 }

@@ -23,12 +23,18 @@ public final class Addresses {
      * @throws IllegalArgumentException if the syntax is wrong or the name does not resolve
      */
     public static Address parse(String text, int defaultPort) {
+        return resolveHost(parseUnresolved(text, defaultPort));
+    }
+
+    static Address resolveHost(Address address) {
+        return new Address(resolve(address.host()).getHostAddress(), address.port());
+    }
+
+    static Address parseUnresolved(String text, int defaultPort) {
         Matcher matcher = HOST_AND_PORT.matcher(text.strip());
         return matcher.matches()
-                ? new Address(
-                        resolve(matcher.group(1)).getHostAddress(),
-                        ConfigValues.parseInteger(matcher.group(2), 1, MAX_PORT))
-                : new Address(resolve(text.strip()).getHostAddress(), defaultPort);
+                ? new Address(matcher.group(1), ConfigValues.parseInteger(matcher.group(2), 1, MAX_PORT))
+                : new Address(text.strip(), defaultPort);
     }
 
     static InetAddress resolve(String host) {

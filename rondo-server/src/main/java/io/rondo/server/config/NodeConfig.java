@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeConfig(
         MembershipConfig membership,
+        SeedResolver seedResolver,
         Path dataDirectory,
         @Nullable Integer loopCount,
         long storageMemoryBytes,
@@ -54,8 +55,8 @@ public record NodeConfig(
         int peerPort = findPort(values, "peer_port", Addresses.PEER_PORT);
         int clientPort = findPort(values, "client_port", Addresses.CLIENT_PORT);
         int adminPort = findPort(values, "admin_port", Addresses.ADMIN_PORT);
-        List<Address> seeds =
-                values.find("seeds", text -> parseSeeds(text, peerPort)).orElse(List.of());
+        SeedResolver seedResolver = values.find("seeds", text -> new SeedResolver(parseSeeds(text, peerPort)))
+                .orElseGet(() -> new SeedResolver(List.of()));
         int replacedNodeId =
                 values.findInteger("replace_node", 1, TxnId.MAX_NODE_ID).orElse(0);
         int maxLearners = values.findInteger("max_concurrent_moves", 1, Integer.MAX_VALUE)
@@ -84,7 +85,8 @@ public record NodeConfig(
         NodeDescriptor descriptor = new NodeDescriptor(
                 new Address(address.getHostAddress(), peerPort), clientPort, adminPort, getRequired(zone, "zone"));
         return new NodeConfig(
-                new MembershipConfig(descriptor, seeds, replacedNodeId, maxLearners),
+                new MembershipConfig(descriptor, seedResolver.getAddresses(), replacedNodeId, maxLearners),
+                seedResolver,
                 getRequired(dataDirectory, "data_directory"),
                 loopCount.orElse(null),
                 storageMemoryBytes,
@@ -154,7 +156,7 @@ public record NodeConfig(
     private static List<Address> parseSeeds(String text, int defaultPort) {
         return Stream.of(text.split(",", -1))
                 .filter(seed -> !seed.isBlank())
-                .map(seed -> Addresses.parse(seed, defaultPort))
+                .map(seed -> Addresses.parseUnresolved(seed, defaultPort))
                 .toList();
     }
 

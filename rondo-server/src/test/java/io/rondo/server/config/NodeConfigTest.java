@@ -70,6 +70,7 @@ class NodeConfigTest {
             history_bytes: 2GB          | KiB, MiB, GiB
             insecure: maybe             | expected true or false
             address: 0.0.0.0            | at which others reach this node
+            seeds: '[::g]'              | cannot resolve the host
             seeds: {host: a}            | seeds: expected a scalar
             tls_directory: ~/tls        | without '~'
             zone: b                     | 'zone'
@@ -94,6 +95,14 @@ class NodeConfigTest {
         assertThatThrownBy(() -> parse(exposed)).hasMessageContainingAll("tls_directory", "--insecure");
         assertThat(parse(exposed + "insecure: true").tlsDirectory()).isNull();
         assertThat(parse(exposed + "tls_directory: tls").tlsDirectory()).isEqualTo(directory.resolve("tls"));
+    }
+
+    @Test
+    void omitsSeedWhoseNameDoesNotResolve() throws IOException {
+        // The resolver refuses a label of over 63 characters without a query.
+        NodeConfig config = parse(MINIMAL + "seeds: [" + "a".repeat(64) + ".invalid, 127.0.0.2]");
+
+        assertThat(config.membership().seeds()).containsExactly(new Address("127.0.0.2", 7000));
     }
 
     private NodeConfig parse(String text) throws IOException {
