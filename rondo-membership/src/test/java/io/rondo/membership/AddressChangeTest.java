@@ -95,6 +95,30 @@ class AddressChangeTest {
                 .contains("128 ranges have several replicas in zone 'z1'");
     }
 
+    @Test
+    void peersLearnSecondAddressThatWasRegisteredWithoutGossip() {
+        FakeCluster cluster = FakeCluster.start(3);
+        FakeNode moved = cluster.getNode(3);
+        cluster.moveNode(moved, new Address("first", 7000));
+        moved.start();
+        waitUntilRegistered(cluster);
+        cluster.isLinkCut = (sender, receiver) -> (sender == moved) != (receiver == moved);
+        cluster.moveNode(moved, new Address("second", 7000));
+        moved.start();
+        cluster.waitUntil(
+                60 * SECOND,
+                () -> cluster.getNewestState().getNode(3).getAddress().equals(moved.getAddress()));
+        cluster.events.runFor(SECOND);
+
+        cluster.isLinkCut = (sender, receiver) -> false;
+        cluster.events.runFor(10 * SECOND);
+
+        for (FakeNode node : cluster.nodes) {
+            assertThat(node.membership.getState().getNode(3).getAddress()).isEqualTo(moved.getAddress());
+            assertThat(node.membership.getHealth(3).isUp()).isTrue();
+        }
+    }
+
     private static void waitUntilRegistered(FakeCluster cluster) {
         cluster.waitUntil(
                 60 * SECOND,

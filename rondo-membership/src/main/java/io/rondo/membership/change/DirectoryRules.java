@@ -93,20 +93,45 @@ record DirectoryRules(Liveness liveness) {
         }
         return switch (node.state()) {
             case ACTIVE, CANCELLED -> AdminResult.accept(node + " is " + node.state() + "; there is nothing to cancel");
-            case PENDING, JOINING -> retireNode(editor, node, NodeState.CANCELLED);
-            case LEAVING, REMOVING -> {
-                if (editor.getBase().topology().isLost(nodeId)) {
-                    yield AdminResult.refuse(node + " was declared lost by 'recover-range'");
-                }
-                if (editor.getNodes().stream()
-                        .anyMatch(other ->
-                                other.id() > nodeId && other.getAddress().equals(node.getAddress()))) {
-                    yield AdminResult.refuse(node + " has been replaced by a new node at its address");
-                }
-                editor.putNode(node.withState(NodeState.ACTIVE));
-                yield AdminResult.accept(node + " stays in the cluster");
-            }
+            case PENDING, JOINING ->
+                editor.getNodes().stream()
+                        .filter(other -> isReplacementOf(node, other) && liveness.isUp(other.id()))
+                        .findFirst()
+                        .map(predecessor -> reinstateNode(editor, predecessor))
+                        .orElseGet(() -> retireNode(editor, node, NodeState.CANCELLED));
+            case LEAVING, REMOVING -> reinstateNode(editor, node);
         };
+    }
+
+    /** Makes {@code node} active again, and cancels the joins of its stopped replacements. */
+    private AdminResult reinstateNode(StateEditor editor, Node node) {
+        if (editor.getBase().topology().isLost(node.id())) {
+            return AdminResult.refuse(node + " was declared lost by 'recover-range'");
+        }
+        List<Node> replacements = editor.getNodes().stream()
+                .filter(other -> isReplacementOf(other, node))
+                .toList();
+        for (Node replacement : replacements) {
+            if (replacement.state() == NodeState.ACTIVE || replacement.state() == NodeState.LEAVING) {
+                return AdminResult.refuse(node + " has been replaced by a new node at its address");
+            } else if (liveness.isUp(replacement.id()) || !liveness.isUp(node.id())) {
+                return AdminResult.refuse(node + " is being replaced at its address; stop node " + replacement.id()
+                        + ", start node " + node.id() + " with its own data directory, and repeat the command");
+            }
+        }
+        for (Node replacement : replacements) {
+            editor.putNode(replacement
+                    .withState(replacement.state().isJoining() ? NodeState.CANCELLED : replacement.state())
+                    .withDescriptor(replacement
+                            .descriptor()
+                            .withAddress(node.getAddress().toVacated())));
+        }
+        editor.putNode(node.withState(NodeState.ACTIVE));
+        return AdminResult.accept(node + " stays in the cluster");
+    }
+
+    private static boolean isReplacementOf(Node node, Node predecessor) {
+        return node.id() > predecessor.id() && node.getAddress().equals(predecessor.getAddress());
     }
 
     /** A node that has lost its address to {@code node} stays a member, and registers its own new address when it runs. */

@@ -137,7 +137,17 @@ public final class Gossiper {
 
     public void onAnnouncement(Envelope envelope, Announcement announcement) {
         announcement.statuses().forEach(table::merge);
+        if (announcement.statuses().stream().anyMatch(this::hasFormerOwnAddress)) {
+            // The sender pings that address, so no comparison of digests would ever correct its table.
+            context.send(envelope.address(), new Announcement(registers.getVersions(), List.of(table.getOwnStatus())));
+        }
         fetchIfNewer(envelope.address(), announcement.versions());
+    }
+
+    private boolean hasFormerOwnAddress(NodeStatus status) {
+        return status.nodeId() == context.getNodeId()
+                && status.newDescriptor() != null
+                && !status.newDescriptor().address().equals(context.descriptor.address());
     }
 
     private void fetchIfNewer(Address address, List<Long> peerVersions) {
