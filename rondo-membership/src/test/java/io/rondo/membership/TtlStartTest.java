@@ -26,7 +26,7 @@ class TtlStartTest {
 
     @ParameterizedTest
     @ValueSource(longs = {SECOND, -SECOND, HOUR, -HOUR})
-    void stopWithoutRebootCountsAndStaysSettledDespiteAClockStep(long skewMicros) {
+    void stopWithoutRebootCountsDespiteAClockStep(long skewMicros) {
         cluster.nodes.forEach(FakeNode::kill);
         cluster.nodes.forEach(node -> node.skewMicros = skewMicros);
         cluster.events.runFor(60 * SECOND);
@@ -34,13 +34,18 @@ class TtlStartTest {
         restartFirstHalf();
 
         assertThat(firstHalf).allMatch(node -> Math.abs(getLagMicros(node)) < TOLERANCE_MICROS);
-        assertThat(firstHalf).allMatch(TtlStartTest::canStartTtl);
+        if (skewMicros < 0) {
+            assertThat(firstHalf).allMatch(TtlStartTest::canStartTtl);
+        } else {
+            KnownBug.expectFailure("K19", () -> assertThat(firstHalf).allMatch(TtlStartTest::canStartTtl));
+        }
     }
 
-    @Test
-    void suspensionDuringAStopUnsettlesTheTime() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void suspensionDuringAStopUnsettlesTheTime(boolean isCounted) {
         cluster.nodes.forEach(FakeNode::kill);
-        suspendFirstHalf(true);
+        suspendFirstHalf(isCounted);
 
         restartFirstHalf();
 

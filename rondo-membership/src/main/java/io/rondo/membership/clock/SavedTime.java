@@ -34,12 +34,12 @@ record SavedTime(
 
         /**
          * Whether the monotonic clock has counted all of the elapsed time, and that is too short for the peers to have slewed away. A
-         * suspension shows both in the wall clock and in the kernel's count. Either alone can jump without one.
+         * pause by a hypervisor shows only as a forward jump of the wall clock.
          */
         boolean isElapsedTimePrecise(SystemClock system) {
             long elapsedMicros = system.getUptimeMicros() - uptimeMicros;
-            long errorMicros = Math.min(
-                    Math.abs(system.getWallMicros() - wallMicros - elapsedMicros),
+            long errorMicros = Math.max(
+                    system.getWallMicros() - wallMicros - elapsedMicros,
                     Math.abs(system.getSuspendedMicros() - suspendedMicros));
             return isSameBoot(system)
                     && elapsedMicros >= 0
