@@ -5,4 +5,4 @@
 - **Cause.** Only a change of the result columns led to `UNPREPARED`, so the drivers went on encoding the old fields.
 - **Fix.** A statement that binds a user-defined type gets `UNPREPARED` too. The Python driver keeps its old metadata even then, and Node.js may have encoded already, so their values without the new field are refused. A node cannot tell whether the application had set the field.
 - **Test.** `StalePreparedStatementTest.writeIsUnpreparedAfterItsTypeGainsAField`.
-- **Cost.** After `ALTER TYPE ADD`, a Python application must prepare such statements again, even if it never sets the field.
+- **Cost.** After `ALTER TYPE ADD`, a Python application must prepare such statements again, even if it never sets the field. The first batch of a Node.js client is refused, because that driver resends it with the old fields.
