@@ -41,11 +41,12 @@ record Assignment(List<NodeSet> current, List<NodeSet> goals) {
 
     /** This assignment after {@link LoopBalancer}. No zone of {@code owners} may have two replicas of a range. */
     Assignment balanceLoops(List<Node> owners) {
+        int zoneCount = (int) owners.stream().map(Node::getZone).distinct().count();
         List<int[]> ownersByZone = owners.stream()
                 .collect(Collectors.groupingBy(Node::getZone, Collectors.mapping(Node::id, Collectors.toSet())))
                 .values()
                 .stream()
-                .map(this::balanceZone)
+                .map(nodeIds -> balanceZone(nodeIds, zoneCount))
                 .toList();
         return new Assignment(
                 current,
@@ -57,7 +58,7 @@ record Assignment(List<NodeSet> current, List<NodeSet> goals) {
                         .toList());
     }
 
-    private int[] balanceZone(Set<Integer> nodeIds) {
+    private int[] balanceZone(Set<Integer> nodeIds, int zoneCount) {
         int[] plannedOwners = goals.stream()
                 .mapToInt(replicas -> findOwner(replicas, nodeIds))
                 .toArray();
@@ -66,7 +67,7 @@ record Assignment(List<NodeSet> current, List<NodeSet> goals) {
                         ? plannedOwners[range]
                         : findOwner(current.get(range), nodeIds))
                 .toArray();
-        return LoopBalancer.balanceOwners(currentOwners, plannedOwners);
+        return LoopBalancer.balanceOwners(currentOwners, plannedOwners, zoneCount);
     }
 
     private static int findOwner(NodeSet replicas, Set<Integer> nodeIds) {

@@ -21,13 +21,18 @@ final class LoopBalancer {
 
     private static final int STALE_TOKEN_COST = 1 << 20;
 
+    /** The search is quadratic in the number of runs, and blocks gossip and the confirmation of cluster time. */
+    private static final long MAX_COMPARISON_COUNT = 12_000_000;
+
     private final int[] currentOwners;
+    private final int[] plannedOwners;
     private final int[] owners;
     private final int[][] loopsByRange;
     private final IntSet receivers = new IntOpenHashSet();
     private final Int2ObjectMap<LoopLoad> loadsByNode = new Int2ObjectOpenHashMap<>();
 
-    private LoopBalancer(int[] currentOwners, int[] plannedOwners) {
+    LoopBalancer(int[] currentOwners, int[] plannedOwners) {
+        this.plannedOwners = plannedOwners;
         this.currentOwners = currentOwners;
         this.owners = plannedOwners.clone();
         this.loopsByRange =
@@ -44,20 +49,30 @@ final class LoopBalancer {
         }
     }
 
-    /** Returns {@code plannedOwners} after every exchange of two ranges that lowers the cost. All arrays hold a node ID for each range. */
-    static int[] balanceOwners(int[] currentOwners, int[] plannedOwners) {
+    /** Returns {@code plannedOwners} after exchanges of two ranges that lower the cost. All arrays hold a node ID for each range. */
+    static int[] balanceOwners(int[] currentOwners, int[] plannedOwners, int zoneCount) {
         LoopBalancer balancer = new LoopBalancer(currentOwners, plannedOwners);
+        balancer.runExchanges(zoneCount);
+        return balancer.owners;
+    }
+
+    /** Stops when no exchange lowers the cost, or at the zone's share of {@link #MAX_COMPARISON_COUNT}. Returns the comparison count. */
+    long runExchanges(int zoneCount) {
+        long comparisonCount = 0;
         boolean hasChanged;
         do {
             hasChanged = false;
-            int[] candidates = IntStream.range(0, plannedOwners.length)
-                    .filter(range -> plannedOwners[range] != NO_OWNER && balancer.isAtEndOfRun(range))
+            int[] candidates = IntStream.range(0, owners.length)
+                    .filter(range -> plannedOwners[range] != NO_OWNER && isAtEndOfRun(range))
                     .toArray();
             for (int range : candidates) {
-                hasChanged |= balancer.hasAvoidableCost(range) && balancer.tryExchange(range, candidates);
+                if (comparisonCount < MAX_COMPARISON_COUNT / zoneCount && hasAvoidableCost(range)) {
+                    comparisonCount += candidates.length;
+                    hasChanged |= tryExchange(range, candidates);
+                }
             }
         } while (hasChanged);
-        return balancer.owners;
+        return comparisonCount;
     }
 
     private boolean isAtEndOfRun(int range) {
