@@ -49,8 +49,8 @@ final class CertificateAuthority {
     private static final String KEY_FILE = "ca.key";
     private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
 
-    /** Certificates start this far in the past, so that a node with a slow clock accepts them. */
-    private static final Duration BACKDATING = Duration.ofDays(2 * 365);
+    /** The earliest time that a wall clock can show, so that a node with any slow clock accepts the certificates. */
+    private static final Instant VALIDITY_START = Instant.EPOCH;
 
     private static final int SERIAL_NUMBER_BITS = 127;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -120,7 +120,7 @@ final class CertificateAuthority {
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         new BigInteger(SERIAL_NUMBER_BITS, RANDOM),
-                        Date.from(now.minus(BACKDATING)),
+                        Date.from(VALIDITY_START),
                         Date.from(now.plus(validity)),
                         subject,
                         publicKey)
