@@ -166,4 +166,16 @@ class InitTest {
         assertThatThrownBy(node::start).hasMessageContaining("format version 9");
         assertThat(node.files).isEqualTo(expectedFiles);
     }
+
+    @Test
+    void waitsForASlowHostAmongMany() {
+        FakeNode founder = cluster.addNodes(120, 3).getFirst();
+        cluster.nodes.getLast().suspend(12 * SECOND);
+        List<AdminResult> results = new ArrayList<>();
+
+        founder.run(() -> founder.membership.initialize(cluster.getAddresses(), PARAMETERS, results::add));
+        cluster.waitUntil(60 * SECOND, () -> !results.isEmpty());
+
+        assertThat(results.getFirst().message()).contains("is initialized");
+    }
 }

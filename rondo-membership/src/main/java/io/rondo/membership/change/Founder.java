@@ -38,7 +38,11 @@ import org.jspecify.annotations.Nullable;
  * here, so a repeated request only hands that state to the hosts that lack it.
  */
 public final class Founder {
-    static final long TIMEOUT_MICROS = 10_000_000;
+    private static final long MIN_TIMEOUT_MICROS = 10_000_000;
+    private static final long TIMEOUT_MICROS_PER_HOST = 150_000;
+
+    /** The HTTP interface answers after at most 50 s. */
+    private static final long MAX_TIMEOUT_MICROS = 40_000_000;
 
     private static final long RETRY_INTERVAL_MICROS = 100_000;
 
@@ -58,12 +62,20 @@ public final class Founder {
         this.registers = registers;
     }
 
+    /** Hosts that share a machine delay each other while they start their engines. */
+    static long computeTimeoutMicros(InitRequest request) {
+        return Math.clamp(request.hosts().size() * TIMEOUT_MICROS_PER_HOST, MIN_TIMEOUT_MICROS, MAX_TIMEOUT_MICROS);
+    }
+
     public void onRequest(Envelope envelope, InitRequest request) {
         if (lastReply != null && lastReply.requestId() == request.requestId()) {
             context.send(envelope.address(), lastReply);
         } else if (attempt == null && !request.hosts().isEmpty()) {
-            attempt =
-                    new Attempt(envelope.address(), request, context.getNowMicros() + TIMEOUT_MICROS, new TreeMap<>());
+            attempt = new Attempt(
+                    envelope.address(),
+                    request,
+                    context.getNowMicros() + computeTimeoutMicros(request),
+                    new TreeMap<>());
             continueAttempt(attempt);
         }
     }

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  */
 public final class InitClient {
     private static final long RETRY_INTERVAL_MICROS = 250_000;
-    private static final long TIMEOUT_MICROS = Founder.TIMEOUT_MICROS + 5_000_000;
+    private static final long TIMEOUT_MARGIN_MICROS = 5_000_000;
 
     private final Context context;
     private final Map<Long, Consumer<AdminResult>> callbacks = new HashMap<>();
@@ -34,7 +34,7 @@ public final class InitClient {
         }
         InitRequest request = new InitRequest(context.host.random().nextLong(), List.copyOf(hosts), parameters);
         callbacks.put(request.requestId(), callback);
-        sendRequest(request, context.getNowMicros() + TIMEOUT_MICROS);
+        sendRequest(request, context.getNowMicros() + Founder.computeTimeoutMicros(request) + TIMEOUT_MARGIN_MICROS);
     }
 
     public void onReply(InitReply reply) {
