@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /** A journal of two loops over a {@link MemoryDirectory}, with text records, driven by the test's thread. */
-final class JournalFixture implements JournalHost, FlushTracker {
+public final class JournalFixture implements JournalHost, FlushTracker {
     static final int LOOP_COUNT = 2;
     static final int SEGMENT_BYTES = 512;
     static final JournalOptions OPTIONS = new JournalOptions(LOOP_COUNT, SEGMENT_BYTES, 2, 4 * SEGMENT_BYTES, 1 << 20);
@@ -23,11 +23,11 @@ final class JournalFixture implements JournalHost, FlushTracker {
     long flushedWriteCount;
     long requiredWriteCount;
     int flushRequestCount;
-    SharedJournal journal;
+    public SharedJournal journal;
 
     private final SplittableRandom random = new SplittableRandom(1);
 
-    JournalFixture() throws IOException {
+    public JournalFixture() throws IOException {
         reopen();
     }
 
@@ -37,11 +37,15 @@ final class JournalFixture implements JournalHost, FlushTracker {
         journal = SharedJournal.open(directory, OPTIONS, this, this, random);
     }
 
+    public int getDiskOperationCount() {
+        return Integer.MAX_VALUE - directory.remainingOperationCount;
+    }
+
     LoopJournal getLoop(int loopIndex) {
         return journal.getJournal(loopIndex);
     }
 
-    long append(int loopIndex, String record) {
+    public long append(int loopIndex, String record) {
         long position = getLoop(loopIndex).append(buffer -> buffer.writeCharSequence(record, UTF_8));
         getLoop(loopIndex).requestSync();
         return position;
