@@ -7,8 +7,9 @@
 
 ## Fix
 
-Each write without a request ID stores a receipt in its first token, under a hash of the statement, its values and the driver's client ID. The Node.js and Python drivers
-keep one timestamp for all copies, so it is part of the hash. Java driver 4 generates one for each copy, so its receipt holds the highest.
+Each write without a request ID stores a receipt in its first token, under a hash of the statement, its values and the driver's client ID. The Python driver has no such ID, and
+keeps one timestamp for all copies, so that is part of its hash. Java driver 4 generates one for each copy, so its receipt holds the highest. So does that of Node.js:
+the first version hashed its timestamp, and a tester (a model) showed that this driver renews it after `UNPREPARED`.
 A write whose timestamp is not above its receipt's may be a copy, unless the same connection repeats that timestamp. It runs only if its rows are as the other copy left them, or if its condition fails. Otherwise it gets an error.
 
 Timestamps of different clients are never ordered, and none is compared with a node's clock. The sweep deletes a receipt after an hour, and a node that was paused for 10 minutes refuses its backlog.
@@ -25,6 +26,8 @@ The copy of a conditional write that was applied gets `WriteTimeout`. It used to
 
 ## What remains
 
+- Java driver 4 resends an idempotent write after a closed connection, also at its defaults. If the first copy ran and its response was lost, the resend has a higher timestamp and runs again.
+  A tester (a model) sold 7 and 9 items twice that way, and 16 on 0.5.0. Not tried: the receipt names its coordinator, which is asked whether that connection is still open.
 - With speculative execution in Java driver 4, the *first* execution can win and the second be late. It has a higher timestamp, so it is the same frame as a new, equal write that another thread
   sent at that moment. Refusing both is safe, but fails ordinary contended writes. A bound on transit time could narrow this, and was not tried.
 - gocql renews the timestamp and sends no client ID. It resends nothing at its defaults.

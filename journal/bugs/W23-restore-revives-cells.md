@@ -7,11 +7,13 @@
 **Cause.** The time since the backup was the lower of the differences in cluster time and in the command's wall clock. The first
 was negative, and counted as 0.
 
-**Fix.** A backup also records the nodes' calendar time. An interval counts if the command's clock and either of the nodes' clocks
-show it. A side that shows a negative interval is ignored, which also covers earlier backups. The median of the three was
-rejected: a target with fast clocks would expire cells early. If the command's clock is behind by less than the backup's age, or
-the source's clocks were still fast by less than that, cells still expire late by that error: those cases look like a fast clock
-on the other side.
+**Fix.** A backup also records the nodes' calendar time, which replaces cluster time if that shows a negative interval.
+
+**Tried and undone.** Taking the longer of cluster time and calendar time. A tester (a model) set all wall clocks an hour wrong during a backup or a
+restore, as one bad time source does. Calendar time and the command's clock then outvoted the right cluster time, and the restore deleted 100 of 100 live cells.
+
+**Still open.** If the source's cluster time led by less than the backup's age, or the command's clock is behind, cells expire late by that error.
+The manifest of such a source equals that of one whose wall clocks were slow during the backup.
 
 **Test.** `TimeShiftTest`.
 

@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 /**
  * Converts the expiry times of a backup to the cluster time of a restore. Three clocks show the time between the two, and any
  * of them may be wrong: cluster time, the nodes' calendar time, and this machine's wall clock. An interval counts as far as
- * this machine and one of the nodes' clocks both show it. A side whose clocks have run backward is ignored.
+ * this machine and cluster time both show it. Calendar time can share this machine's error, so it only replaces a clock that has run backward.
  */
 record TimeShift(long micros) {
     /** A smaller shift is the error of the clocks, and would only change write times. */
@@ -25,13 +25,16 @@ record TimeShift(long micros) {
         long clusterElapsedMicros = target.clusterMicros()
                 - Timestamp.toClusterMicros(manifest.ranges().get(range).pointMicros());
         long sourceCalendarMicros = manifest.metadata().calendarMicros();
-        long nodeElapsedMicros = sourceCalendarMicros == 0
-                ? clusterElapsedMicros
-                : Math.max(clusterElapsedMicros, target.calendarMicros() - sourceCalendarMicros);
-        long elapsedMicros = LongStream.of(nodeElapsedMicros, wallClockMicros - manifest.wallClockMicros())
+        long wallElapsedMicros = wallClockMicros - manifest.wallClockMicros();
+        long calendarElapsedMicros =
+                sourceCalendarMicros == 0 ? wallElapsedMicros : target.calendarMicros() - sourceCalendarMicros;
+        long nodeElapsedMicros = LongStream.of(clusterElapsedMicros, calendarElapsedMicros)
                 .filter(micros -> micros >= MIN_PLAUSIBLE_MICROS)
-                .min()
-                .orElse(0);
+                .findFirst()
+                .orElse(wallElapsedMicros);
+        long elapsedMicros = Math.min(
+                nodeElapsedMicros,
+                wallElapsedMicros >= MIN_PLAUSIBLE_MICROS ? wallElapsedMicros : calendarElapsedMicros);
         long shiftMicros = clusterElapsedMicros - Math.max(0, elapsedMicros);
         return new TimeShift(Math.abs(shiftMicros) < MIN_SHIFT_MICROS ? 0 : shiftMicros);
     }

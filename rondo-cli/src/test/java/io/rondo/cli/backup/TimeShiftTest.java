@@ -3,6 +3,7 @@ package io.rondo.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.server.backup.BackupMetadata;
+import io.rondo.testing.KnownBug;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +27,9 @@ class TimeShiftTest {
         "target with fast clocks,                        0,   0,  0,  60,  60,   0",
         "target with slow clocks,                        0,   0,  0, -60, -60,   0",
         "backup command with a fast clock,               0,   0, 60,   0,   0,   0",
-        "restore command with a fast clock,              0,   0,  0,   0,   0,  60"
+        "restore command with a fast clock,              0,   0,  0,   0,   0,  60",
+        "all wall clocks slow during the backup,         0, -60,-60,   0,   0,   0",
+        "all wall clocks fast during the restore,        0,   0,  0,   0,  60,  60"
     })
     void cellsAgeByTheElapsedTime(
             String description,
@@ -49,9 +52,15 @@ class TimeShiftTest {
 
         TimeShift shift = TimeShift.create(manifest, 0, target, toMicros(ELAPSED_MINUTES + restoreCommand));
 
-        assertThat(target.clusterMicros() - (pointMicros + shift.micros()))
-                .as(description)
-                .isEqualTo(TimeUnit.MINUTES.toMicros(ELAPSED_MINUTES));
+        KnownBug.Assertion<RuntimeException> assertion =
+                () -> assertThat(target.clusterMicros() - (pointMicros + shift.micros()))
+                        .as(description)
+                        .isEqualTo(TimeUnit.MINUTES.toMicros(ELAPSED_MINUTES));
+        if (sourceCluster > 0 && sourceCluster < ELAPSED_MINUTES) {
+            KnownBug.expectFailure("W23", assertion);
+        } else {
+            assertion.run();
+        }
     }
 
     private static BackupMetadata createMetadata(long clusterMicros, long calendarMicros) {

@@ -87,6 +87,7 @@ final class StampedWriteCommand implements Command {
                 .writeLong(stamp.hash())
                 .writeLong(stamp.timestamp())
                 .writeBoolean(stamp.isUnique())
+                .writeBoolean(stamp.isAlwaysRenewed())
                 .writeLong(stamp.connectionId())
                 .writeBoolean(readsDeletedSpans)
                 .writeRaw(write.encode()));
@@ -94,8 +95,8 @@ final class StampedWriteCommand implements Command {
     }
 
     static StampedWriteCommand read(ByteReader reader, byte[] encoded) {
-        WriteStamp stamp =
-                new WriteStamp(reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readLong());
+        WriteStamp stamp = new WriteStamp(
+                reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readBoolean(), reader.readLong());
         boolean readsDeletedSpans = reader.readBoolean();
         WriteCommand write = (WriteCommand) Commands.decode(reader.readRaw(reader.getRemaining()));
         return new StampedWriteCommand(write, stamp, readsDeletedSpans, encoded);

@@ -80,7 +80,7 @@ public record WriteReceipt(
             return stamp.timestamp() == driverTimestamp && stamp.connectionId() != connectionId;
         }
         long reorderingMicros = (driverTimestamp - stamp.timestamp()) + (timestampMicros - commitMicros);
-        return burstLength < MAX_COPY_COUNT || reorderingMicros > MAX_REORDERING_MICROS;
+        return (stamp.isAlwaysRenewed() && burstLength < MAX_COPY_COUNT) || reorderingMicros > MAX_REORDERING_MICROS;
     }
 
     WriteReceipt recordRun(WriteStamp stamp, long timestampMicros, long newRowDigest, boolean isNewWriteApplied) {

@@ -61,14 +61,15 @@ public record Driver(String name, String clientId) {
                 || (renewsTimestamps() && timestamp < refusedTimestamp)) {
             return null;
         }
-        Digest digest = new Digest().addText(clientId).addLong(renewsTimestamps() ? 0 : timestamp);
+        Digest digest = new Digest().addText(clientId).addLong(clientId.isEmpty() ? timestamp : 0);
         for (BatchMessage.Entry entry : entries) {
             digest.addBytes(entry.id()).addText(entry.text()).addLong(entry.values().length);
             for (byte[] value : entry.values()) {
                 digest.addLong(Term.isUnset(value) ? 1 : 0).addBytes(value);
             }
         }
-        return new WriteStamp(digest.toLong(), timestamp, !clientId.isEmpty() || isPython(), connectionId);
+        return new WriteStamp(
+                digest.toLong(), timestamp, !clientId.isEmpty() || isPython(), renewsTimestamps(), connectionId);
     }
 
     /** Version 4 of the Java driver generates a timestamp for each copy. Version 3 sends no client ID. */

@@ -106,6 +106,10 @@ final class PreparedStatement {
     PlannedStatement checkCurrent(
             Request request, byte[] requestedId, long preparedVersion, byte[] @Nullable [] values) {
         Driver driver = request.getSession().getDriver();
+        // Node.js prepares on a restarted node in the background, and takes new metadata only after UNPREPARED.
+        if (mayHaveChangedFields && driver.isNodeJs() && request.getSession().discardInitialPreparation(this)) {
+            throw new UnpreparedException(requestedId);
+        }
         boolean hasCurrentId = Arrays.equals(requestedId, getId(driver));
         boolean dependsOnMetadata =
                 mayHaveChangedFields || (planned.mayHaveChangedResultColumns() && request.skipsMetadata());

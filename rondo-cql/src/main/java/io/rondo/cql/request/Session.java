@@ -7,8 +7,10 @@ import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Identity;
 import io.rondo.cql.priority.CostPredictor;
 import io.rondo.cql.priority.LowPriorityScheduler;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ public final class Session {
     private final Responder responder;
     private final long connectionId = ThreadLocalRandom.current().nextLong();
     private final Map<PreparedStatement.Key, Preparation> preparations = new ConcurrentHashMap<>();
+    private final Set<PreparedStatement.Key> executedStatements = new HashSet<>();
     private final LowPriorityScheduler.Flow dataFlow = new LowPriorityScheduler.Flow();
     private final LowPriorityScheduler.Flow metadataFlow = new LowPriorityScheduler.Flow();
     private final LowPriorityScheduler.Flow computationFlow = new LowPriorityScheduler.Flow();
@@ -130,5 +133,17 @@ public final class Session {
 
     long getConnectionId() {
         return connectionId;
+    }
+
+    /** Discards the preparation of {@code statement} at its first execution on this connection, and returns whether this is it. */
+    synchronized boolean discardInitialPreparation(PreparedStatement statement) {
+        if (executedStatements.contains(statement.getKey())) {
+            return false;
+        }
+        if (executedStatements.size() >= MAX_PREPARED_VERSION_COUNT) {
+            executedStatements.clear();
+        }
+        preparations.remove(statement.getKey());
+        return executedStatements.add(statement.getKey());
     }
 }

@@ -17,7 +17,6 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.TemporalAccessor;
 import java.util.HexFormat;
 import java.util.Locale;
-import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,32 +32,6 @@ public final class Literals {
     private static final DateTimeFormatter DATE = createFormatter("u-M-d");
     private static final Pattern TIMESTAMP_PARTS =
             Pattern.compile("(\\d+-\\d+-\\d+(?:[T ]\\d+:\\d+(?::\\d+)?)?)(?:\\.(\\d{1,9}))? ?([A-Za-z+-].*)?");
-
-    /** The zones that Cassandra 5 on Java 17 chooses. The choices of the JDK change between its releases. */
-    private static final Map<String, String> ZONE_ABBREVIATIONS = Map.ofEntries(
-            Map.entry("ACT", "America/Rio_Branco"),
-            Map.entry("AEST", "Australia/Sydney"),
-            Map.entry("AET", "Australia/Sydney"),
-            Map.entry("ART", "America/Argentina/Buenos_Aires"),
-            Map.entry("AST", "America/Halifax"),
-            Map.entry("CAT", "Africa/Maputo"),
-            Map.entry("CDT", "America/Chicago"),
-            Map.entry("CEST", "Europe/Paris"),
-            Map.entry("CST", "America/Chicago"),
-            Map.entry("EAT", "Africa/Nairobi"),
-            Map.entry("ECT", "America/Guayaquil"),
-            Map.entry("EDT", "America/New_York"),
-            Map.entry("EST", "America/New_York"),
-            Map.entry("HST", "Pacific/Honolulu"),
-            Map.entry("JST", "Asia/Tokyo"),
-            Map.entry("KST", "Asia/Seoul"),
-            Map.entry("MDT", "America/Denver"),
-            Map.entry("MSK", "Europe/Moscow"),
-            Map.entry("MST", "America/Denver"),
-            Map.entry("NST", "America/St_Johns"),
-            Map.entry("PDT", "America/Los_Angeles"),
-            Map.entry("PST", "America/Los_Angeles"),
-            Map.entry("SST", "Pacific/Pago_Pago"));
 
     private Literals() {}
 
@@ -182,7 +155,7 @@ public final class Literals {
         }
         TemporalAccessor parsed = TIMESTAMP.parseBest(parts.group(1), LocalDateTime::from, LocalDate::from);
         LocalDateTime local = parsed instanceof LocalDate date ? date.atStartOfDay() : (LocalDateTime) parsed;
-        ZoneId zone = parts.group(3) == null ? ZoneOffset.UTC : ZoneId.of(parts.group(3), ZONE_ABBREVIATIONS);
+        ZoneId zone = parts.group(3) == null ? ZoneOffset.UTC : ZoneId.of(parts.group(3), ZoneId.SHORT_IDS);
         int millis = parts.group(2) == null ? 0 : Integer.parseInt((parts.group(2) + "00").substring(0, 3));
         return local.atZone(zone).toInstant().toEpochMilli() + millis;
     }

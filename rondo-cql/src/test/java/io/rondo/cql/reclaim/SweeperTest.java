@@ -43,7 +43,7 @@ final class SweeperTest {
     @Test
     void deletesWriteReceiptsAfterAnHour() {
         for (int index = 0; index < 300; index++) {
-            session.setWriteStamp(new WriteStamp(index, index, true, 0));
+            session.setWriteStamp(new WriteStamp(index, index, true, false, 0));
             insertItem(index < 100 ? index : 0, 0, "TTL 0");
         }
         database.advanceSeconds(3000);

@@ -35,7 +35,7 @@ final class ResponseBacklog {
         long usedBytes = byteCount.get();
         // The second half is for connections without a backlog, so that a stalled client does not starve the others.
         return usedBytes >= maxBytes / 2
-                        && (usedBytes >= maxBytes || !channel.isWritable())
+                        && (usedBytes >= maxBytes || hasBacklog(channel))
                         && response instanceof RowsMessage rows
                         && rows.countValueBytes() > MAX_EXEMPT_RESULT_BYTES
                 ? rows.createOverloadError()
@@ -52,7 +52,7 @@ final class ResponseBacklog {
         int capacity = buffer.capacity();
         long usedBytes = byteCount.get();
         // Small results are never refused, and each connection can have thousands in progress.
-        if (usedBytes / 2 >= maxBytes && !channel.isWritable()) {
+        if (usedBytes / 2 >= maxBytes && hasBacklog(channel)) {
             var _ = channel.close();
         }
         channel.config().setWriteBufferWaterMark(usedBytes < maxBytes / 2 ? WATER_MARK : MIN_WATER_MARK);
@@ -62,5 +62,10 @@ final class ResponseBacklog {
                 channel.pipeline().fireExceptionCaught(result.cause());
             }
         });
+    }
+
+    /** Under {@link #MIN_WATER_MARK}, a channel is also unwritable through bytes that the loop has not flushed yet. */
+    private static boolean hasBacklog(Channel channel) {
+        return channel.bytesBeforeWritable() + channel.config().getWriteBufferLowWaterMark() > WATER_MARK.high();
     }
 }

@@ -153,6 +153,13 @@ class ClientMemoryTest {
         }
 
         assertThat(otherClient.query(SELECT)).isInstanceOf(Rows.class);
+        otherClient.query("INSERT INTO ks.t (k, v) VALUES (2, '" + "x".repeat(5000) + "')");
+        byte[][] pipeline = new byte[50][];
+        Arrays.setAll(pipeline, streamId -> RawClient.encode(streamId, new Query("SELECT v FROM ks.t WHERE k = 2")));
+        otherClient.send(Unpooled.copiedBuffer(pipeline).array());
+        for (int count = 0; count < pipeline.length; count++) {
+            assertThat(otherClient.receive().message).isInstanceOf(Rows.class);
+        }
         List<Message> responses = receiveResponses(readCount + 1);
         assertThat(responses).filteredOn(Rows.class::isInstance).hasSizeBetween(1, MAX_UNSENT_BYTES / VALUE_BYTES);
         assertError(responses.get(readCount - 1), ErrorCode.OVERLOADED, "nothing was applied");

@@ -71,6 +71,17 @@ class ResentWriteTest {
     }
 
     @Test
+    void lateCopyUndoesNothingAfterNodeJsHasPreparedItsResendAgain() throws IOException {
+        connectDriver(NODE);
+        applyWrite(SET_A, 12_000_010);
+        applyWrite(SET_B, 12_000_020);
+
+        send(stalled, SET_A, 10);
+
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
     void lateCopyRevivesNoDeletedRow() throws IOException {
         connectDriver(NODE);
         applyWrite(SET_A, 10);
@@ -128,7 +139,7 @@ class ResentWriteTest {
     }
 
     @Test
-    void lateSpeculativeCopyWithAHigherTimestampUndoesNothing() throws IOException {
+    void copyWithAHigherTimestampUndoesNothing() throws IOException {
         connectDriver(JAVA);
         applyWrite(SET_A, 10);
         applyWrite(SET_B, 20);

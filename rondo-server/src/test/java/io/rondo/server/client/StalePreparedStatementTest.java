@@ -230,6 +230,36 @@ class StalePreparedStatementTest {
     }
 
     @Test
+    void nodeJsIsUnpreparedAlthoughItHasPreparedInTheBackground() throws IOException {
+        client.query("CREATE TYPE ks.item (kind int)");
+        client.query("CREATE TABLE ks.w (k int PRIMARY KEY, item frozen<item>)");
+        client.query("ALTER TYPE ks.item ADD gems int");
+        try (RawClient driver = new RawClient(cluster.nodes.getFirst().address)) {
+            driver.call(new Startup(Map.of("DRIVER_NAME", "Apache Cassandra Node.js Driver")));
+            Prepared update = (Prepared) driver.call(new Prepare("UPDATE ks.w SET item = ? WHERE k = 1"));
+
+            assertUnprepared(driver, createExecute(update.preparedQueryId, ONE_FIELD));
+        }
+    }
+
+    @Test
+    void pythonWriteWithTheOldNameOfAFieldIsRefused() throws IOException {
+        client.query("CREATE TYPE ks.purse (gold int)");
+        client.query("CREATE TABLE ks.w (k int PRIMARY KEY, purse frozen<purse>)");
+        Prepare update = new Prepare("UPDATE ks.w SET purse = ? WHERE k = 1");
+        try (RawClient driver = new RawClient(cluster.nodes.getFirst().address)) {
+            driver.call(new Startup(Map.of("DRIVER_NAME", "DataStax Python Driver")));
+            Execute nullField = createExecute(((Prepared) driver.call(update)).preparedQueryId, "0xffffffff");
+            client.query("ALTER TYPE ks.purse RENAME gold TO coins");
+            assertUnprepared(driver, nullField);
+            driver.call(update);
+
+            KnownBug.expectFailure(
+                    "W45", () -> assertThat(driver.call(nullField)).isNotInstanceOf(Result.class));
+        }
+    }
+
+    @Test
     void gocqlIsUnpreparedEvenAfterItsConnectionHasPreparedAgain() throws IOException {
         try (RawClient gocql = new RawClient(cluster.nodes.getFirst().address)) {
             gocql.call(Options.INSTANCE);
