@@ -71,6 +71,7 @@ public final class AdmissionController {
 
     private final Map<Bottleneck, WaitQueue> queues = new LinkedHashMap<>();
     private Scheduler.Timer pollTimer = Scheduler.Timer.NONE;
+    private boolean isPollDeferred;
     private long entryCount;
     private long backoffUntilMicros = Long.MIN_VALUE;
     private long lastScheduledPingMicros = Long.MIN_VALUE;
@@ -125,9 +126,13 @@ public final class AdmissionController {
 
     /** Examines the queues after the inputs of this iteration, since the pong may have opened a window. */
     public void onPong() {
-        if (!queues.isEmpty()) {
-            pollTimer.cancel();
-            pollTimer = scheduler.schedule(0, this::pollQueues);
+        // A timer may not run until the next iteration, whose pongs would postpone it again.
+        if (!queues.isEmpty() && !isPollDeferred) {
+            isPollDeferred = true;
+            scheduler.defer(() -> {
+                isPollDeferred = false;
+                pollQueues();
+            });
         }
     }
 

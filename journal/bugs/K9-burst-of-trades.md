@@ -1,0 +1,23 @@
+# K9: a burst of trades on six nodes does not drain
+
+**Found by** the developers (models). Two parts of their fix were removed, because `allWritesSucceedAfterALargeBurst` then got an `UNAVAILABLE`.
+Separate batch queues ([K16](K16-saturated-cpus.md)) gave the same error.
+
+**Cause of the `UNAVAILABLE`.** A trace of each failed request showed that it was held 0.1 s into the burst, when the timeouts had not yet adapted and a majority
+was suspected, and was next examined 1.8 to 2.4 s later. Every pong cancelled the poll of `AdmissionController` and scheduled it 1 µs later, which is in the next iteration.
+On a saturated loop each iteration has a pong, so the poll never ran, and the request expired with its old reason. A wrong guess: that `CommandQueue` mislabels a queue timeout.
+It produced none of these errors. A real clock advances within an iteration, so real nodes probably met this rarely.
+
+**Fix.** A pong defers the poll to the end of the same iteration, and leaves the timer alone. **Cost.** None measured.
+
+Failed writes of 4,000 on 1,000 tokens, 3,000 of them at once, with 150 µs for each task instead of the test's 100. Three seeds, simulated without checkpoints, and before [K4](K4-recover-range-limits.md)'s change:
+
+| Variant | Failed | `UNAVAILABLE` among all |
+|---|---|---|
+| Before | 68, 69, 74 | 110 |
+| With the two removed parts | 110, 74, 67 | 82 |
+| With separate batch queues | 78, 81, 80 | 162 |
+| With the fix | 16, 13, 32 | 0 |
+| With the fix and separate batch queues (chosen) | 49, 26, 34 | 0 |
+
+**Test.** `HeldRequestScenarioTest`.
