@@ -112,11 +112,11 @@ With 4,500 trades a second among 1,000 players, `da710666` did not recover from 
 A vote is therefore no longer deferred behind a batch, nor on more than 16 tokens of a loop: recovery took 2 to 3 s with 325 errors, and 1 s with none. Commands that join a batch also bypassed the limit on blocked ones, so
 single commands now claim at most 32 tokens while batches have a backlog. With both, three bursts had no error and were over within 2 s, but for a p99 of 291 ms in one further second. The count of blocked tokens stayed 0.
 One more run of the cheap generator gave 35,000 with 1,000 players and 10,000 clients, and otherwise no rate below the ranges above.
-Only the limit of 16 tokens is kept. With either other change, `allWritesSucceedAfterALargeBurst` refused a write as `UNAVAILABLE`. That refusal is not diagnosed, so the
-test has little margin, and the kept variant was not run again on six real nodes.
+Only the limit of 16 tokens is kept. With either other change, `allWritesSucceedAfterALargeBurst` refused a write as `UNAVAILABLE`. That refusal was [a starved poll](bugs/K9-burst-of-trades.md).
+The kept variant was not run again on six real nodes.
 
 ## Open regression: saturated CPUs
 
 `verify` with seed 2, on 3 cores for each version, left more requests unserved at `fdbd2b6` than 0.4.0 did, in all eight pairs: `all-down` 801 and 58 against 90 and 0; `rejoin` 610 and 672 against 0 and 87;
 `resize` 5,063 and 4,831 against 641 and 1,944; `ring` 10,609 and 8,152 against 747 and 5,059. On 5 cores both passed, and `resize` took 17% more CPU time and 27% more syncs for a request.
-The cause is not isolated. Deferred votes, the conflict scheduler, short time slices and the low-priority scheduler are not excluded.
+[Two causes](bugs/K16-saturated-cpus.md) have since been removed.

@@ -62,7 +62,7 @@ and no single method behind the long iterations.
 | Setting, at 60,000 ops/s on uniform keys | CAS p50 / p99 | p99 / p99.9 over all turns | Kept |
 |---|---|---|---|
 | Before | 2.55 / 4.3 | 6.1 / 12.4 | |
-| A time slice of 200 µs for the loops | 2.58 / 4.1 | 4.9 / 10.4 | yes, with 300 |
+| A time slice of 200 µs for the loops | 2.58 / 4.1 | 4.9 / 10.4 | in 0.5.0, with 300; [since removed](bugs/K16-saturated-cpus.md) |
 | Background threads at nice 10 | 2.69 / 4.5 | 6.8 / 15.9 | no |
 | Both | 2.56 / 4.3 | 5.2 / 10.5 | no |
 | Both, and pinned loops | 2.51 / 4.2 | 5.6 / 11.2 | no |

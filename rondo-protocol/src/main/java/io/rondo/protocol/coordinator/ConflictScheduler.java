@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.protocol.Limits;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.runtime.Scheduler;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
@@ -15,8 +14,8 @@ import java.util.Map;
 
 /**
  * Decides whether a multi-token command runs alone, waits for another, or joins a batch. Transactions that share a token execute one
- * after another. Single commands form many short chains, which advance in parallel. Batches form one chain, because each conflicts
- * with all others, and that pays only if a batch has several commands on the same token. See journal/admission.md.
+ * after another. Single commands form many short chains, which advance in parallel. The batches of a queue form one chain,
+ * and that pays only if a batch has several commands on the same token. See journal/admission.md.
  */
 final class ConflictScheduler {
     /** A command is batched if this many others precede it on one token. */
@@ -33,7 +32,7 @@ final class ConflictScheduler {
     private final Batcher batcher;
     private final Limits limits;
     private final Scheduler scheduler;
-    private final CommandQueue batchQueue;
+    private final BatchQueues batchQueues;
 
     /** The commands that have not been examined, because {@code maxBlockedCommands} others are blocked. Oldest first. */
     private final ArrayDeque<Request> backlog = new ArrayDeque<>();
@@ -43,9 +42,6 @@ final class ConflictScheduler {
 
     /** The tokens of the commands that run alone. */
     private final LongSet singleClaims = new LongOpenHashSet();
-
-    /** For each token, the commands of {@link #batchQueue} and the extended claims. */
-    private final Long2IntOpenHashMap batchClaimCounts = new Long2IntOpenHashMap();
 
     private final LongSet sampledTokens = new LongOpenHashSet();
     private int sampledCommandCount;
@@ -60,11 +56,11 @@ final class ConflictScheduler {
         this.batcher = batcher;
         this.limits = batcher.settings.limits();
         this.scheduler = batcher.scheduler;
-        this.batchQueue = new CommandQueue(batcher, 0, true);
+        this.batchQueues = new BatchQueues(batcher);
     }
 
     int getWaitingCount() {
-        return backlog.size() + batchQueue.getWaitingCount();
+        return backlog.size() + batchQueues.getWaitingCount();
     }
 
     /** Whether a command on {@code tokens} would join a chain of batches. */
@@ -84,8 +80,8 @@ final class ConflictScheduler {
 
     /** Called when {@code request} leaves {@code queue}. */
     void releaseClaims(Request request, CommandQueue queue) {
-        if (queue.equals(batchQueue)) {
-            addBatchClaims(request.command.getTokens(), -1);
+        if (batchQueues.containsQueue(queue)) {
+            batchQueues.releaseClaims(request.command.getTokens());
         } else {
             for (long token : request.command.getTokens()) {
                 singleClaims.remove(token);
@@ -108,10 +104,10 @@ final class ConflictScheduler {
 
     private void extendClaims(long[] tokens, long durationMicros) {
         extendedClaimCount++;
-        addBatchClaims(tokens, 1);
+        batchQueues.addClaims(tokens);
         scheduler.schedule(durationMicros, () -> {
             extendedClaimCount--;
-            addBatchClaims(tokens, -1);
+            batchQueues.releaseClaims(tokens);
         });
     }
 
@@ -158,14 +154,13 @@ final class ConflictScheduler {
 
     private void batchRequest(Request request) {
         batcher.observer.countEvent(Event.COMMAND_BATCHED);
-        addBatchClaims(request.command.getTokens(), 1);
-        batchQueue.addRequest(request);
+        batchQueues.addRequest(request);
     }
 
     /** Waiting for a batch would not help, because the next one follows it. */
     private boolean shouldBatch(long[] tokens) {
         for (long token : tokens) {
-            if (batchClaimCounts.containsKey(token)
+            if (batchQueues.isClaimed(token)
                     || (singleClaims.contains(token)
                             && (isDense() || 1 + countBlocked(token) >= BATCHED_CHAIN_LENGTH))) {
                 return true;
@@ -202,18 +197,10 @@ final class ConflictScheduler {
 
     private boolean isClaimed(long[] tokens) {
         for (long token : tokens) {
-            if (singleClaims.contains(token) || batchClaimCounts.containsKey(token)) {
+            if (singleClaims.contains(token) || batchQueues.isClaimed(token)) {
                 return true;
             }
         }
         return false;
-    }
-
-    private void addBatchClaims(long[] tokens, int increment) {
-        for (long token : tokens) {
-            if (batchClaimCounts.addTo(token, increment) == -increment) {
-                batchClaimCounts.remove(token);
-            }
-        }
     }
 }

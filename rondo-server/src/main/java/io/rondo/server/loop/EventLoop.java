@@ -4,6 +4,7 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.rondo.storage.Committer;
+import io.rondo.storage.linux.SystemCall;
 import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -35,6 +36,10 @@ public final class EventLoop implements Executor {
     private static final int MAX_POLLS_PER_ITERATION = 4;
     private static final long MAX_WAIT_MICROS = TimeUnit.MINUTES.toMicros(1);
     private static final long NO_WAIT = -1;
+    private static final int PR_SET_TIMERSLACK = 29;
+
+    /** By default, Linux ends every timed wait up to 50 µs late. */
+    private static final long TIMER_SLACK_NANOS = 1000;
 
     private final Thread thread;
     private final Pacer pacer = new Pacer(System.nanoTime());
@@ -165,7 +170,7 @@ public final class EventLoop implements Executor {
     }
 
     private void runIterations() throws IOException {
-        ThreadScheduling.requestLowLatency();
+        SystemCall.PRCTL.call(PR_SET_TIMERSLACK, TIMER_SLACK_NANOS);
         disk.registerSignal(io);
 
         long waitNanos = NO_WAIT;

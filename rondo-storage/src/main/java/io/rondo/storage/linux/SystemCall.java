@@ -22,9 +22,7 @@ public enum SystemCall {
     IO_SETUP(206, 0),
     IO_SUBMIT(209, 2),
     OPENAT(257, 56),
-    PRCTL(157, 167),
-    SCHED_GETATTR(315, 275),
-    SCHED_SETATTR(314, 274);
+    PRCTL(157, 167);
 
     public static final boolean IS_AARCH64 = "aarch64".equals(System.getProperty("os.arch"));
 

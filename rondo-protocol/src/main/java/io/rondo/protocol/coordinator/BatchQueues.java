@@ -1,0 +1,99 @@
+package io.rondo.protocol.coordinator;
+
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The queues of contended multi-token commands. Commands that are connected by shared tokens converge in one queue. Unconnected
+ * ones use different queues, because a batch waits for the dependencies of all its commands, and would merge their chains.
+ */
+final class BatchQueues {
+    /** Bounds the batches in flight while a burst has not yet connected its tokens. Further groups of tokens share a queue. */
+    private static final int QUEUE_COUNT = 8;
+
+    private static final int NO_QUEUE = Integer.MAX_VALUE;
+
+    private final List<CommandQueue> queues;
+
+    /** For each token, the commands in {@link #queues} and the extended claims. */
+    private final Long2IntOpenHashMap claimCounts = new Long2IntOpenHashMap();
+
+    /** For each claimed token, the queue of its last command, if it had one. */
+    private final Long2IntMap queueIndexes = new Long2IntOpenHashMap();
+
+    /** For each queue, the number of its entries in {@link #queueIndexes}. */
+    private final int[] tokenCounts = new int[QUEUE_COUNT];
+
+    BatchQueues(Batcher batcher) {
+        queues = Stream.generate(() -> new CommandQueue(batcher, 0, true))
+                .limit(QUEUE_COUNT)
+                .toList();
+        queueIndexes.defaultReturnValue(NO_QUEUE);
+    }
+
+    int getWaitingCount() {
+        int waitingCount = 0;
+        for (int index = 0; index < QUEUE_COUNT; index++) {
+            waitingCount += queues.get(index).getWaitingCount();
+        }
+        return waitingCount;
+    }
+
+    boolean containsQueue(CommandQueue queue) {
+        return queues.contains(queue);
+    }
+
+    boolean isClaimed(long token) {
+        return claimCounts.containsKey(token);
+    }
+
+    /** Claims the tokens of {@code request}. The caller releases them when the request leaves its queue. */
+    void addRequest(Request request) {
+        long[] tokens = request.command.getTokens();
+        int queueIndex = selectQueueIndex(tokens);
+        addClaims(tokens);
+        for (long token : tokens) {
+            tokenCounts[queueIndex]++;
+            decrementTokenCount(queueIndexes.put(token, queueIndex));
+        }
+        queues.get(queueIndex).addRequest(request);
+    }
+
+    void addClaims(long[] tokens) {
+        for (long token : tokens) {
+            claimCounts.addTo(token, 1);
+        }
+    }
+
+    void releaseClaims(long[] tokens) {
+        for (long token : tokens) {
+            if (claimCounts.addTo(token, -1) == 1) {
+                claimCounts.remove(token);
+                decrementTokenCount(queueIndexes.remove(token));
+            }
+        }
+    }
+
+    /** The lowest index of a queue that has one of {@code tokens}, or else that of the queue with the fewest tokens. */
+    private int selectQueueIndex(long[] tokens) {
+        int queueIndex = NO_QUEUE;
+        for (long token : tokens) {
+            queueIndex = Math.min(queueIndex, queueIndexes.get(token));
+        }
+        if (queueIndex == NO_QUEUE) {
+            queueIndex = 0;
+            for (int index = 1; index < QUEUE_COUNT; index++) {
+                queueIndex = tokenCounts[index] < tokenCounts[queueIndex] ? index : queueIndex;
+            }
+        }
+        return queueIndex;
+    }
+
+    private void decrementTokenCount(int queueIndex) {
+        if (queueIndex != NO_QUEUE) {
+            tokenCounts[queueIndex]--;
+        }
+    }
+}

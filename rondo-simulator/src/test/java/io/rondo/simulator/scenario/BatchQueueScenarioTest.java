@@ -1,0 +1,90 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.decisions;
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.simulator.workload.Operation;
+import io.rondo.testing.KnownBug;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Node 7, which replicates nothing, batches contended multi-token commands. */
+class BatchQueueScenarioTest {
+    private static final long TOKEN_A3 = TOKEN_A2 - 2;
+
+    private final Scenario scenario = new Scenario(7, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+
+    @Test
+    void slowBatchDoesNotDelayCommandsOnUnconnectedTokens() {
+        scenario.block(packet -> packet.payload() instanceof PreAccept request && request.tokens()[0] == TOKEN_A);
+        List<Operation> slowWrites = submitContendedWrites(TOKEN_A, TOKEN_B);
+        scenario.runFor(MILLISECOND);
+
+        List<Operation> writes = submitContendedWrites(TOKEN_A3, TOKEN_A2);
+        scenario.runFor(20 * MILLISECOND);
+
+        assertThat(slowWrites).noneMatch(Operation::isAnswered);
+        assertThat(writes).allMatch(Operation::isSuccessful);
+        scenario.finish();
+    }
+
+    @Test
+    void commandsConvergeInOneBatchOnceTheirTokensAreConnected() {
+        submitContendedWrites(TOKEN_A, TOKEN_A + 1);
+        submitContendedWrites(TOKEN_A3, TOKEN_A2);
+        Interception proposals = scenario.observe(ofType(PreAccept.class).and(sentTo(1)));
+
+        scenario.append(7, TOKEN_A2, TOKEN_A);
+        scenario.awaitSuccess(scenario.append(7, TOKEN_A3, TOKEN_A2));
+
+        assertThat(proposals.getPayloads())
+                .map(payload -> ((PreAccept) payload).tokens())
+                .contains(new long[] {TOKEN_A3, TOKEN_A2, TOKEN_A, TOKEN_A + 1});
+        scenario.finish();
+    }
+
+    @Test
+    void stuckBatchDoesNotBlockUnconnectedTokens() {
+        leaveStuckBatch(TOKEN_A3, TOKEN_A2);
+
+        scenario.awaitSuccess(scenario.read(1, TOKEN_A2));
+        scenario.finish();
+    }
+
+    @Test
+    void stuckBatchBlocksOnlyTokensOfCommandsThatNeedTheLostRange() {
+        leaveStuckBatch(TOKEN_A2, TOKEN_A);
+
+        Operation.Answer answer = scenario.awaitAnswer(scenario.read(1, TOKEN_A2));
+
+        KnownBug.expectFailure("K11", () -> assertThat(answer).isInstanceOf(Operation.Answer.RowsRead.class));
+        scenario.finish();
+    }
+
+    /** Proposes batched writes of A and B, and of {@code healthyTokens}. Their coordinator and the replicas of B then crash. */
+    private void leaveStuckBatch(long... healthyTokens) {
+        scenario.block(packet -> packet.payload() instanceof PreAccept request
+                && request.definition().commands().size() == 1);
+        Interception decisions = scenario.block(decisions());
+        submitContendedWrites(TOKEN_A, TOKEN_B);
+        submitContendedWrites(healthyTokens);
+        scenario.runFor(MILLISECOND);
+        IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
+        decisions.remove();
+        assertThat(scenario.awaitAnswer(scenario.read(1, TOKEN_A))).isInstanceOf(Operation.Answer.Failed.class);
+    }
+
+    private List<Operation> submitContendedWrites(long... tokens) {
+        return Stream.generate(() -> scenario.append(7, tokens)).limit(10).toList();
+    }
+}
