@@ -11,3 +11,6 @@
   A refused write stores no outcome, so its status is `ABORTED`, as after the measurement.
 - **What remains.** A write that was committed before the upgrade was complete has no limit, because an earlier release may have applied it.
   Its rows must fit the heap, as stored.
+
+**Regression, fixed.** The window was always four tokens, so a request on 1,000 partitions took 250 round trips and timed out. A tester (a model) found it.
+It now takes 16: `LargeInputScenarioTest.commandWithManyTokensGathersThemInFewRoundTrips`.

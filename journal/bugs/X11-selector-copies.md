@@ -6,3 +6,6 @@
 - **Fix:** `Bindings` counts the values that are in use, and each literal and aggregate checks its size as it grows. A total of all evaluated bytes would have refused a hundred `count(v)`, which need no memory. `WorkingMemory` bounds all statements of a node together.
 - **Tests:** `StatementExpansionTest.copiesOfALargeColumnAreRefusedAtTheirLimit`, `WorkingMemoryTest`.
 - **Cost:** A computed value is limited to 16 MiB. Concurrent statements that expand to an eighth of the heap get `Overloaded`.
+
+**Regression, fixed.** The result of an applied transaction competed for working memory, and became a `WriteTimeout`. A tester (a model) found it.
+Its stored rows now count as reserved: `StatementExpansionTest.appliedTransactionIsAnsweredWhileOtherStatementsHoldTheWorkingMemory`.

@@ -42,6 +42,7 @@ public final class ResultCallback implements Callback<byte[]> {
     @Override
     public void onSuccess(byte[] encoded) {
         execution.addCost(storedRowNanos + Costs.estimateWrite(0, 0, encoded.length));
+        execution.recordRowReservation(encoded.length);
         formatResult(encoded);
     }
 

@@ -70,6 +70,9 @@ public interface Execution {
     /** Counts heap that this execution holds until its answer, or throws a {@link CqlException} if the node cannot spare it. Thread-safe. */
     default void addWorkingBytes(long byteCount) {}
 
+    /** Records that another limit covers {@code byteCount} bytes of stored rows, and their copies. */
+    default void recordRowReservation(long byteCount) {}
+
     /** Counts the estimated CPU time of expressions and filters, or throws a {@link CqlException} if they must not continue. */
     default void addComputation(long costNanos) {}
 

@@ -64,7 +64,8 @@ abstract class BoundedExecution extends MeteredExecution {
         workingBytes += byteCount;
     }
 
-    final synchronized void recordRowReservation(long byteCount) {
+    @Override
+    public final synchronized void recordRowReservation(long byteCount) {
         reservedRowBytes = Math.max(reservedRowBytes, byteCount);
     }
 

@@ -42,6 +42,9 @@ final class Execution {
     /** The rows of a single command are requested from so many tokens at a time, which bounds those in transit. */
     private static final int MAX_REQUESTED_TOKENS = 4;
 
+    /** A command with more tokens than these rounds cover gets a larger window. Its submitter has measured its rows. */
+    private static final int MAX_ROUND_COUNT = 16;
+
     private final Executor executor;
     private final RowSource rowSource;
     private final TxnId id;
@@ -71,8 +74,10 @@ final class Execution {
     /** The tokens below this index have been requested. */
     private int requestedCount;
 
-    /** The indexes that count towards {@link #MAX_REQUESTED_TOKENS}. */
+    /** The indexes that count towards {@link #windowSize}. */
     private IntSet windowIndexes = IntSets.emptySet();
+
+    private int windowSize = MAX_REQUESTED_TOKENS;
 
     /** Whether the input of the current command exceeds its limit, so that only labels are needed. */
     private boolean isOversized;
@@ -268,6 +273,10 @@ final class Execution {
         cancelRetry();
         requestedCount = 0;
         windowIndexes = new IntArraySet();
+        int tokenCount = (int) IntStream.range(0, inputs.length)
+                .filter(index -> !program.getSpans(index, nextIndex).isEmpty())
+                .count();
+        windowSize = Math.max(MAX_REQUESTED_TOKENS, tokenCount / MAX_ROUND_COUNT);
         inputBytes = 0;
         isOversized = false;
         Arrays.fill(isReadingLocally, false);
@@ -338,7 +347,7 @@ final class Execution {
         int requestedIndex = commandIndex;
         for (int index = startIndex; index < inputs.length && !isFinished; index++) {
             boolean isRepeated = index < requestedCount;
-            if (!isRepeated && windowIndexes.size() >= MAX_REQUESTED_TOKENS) {
+            if (!isRepeated && windowIndexes.size() >= windowSize) {
                 break;
             }
             requestedCount = Math.max(requestedCount, index + 1);

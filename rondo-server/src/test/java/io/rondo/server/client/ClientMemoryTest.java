@@ -153,13 +153,6 @@ class ClientMemoryTest {
         }
 
         assertThat(otherClient.query(SELECT)).isInstanceOf(Rows.class);
-        otherClient.query("INSERT INTO ks.t (k, v) VALUES (2, '" + "x".repeat(5000) + "')");
-        byte[][] pipeline = new byte[50][];
-        Arrays.setAll(pipeline, streamId -> RawClient.encode(streamId, new Query("SELECT v FROM ks.t WHERE k = 2")));
-        otherClient.send(Unpooled.copiedBuffer(pipeline).array());
-        for (int count = 0; count < pipeline.length; count++) {
-            assertThat(otherClient.receive().message).isInstanceOf(Rows.class);
-        }
         List<Message> responses = receiveResponses(readCount + 1);
         assertThat(responses).filteredOn(Rows.class::isInstance).hasSizeBetween(1, MAX_UNSENT_BYTES / VALUE_BYTES);
         assertError(responses.get(readCount - 1), ErrorCode.OVERLOADED, "nothing was applied");
@@ -208,6 +201,21 @@ class ClientMemoryTest {
         }
 
         assertThat(unsentBytes.get()).isBetween(maxUnsentBytes / 2L, (long) maxUnsentBytes);
+    }
+
+    @Test
+    void unflushedBytesOfAHealthyClientAreNoBacklog() {
+        ResponseBacklog backlog = new ResponseBacklog(1024);
+        backlog.add(Unpooled.wrappedBuffer(new byte[2048]));
+        EmbeddedChannel channel = new EmbeddedChannel();
+
+        for (int count = 0; count < 2; count++) {
+            ByteBuf response = Unpooled.wrappedBuffer(new byte[100]);
+            backlog.add(response);
+            backlog.write(channel, response);
+        }
+
+        assertThat(channel.isOpen()).isTrue();
     }
 
     private List<Runnable> takeOperations(int count) throws InterruptedException {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Short statements that expand to much memory or computation. */
 @Timeout(180)
@@ -46,6 +48,31 @@ class StatementExpansionTest {
     void stopCluster() throws Exception {
         client.close();
         cluster.close();
+    }
+
+    @Test
+    void appliedTransactionIsAnsweredWhileOtherStatementsHoldTheWorkingMemory() throws Exception {
+        client.query("INSERT INTO ks.t (k, v) VALUES (2, '" + "x".repeat(400_000) + "')");
+        Class<?> executionClass = Class.forName("io.rondo.cql.request.BoundedExecution");
+        Object memory = ReflectionSupport.tryToReadFieldValue(executionClass.getDeclaredField("WORKING_MEMORY"), null)
+                .get();
+        long[] usedBytesByPool = (long[])
+                ReflectionSupport.tryToReadFieldValue(memory.getClass().getDeclaredField("usedBytesByPool"), memory)
+                        .get();
+        LongConsumer addUsedBytes = byteCount -> {
+            synchronized (memory) {
+                usedBytesByPool[1] += byteCount;
+            }
+        };
+        addUsedBytes.accept(Runtime.getRuntime().maxMemory());
+        try {
+            assertThat(
+                            client.query(
+                                    "BEGIN TRANSACTION SELECT v FROM ks.t WHERE k = 2; DELETE FROM ks.t WHERE k = 1; COMMIT TRANSACTION"))
+                    .isInstanceOf(Rows.class);
+        } finally {
+            addUsedBytes.accept(-Runtime.getRuntime().maxMemory());
+        }
     }
 
     @ParameterizedTest

@@ -131,6 +131,21 @@ class LargeInputScenarioTest {
         scenario.finish();
     }
 
+    @Test
+    void commandWithManyTokensGathersThemInFewRoundTrips() {
+        List<Statement> statements = new ArrayList<>(List.of(Statement.createAppend(TOKEN_A)));
+        LongStream.range(TOKEN_B, TOKEN_B + 320).forEach(token -> statements.add(new Statement(Kind.GET, token, 1, 0)));
+        Interception replies = scenario.block(ofType(CommandRows.class));
+        scenario.submit(1, statements.toArray(Statement[]::new));
+        scenario.runUntil(replies::hasPackets);
+        scenario.runFor(5000);
+
+        assertThat(replies.getPayloads().stream()
+                        .map(reply -> ((CommandRows) reply).rows().token())
+                        .distinct())
+                .hasSize(20);
+    }
+
     private Operation submitBoundedCommand(int coordinatorId, int maxInputBytes) {
         return scenario.submit(coordinatorId, createBoundedStatements(TOKEN_A, TOKEN_B, maxInputBytes));
     }
