@@ -7,3 +7,6 @@
   release, and the client gets the original error. A program with a false condition would be unsafe: an earlier release would answer its resend as a success.
 - **Test.** `ArithmeticErrorTest`.
 - **Cost.** Such an error takes a commit, and uses up its request ID. So does a null or unset value that a condition refuses. No format changed.
+
+**Found later** by a tester (a model). `SET coins = :old - :price` with a null price deleted the balance, as in Cassandra. It is now an error: `OperandTest.nullOperandDeletesNoBalance`.
+Still open, not tried: an overflow in a TTL, a list index or date arithmetic has the status `ABORTED`, because a later check throws first.

@@ -7,3 +7,6 @@
   one pass. What stays linear, such as `CONTAINS` on a list, counts towards the step limit of [X1](X1-copy-exhausts-heap.md).
 - **Tests.** `LargeEvaluationTest.conditionOnAnElementDoesNotCopyItsCollection` and `requestAboveTheStepLimitIsNotApplied`.
 - **Cost.** The step limit applies only once every node runs 0.6.0.
+
+**Regression, fixed.** Any value with a decimal cost as much for each byte as the longest decimal, so a tester (a model) had a small list removal refused:
+`OperandTest.removalOfItemsWithSmallDecimalsIsWithinTheStepLimit`.

@@ -66,7 +66,7 @@ final class StepCounter {
             addSteps(scalar.isInteger() ? 0 : 3);
         } else if (first.compareUnsigned(second) != 0) {
             long byteCount = (long) first.getLength() + second.getLength();
-            addSteps(4 + (containsDecimal(type) ? 4 * byteCount : byteCount / 4));
+            addSteps(4 + byteCount / 4 + (containsDecimal(type) ? byteCount * Math.min(byteCount, 2048) / 512 : 0));
         }
     }
 

@@ -18,8 +18,8 @@ final class NumericTerms {
     static Term compileOperator(Term left, NativeType leftType, char operator, Term right, NativeType rightType) {
         NativeType type = Numbers.promote(leftType, rightType);
         return new Term(type, bindings -> {
-            byte[] leftValue = evaluateOperand(left, bindings);
-            byte[] rightValue = evaluateOperand(right, bindings);
+            byte[] leftValue = evaluateOperand(left, bindings, false);
+            byte[] rightValue = evaluateOperand(right, bindings, false);
             if (leftValue == null || rightValue == null) {
                 return null;
             }
@@ -36,7 +36,7 @@ final class NumericTerms {
 
     static Term compileCast(Term operand, NativeType source, NativeType target) {
         return new Term(target, bindings -> {
-            byte[] value = evaluateOperand(operand, bindings);
+            byte[] value = evaluateOperand(operand, bindings, true);
             if (value == null) {
                 return null;
             }
@@ -60,11 +60,14 @@ final class NumericTerms {
         return result;
     }
 
-    private static byte @Nullable [] evaluateOperand(Term operand, Bindings bindings) {
+    private static byte @Nullable [] evaluateOperand(Term operand, Bindings bindings, boolean allowsNull) {
         byte[] value = operand.evaluateOrUnset(bindings);
         if (Term.isUnset(value)) {
             bindings.reportError(invalid("Invalid unset value of type " + operand.type() + " in arithmetic"));
             return null;
+        }
+        if (value == null && !allowsNull && bindings.isOverflowChecked()) {
+            bindings.reportError(invalid("Invalid null value of type " + operand.type() + " in arithmetic"));
         }
         return value;
     }
