@@ -137,6 +137,31 @@ class DamagedRowsIT {
         }
     }
 
+    @Test
+    void repairOfALostRowStoreSurvivesACrash() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.start("");
+            try (CqlSession session = cluster.connect(1)) {
+                session.execute("CREATE KEYSPACE ks WITH replication = {'class': 'NetworkTopologyStrategy'}");
+                session.execute("CREATE TABLE ks.t (k int PRIMARY KEY)");
+                session.execute("INSERT INTO ks.t (k) VALUES (1)");
+            }
+            cluster.run("kill --node 1");
+            Files.delete(cluster.getNodeDirectory(1).resolve("data/rows/CURRENT"));
+            cluster.run("restart --node 1");
+            await().atMost(TestCluster.TIMEOUT).until(() -> cluster.readMetric(1, "rondo_damaged_rows") == 0);
+            assertThat(cluster.readEventCount(1, "rows_repaired")).isPositive();
+
+            cluster.run("kill --all");
+            Files.delete(cluster.getNodeDirectory(2).resolve("data/rows/CURRENT"));
+            cluster.run("restart --node 1,2");
+
+            try (CqlSession session = cluster.connect(1)) {
+                assertThat(session.execute("SELECT k FROM ks.t").all()).hasSize(1);
+            }
+        }
+    }
+
     /** Leaves the cluster stopped. */
     private static Counters createDamagedCluster(TestCluster cluster) throws IOException {
         cluster.start("");

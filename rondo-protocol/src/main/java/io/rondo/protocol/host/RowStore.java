@@ -55,6 +55,14 @@ public interface RowStore {
 
     RowFile createFile();
 
+    /**
+     * 0 unless the store has ever lost all rows. After that, a replayed deletion repairs damaged keys only if it follows a call of
+     * {@link #requireVersion} with at least this version.
+     */
+    default long getBaseVersion() {
+        return 0;
+    }
+
     /** During a replay, marks all keys as damaged if the store has lost the file whose ingestion gave {@code version}. */
     void requireVersion(long version);
 

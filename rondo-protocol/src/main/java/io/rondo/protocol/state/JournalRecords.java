@@ -51,7 +51,7 @@ final class JournalRecords {
     private static final int DROP = 6;
     /** The {@link RecoveryBounds} at a checkpoint. Later {@code TRANSACTION} records raise them. */
     private static final int RECOVERY_BOUNDS = 7;
-    /** The row store has ingested a file, which no replay can restore. */
+    /** The row store has ingested a file, which no replay can restore, or has started over after the loss of all rows. */
     private static final int INGESTION = 8;
     /** The {@link ScrubCursor}. */
     private static final int SCRUB_CURSOR = 9;
@@ -151,6 +151,7 @@ final class JournalRecords {
 
     /** Appends {@code part} and writes its rows. The record may refer to that of the vote of {@code entry}. */
     long appendApplied(TokenOutcome part, @Nullable TokenEntry entry) {
+        appendBaseVersionIfDamaged();
         long position;
         if (entry != null && entry.outcomeDelta != null && entry.votePosition > boundaryPosition) {
             recordBuffer.writeRaw(entry.outcomeDelta).writeByteArrays(part.results());
@@ -203,6 +204,7 @@ final class JournalRecords {
     }
 
     long appendRows(List<Write> rows) {
+        appendBaseVersionIfDamaged();
         long position = append(buffer -> buffer.writeByte(ROWS).writeList(rows, RowCodec::writeWrite));
         writeRows(position, rows);
         return position;
@@ -216,7 +218,15 @@ final class JournalRecords {
         append(buffer -> buffer.writeByte(INGESTION).writeLong(storeVersion));
     }
 
+    /** Tells a replay that the next writes followed the store's last loss of all rows, so that their deletions repair it. */
+    private void appendBaseVersionIfDamaged() {
+        if (rowStore.getBaseVersion() > 0 && !rowStore.getDamage().isEmpty()) {
+            appendIngestion(rowStore.getBaseVersion());
+        }
+    }
+
     void appendDrop(RangeState range) {
+        appendBaseVersionIfDamaged();
         dropRange(append(buffer -> buffer.writeByte(DROP).writeInt(range.index)), range);
     }
 

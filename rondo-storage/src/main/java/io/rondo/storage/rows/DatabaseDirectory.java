@@ -9,8 +9,10 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.rocksdb.SstFileMetaData;
 
 /** The files of the database. A method that cannot tell whether a file is intact throws. */
@@ -35,6 +37,10 @@ final class DatabaseDirectory {
 
     Path getPath() {
         return path;
+    }
+
+    void createDirectories() throws IOException {
+        Files.createDirectories(importDirectory);
     }
 
     /** RocksDB reports a missing manifest as an ordinary I/O error. Its file {@code CURRENT} names the manifest. */
@@ -117,12 +123,16 @@ final class DatabaseDirectory {
         return importDirectory.resolve(importCount.incrementAndGet() + ".sst");
     }
 
-    /** Deletes the files that the last process did not ingest. */
+    /** At a start, the files that the last process did not ingest. */
+    List<Path> listImports() throws IOException {
+        try (Stream<Path> files = Files.list(importDirectory)) {
+            return files.toList();
+        }
+    }
+
     void deleteImports() throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(Files.createDirectories(importDirectory))) {
-            for (Path file : files) {
-                Files.delete(file);
-            }
+        for (Path file : listImports()) {
+            Files.delete(file);
         }
     }
 }

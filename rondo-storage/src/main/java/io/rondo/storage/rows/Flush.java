@@ -7,7 +7,6 @@ import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Write.DeleteInterval;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -164,9 +163,7 @@ final class Flush implements AutoCloseable {
     /** Ingests the file. Returns false if damage was recorded meanwhile, which the file's metadata would erase. */
     boolean tryCommit() throws IOException {
         FinishedFile finishedFile = requireNonNull(finished, "the flush has slices left");
-        boolean isCommitted = database.tryIngestFlush(path, finishedFile.oldMetadata(), finishedFile.newMetadata());
-        Files.deleteIfExists(path);
-        return isCommitted;
+        return database.tryIngestFlush(path, finishedFile.oldMetadata(), finishedFile.newMetadata());
     }
 
     List<FrozenBuffer> getBuffers() {

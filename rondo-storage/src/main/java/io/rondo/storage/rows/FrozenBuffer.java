@@ -9,6 +9,12 @@ import java.util.List;
  *
  * @param watermark its last change
  * @param repairs the intervals whose deletion removed damaged keys
+ * @param repairGeneration the generation of the store in which {@code repairs} were journaled
  */
 record FrozenBuffer(
-        int loopIndex, WriteBuffer buffer, Watermark watermark, KeyIntervals repairs, List<Row> indexRows) {}
+        int loopIndex,
+        WriteBuffer buffer,
+        Watermark watermark,
+        KeyIntervals repairs,
+        long repairGeneration,
+        List<Row> indexRows) {}

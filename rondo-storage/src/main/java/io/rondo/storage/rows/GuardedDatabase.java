@@ -56,8 +56,8 @@ final class GuardedDatabase implements AutoCloseable {
     /** Operations share it, and the removal of damage holds it alone. */
     private final ReadWriteLock lock = new StampedLock().asReadWriteLock();
 
-    /** The damage of {@link #metadata}, without the keys that loops have deleted since. */
-    private final AtomicReference<KeyIntervals> damage = new AtomicReference<>(KeyIntervals.EMPTY);
+    /** The generation and damage of {@link #metadata}, without the keys that loops have deleted since. */
+    private final AtomicReference<StoreMetadata> losses = new AtomicReference<>(StoreMetadata.createEmpty(0));
 
     private volatile @Nullable RocksDB database;
     private volatile StoreMetadata metadata;
@@ -79,6 +79,7 @@ final class GuardedDatabase implements AutoCloseable {
         GuardedDatabase database = new GuardedDatabase(directory, options, host);
         try {
             database.recover(isNew);
+            directory.deleteImports();
             database.update(GuardedDatabase::enableCompactions);
             database.refreshTablesLater();
             return database;
@@ -89,26 +90,36 @@ final class GuardedDatabase implements AutoCloseable {
     }
 
     private synchronized void recover(boolean isNew) throws IOException {
-        directory.deleteImports();
+        directory.createDirectories();
         if (!isNew && !directory.hasDatabase()) {
-            replaceDatabase("it is missing or incomplete");
+            replaceUnreadableDatabase("it is missing or incomplete");
             return;
         }
         try {
             openDatabase();
+            if (FailedIngestion.restoreFiles(directory, getDatabase(), options.getOptions())) {
+                closeDatabase();
+                openDatabase();
+            }
             recoveredFileNumber = directory.pinFileNumber(findHighestFileNumber(getDatabase()));
             metadata =
                     StoreMetadata.readFrom(getDatabase(), metadata.watermarks().size());
-            damage.set(metadata.damage());
+            losses.set(metadata);
         } catch (RocksDBException e) {
             if (!hasCode(e, Status.Code.Corruption) && (database == null || findIncompleteFile() == null)) {
                 throw translateException(e);
             }
-            replaceDatabase(String.valueOf(e.getMessage()));
+            replaceUnreadableDatabase(String.valueOf(e.getMessage()));
         }
         for (SstFileMetaData file = findIncompleteFile(); file != null; file = findIncompleteFile()) {
             removeDamage(file);
         }
+    }
+
+    /** The new generation may equal the unknown old one, so the file number must show that every import is lost. */
+    private void replaceUnreadableDatabase(String reason) throws IOException {
+        replaceDatabase(reason);
+        recoveredFileNumber = directory.pinFileNumber(0);
     }
 
     private void openDatabase() throws RocksDBException {
@@ -129,10 +140,14 @@ final class GuardedDatabase implements AutoCloseable {
     }
 
     /** Names have the form {@code /000123.sst}. */
+    static long parseFileNumber(String name) {
+        return Long.parseLong(name, 1, name.length() - ".sst".length(), 10);
+    }
+
     static long findHighestFileNumber(RocksDB database) throws RocksDBException {
         return database.getLiveFiles(false).files.stream()
                 .filter(name -> name.endsWith(".sst"))
-                .mapToLong(name -> Long.parseLong(name, 1, name.length() - ".sst".length(), 10))
+                .mapToLong(GuardedDatabase::parseFileNumber)
                 .max()
                 .orElse(0);
     }
@@ -185,12 +200,20 @@ final class GuardedDatabase implements AutoCloseable {
     }
 
     KeyIntervals getDamage() {
-        return damage.get();
+        return losses.get().damage();
     }
 
-    /** Takes deleted keys out of {@link #getDamage}. The commit of the deletion must do the same to the metadata. */
-    void markRepaired(Write.DeleteInterval deletion) {
-        damage.updateAndGet(keys -> keys.subtract(deletion.key(), deletion.end()));
+    /** The lowest version of this generation. It changes atomically with {@link #getDamage}. */
+    long getBaseVersion() {
+        return losses.get().addGeneration(0);
+    }
+
+    /**
+     * Takes deleted keys out of {@link #getDamage}, unless all rows were lost after {@code generation}. The commit of the deletion
+     * must do the same to the metadata.
+     */
+    void markRepaired(Write.DeleteInterval deletion, long generation) {
+        losses.updateAndGet(current -> current.withRepair(deletion, generation));
     }
 
     /** Runs {@code operation}, whose result may lack the rows of keys that {@link #getDamage} includes afterwards. */
@@ -377,8 +400,7 @@ final class GuardedDatabase implements AutoCloseable {
 
     private void recordLoss(UnaryOperator<StoreMetadata> addLoss) throws RocksDBException {
         StoreMetadata newMetadata = addLoss.apply(metadata);
-        damage.updateAndGet(
-                keys -> addLoss.apply(new StoreMetadata(0, keys, List.of())).damage());
+        losses.updateAndGet(addLoss);
         try (WriteBatch batch = new WriteBatch()) {
             for (Row row : newMetadata.toRows()) {
                 batch.put(row.key(), row.value());

@@ -46,6 +46,9 @@ public final class LoopRowStore implements RowStore {
 
     private long lastPosition;
 
+    /** The generation of the store in which the records that are being replayed were journaled, or an earlier one. */
+    private long replayedGeneration;
+
     LoopRowStore(RowStoreOptions options, RowDatabase database, RowWriter writer, RowStoreHost host, int loopIndex)
             throws IOException {
         this.database = database;
@@ -102,14 +105,18 @@ public final class LoopRowStore implements RowStore {
         }
     }
 
-    /** A replayed deletion repairs nothing, because the files that were ingested after it may be lost. */
+    /**
+     * A replayed deletion repairs too, because the replay repeats all later writes to its keys. No file has brought any: it would
+     * have waited for the deletion's flush, and the loss of both starts a new generation.
+     */
     private void markRepaired(List<Write> writes) {
+        long generation =
+                host.isReplaying(loopIndex) ? replayedGeneration : StoreMetadata.extractGeneration(getBaseVersion());
         for (Write write : writes) {
             if (write instanceof Write.DeleteInterval deletion
-                    && getDamage().intersects(deletion.key(), deletion.end())
-                    && !host.isReplaying(loopIndex)) {
-                database.markRepaired(deletion);
-                buffers.addRepair(deletion);
+                    && getDamage().intersects(deletion.key(), deletion.end())) {
+                database.markRepaired(deletion, generation);
+                buffers.addRepair(deletion, generation);
             }
         }
     }
@@ -235,7 +242,13 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
+    public long getBaseVersion() {
+        return database.getBaseVersion();
+    }
+
+    @Override
     public void requireVersion(long version) {
+        replayedGeneration = StoreMetadata.extractGeneration(version);
         if (database.getRecoveredVersion() < version) {
             try {
                 database.declareRollback(version);

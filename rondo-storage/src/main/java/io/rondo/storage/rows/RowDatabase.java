@@ -8,6 +8,7 @@ import io.rondo.protocol.row.Write;
 import io.rondo.storage.table.TableCatalog;
 import io.rondo.storage.table.TableLookup;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,8 +57,12 @@ final class RowDatabase implements AutoCloseable {
         return guarded.getDamage();
     }
 
-    void markRepaired(Write.DeleteInterval deletion) {
-        guarded.markRepaired(deletion);
+    long getBaseVersion() {
+        return guarded.getBaseVersion();
+    }
+
+    void markRepaired(Write.DeleteInterval deletion, long generation) {
+        guarded.markRepaired(deletion, generation);
     }
 
     void declareRollback(long lostCount) throws IOException {
@@ -168,9 +173,13 @@ final class RowDatabase implements AutoCloseable {
         }
     }
 
-    /** Ingests a file that holds {@code newMetadata}, unless the metadata is no longer {@code oldMetadata}. */
+    /** Ingests a file that holds {@code newMetadata}, or deletes it if the metadata is no longer {@code oldMetadata}. */
     boolean tryIngestFlush(Path file, StoreMetadata oldMetadata, StoreMetadata newMetadata) throws IOException {
-        return guarded.tryCommit(oldMetadata, newMetadata, database -> ingestFiles(database, List.of(file)));
+        List<Path> markedFiles = markIngesting(List.of(file));
+        boolean isCommitted =
+                guarded.tryCommit(oldMetadata, newMetadata, database -> ingestFiles(database, markedFiles));
+        Files.deleteIfExists(markedFiles.getFirst());
+        return isCommitted;
     }
 
     /**
@@ -179,11 +188,16 @@ final class RowDatabase implements AutoCloseable {
      */
     long ingestFiles(List<Path> files) throws IOException {
         directory.unpinFileNumber(guarded.getRecoveredFileNumber());
+        List<Path> markedFiles = markIngesting(files);
         return guarded.execute(database -> {
             long fileNumber = GuardedDatabase.findHighestFileNumber(database) + 1;
-            ingestFiles(database, files);
+            ingestFiles(database, markedFiles);
             return getMetadata().addGeneration(fileNumber);
         });
+    }
+
+    private List<Path> markIngesting(List<Path> files) throws IOException {
+        return FailedIngestion.markFiles(files, guarded.execute(GuardedDatabase::findHighestFileNumber));
     }
 
     private void ingestFiles(RocksDB database, List<Path> files) throws RocksDBException {

@@ -95,25 +95,35 @@ record StoreMetadata(long generation, KeyIntervals damage, List<Watermark> water
         return (generation << GENERATION_SHIFT) + count;
     }
 
+    /** The generation in a result of {@link #addGeneration}. */
+    static long extractGeneration(long count) {
+        return count >>> GENERATION_SHIFT;
+    }
+
     /** With all rows lost, in a generation above this one and that of {@code lostCount}. */
     StoreMetadata withTotalLoss(long lostCount) {
         return new StoreMetadata(
-                Math.max(generation, lostCount >>> GENERATION_SHIFT) + 1,
-                damage.union(ROWS_START, ROWS_END),
-                watermarks);
+                Math.max(generation, extractGeneration(lostCount)) + 1, damage.union(ROWS_START, ROWS_END), watermarks);
     }
 
     StoreMetadata withDamage(byte[] start, byte[] end) {
         return new StoreMetadata(generation, damage.union(start, Keys.min(end, ROWS_END)), watermarks);
     }
 
+    /** A deletion of another generation repairs nothing, because the files that were ingested after it may be lost. */
+    StoreMetadata withRepair(Write.DeleteInterval deletion, long deletionGeneration) {
+        return deletionGeneration == generation
+                ? new StoreMetadata(generation, damage.subtract(deletion.key(), deletion.end()), watermarks)
+                : this;
+    }
+
     StoreMetadata withFlushOf(FrozenBuffer frozen) {
         List<Watermark> newWatermarks = new ArrayList<>(watermarks);
         newWatermarks.set(frozen.loopIndex(), frozen.watermark());
-        KeyIntervals newDamage = damage;
+        StoreMetadata result = new StoreMetadata(generation, damage, newWatermarks);
         for (Write.DeleteInterval repair : frozen.repairs().toDeletions()) {
-            newDamage = newDamage.subtract(repair.key(), repair.end());
+            result = result.withRepair(repair, frozen.repairGeneration());
         }
-        return new StoreMetadata(generation, newDamage, newWatermarks);
+        return result;
     }
 }

@@ -23,6 +23,7 @@ final class WriteBuffers implements AutoCloseable {
     private WriteBuffer other;
     private long lastPosition;
     private KeyIntervals repairs = KeyIntervals.EMPTY;
+    private long repairGeneration;
 
     /** The number of buffers that were ever frozen, which is also the number of {@link #other} while it is not free. */
     private long freezeCount;
@@ -64,7 +65,11 @@ final class WriteBuffers implements AutoCloseable {
         return lastSequence.getPlain();
     }
 
-    void addRepair(Write.DeleteInterval deletion) {
+    void addRepair(Write.DeleteInterval deletion, long generation) {
+        if (generation != repairGeneration) {
+            repairs = KeyIntervals.EMPTY;
+            repairGeneration = generation;
+        }
         repairs = repairs.union(deletion.key(), deletion.end());
     }
 
@@ -92,6 +97,7 @@ final class WriteBuffers implements AutoCloseable {
                 buffer,
                 new Watermark(lastSequence.getPlain(), lastPosition),
                 repairs,
+                repairGeneration,
                 index.takeChangedRows(lastSequence.getPlain()));
         repairs = KeyIntervals.EMPTY;
         return true;

@@ -28,6 +28,20 @@ final class ChildJvm {
         return builder;
     }
 
+    /** Runs {@code mainClass} with a preloaded library that is compiled from C. Its argument is an empty subdirectory. */
+    static void assertSuccessWithLibrary(Class<?> mainClass, String librarySource, Path directory)
+            throws IOException, InterruptedException {
+        Path source = Files.writeString(directory.resolve("library.c"), librarySource);
+        String library = directory.resolve("library.so").toString();
+        Path logFile = directory.resolve("log");
+        assertSuccess(new ProcessBuilder("cc", "-shared", "-fPIC", "-o", library, source.toString()), logFile);
+
+        ProcessBuilder builder = createBuilder(
+                mainClass, Files.createDirectory(directory.resolve("rows")).toString());
+        builder.environment().put("LD_PRELOAD", library);
+        assertSuccess(builder, logFile);
+    }
+
     static void assertSuccess(ProcessBuilder builder, Path logFile) throws IOException, InterruptedException {
         Process process = builder.redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())

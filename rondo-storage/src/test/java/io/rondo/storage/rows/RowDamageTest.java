@@ -48,6 +48,7 @@ class RowDamageTest {
 
     private final NavigableMap<byte[], byte[]> expectedRows = new TreeMap<>(Keys.ORDER);
     private final SplittableRandom valueSource = new SplittableRandom(1);
+    private final NavigableMap<Long, List<Write>> journal = new TreeMap<>();
     private RowStoreFixture fixture;
     private long position;
 
@@ -203,8 +204,32 @@ class RowDamageTest {
         assertCopyRepairsAllDamage();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replayRestoresARepairAndLaterWrites(boolean losesAllRows) throws IOException {
+        writeRows(1);
+        flipBit(losesAllRows ? directory.resolve("CURRENT") : findLargestFile(), 1);
+        fixture.crash();
+        assertThat(listDamagedTokens()).contains(0L);
+        long baseVersion = fixture.getLoop().getBaseVersion();
+        journal.clear();
+        copyDamagedRows();
+        write(List.of(createPut(0)));
+
+        fixture.crash();
+        fixture.isReplaying = true;
+        fixture.getLoop().requireVersion(baseVersion);
+        journal.forEach(fixture.getLoop()::write);
+        fixture.isReplaying = false;
+
+        assertThat(listDamagedTokens()).isEmpty();
+        fixture.flushWrites();
+        fixture.crash();
+        assertThat(listDamagedTokens()).isEmpty();
+    }
+
     @Test
-    void replayedDeletionRepairsNothing() throws IOException {
+    void replayedDeletionFromBeforeALossRepairsNothing() throws IOException {
         writeRows(1);
         fixture.close();
         Files.delete(directory.resolve("CURRENT"));
@@ -364,6 +389,7 @@ class RowDamageTest {
     private void write(List<Write> writes) {
         writes.forEach(write -> write.applyTo(expectedRows));
         fixture.getLoop().write(++position, writes);
+        journal.put(position, writes);
     }
 
     /** Flushes a row for every multiple of {@code tokenStep}. */

@@ -105,15 +105,7 @@ class RowImportTest {
         List<Long> versions = new ArrayList<>();
         createFinishedFile(1).ingest(10, versions::add);
         fixture.flushWrites();
-        Path firstFile;
-        try (Stream<Path> files = Files.list(directory)) {
-            // The lowest file number belongs to the invalidation of the table index.
-            firstFile = files.filter(file -> file.toString().endsWith(".sst"))
-                    .sorted()
-                    .skip(1)
-                    .findFirst()
-                    .orElseThrow();
-        }
+        Path firstFile = findFirstIngestedFile();
         ingestFileAndTruncateManifest(versions);
         Files.delete(firstFile);
         fixture.reopen();
@@ -124,6 +116,49 @@ class RowImportTest {
         versions.forEach(fixture.getLoop()::requireVersion);
 
         assertThat(fixture.tryReadPage(Span.ofKey(Keys.allocate(2, 1)))).isEmpty();
+    }
+
+    /** Both replacements of the store have the same generation. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replayedErasureDoesNotHideALostIngestion(boolean crashesDuringReplay) throws IOException {
+        loseStore();
+        long baseVersion = fixture.getLoop().getBaseVersion();
+        fixture.getLoop().write(10, List.of(ERASURE));
+        fixture.flushWrites();
+        List<Long> versions = new ArrayList<>();
+        createFinishedFile(1).ingest(20, versions::add);
+        fixture.flushWrites();
+        loseStore();
+
+        fixture.isReplaying = true;
+        for (int crashCount = crashesDuringReplay ? 5 : 0; crashCount >= 0; crashCount--) {
+            fixture.getLoop().requireVersion(baseVersion);
+            fixture.getLoop().write(10, List.of(ERASURE));
+            if (crashCount > 0) {
+                fixture.flushWrites();
+                fixture.crash();
+            }
+        }
+        fixture.getLoop().requireVersion(versions.getFirst());
+
+        assertThat(fixture.getLoop().getDamage().intersectsToken(1)).isTrue();
+        fixture.flushWrites();
+        fixture.crash();
+        assertThat(fixture.getLoop().getDamage().intersectsToken(1)).isTrue();
+    }
+
+    @Test
+    void abandonedFileDoesNotReplaceAMissingOneWithEqualSizeAndKeys() throws IOException {
+        createFinishedFile(1).ingest(10, _ -> {});
+        fixture.flushWrites();
+        createFinishedFile(1);
+        fixture.close();
+        Files.delete(findFirstIngestedFile());
+        fixture.reopen();
+        fixture.runTasks();
+
+        assertThat(fixture.tryReadPage(Span.ofKey(Keys.allocate(1, 1)))).isEmpty();
     }
 
     @Test
@@ -154,6 +189,23 @@ class RowImportTest {
         assertThat(directory.resolve("import")).isNotEmptyDirectory();
         fixture.crash();
         assertThat(directory.resolve("import")).isEmptyDirectory();
+    }
+
+    private Path findFirstIngestedFile() throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            // The lowest file number belongs to the invalidation of the table index.
+            return files.filter(file -> file.toString().endsWith(".sst"))
+                    .sorted()
+                    .skip(1)
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    private void loseStore() throws IOException {
+        fixture.close();
+        Files.delete(directory.resolve("CURRENT"));
+        fixture.reopen();
     }
 
     /** Ingests a row of token 2, closes the store, and removes that ingestion from the manifest. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.row.Write;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,16 +31,7 @@ class WallClockStepTest {
 
     @Test
     void pacedCompactionFinishesAfterABackwardStep(@TempDir Path directory) throws IOException, InterruptedException {
-        Path source = Files.writeString(directory.resolve("clock.c"), LIBRARY_SOURCE);
-        String library = directory.resolve("clock.so").toString();
-        Path logFile = directory.resolve("log");
-        ChildJvm.assertSuccess(new ProcessBuilder("cc", "-shared", "-fPIC", "-o", library, source.toString()), logFile);
-
-        ProcessBuilder builder = ChildJvm.createBuilder(
-                WallClockStepTest.class,
-                Files.createDirectory(directory.resolve("rows")).toString());
-        builder.environment().put("LD_PRELOAD", library);
-        ChildJvm.assertSuccess(builder, logFile);
+        ChildJvm.assertSuccessWithLibrary(WallClockStepTest.class, LIBRARY_SOURCE, directory);
     }
 
     /** Compacts over 8 MB. At the lowest rate that takes 2 s, so the lower bound on the duration shows that the compaction has slept. */
