@@ -14,7 +14,8 @@ A write whose timestamp is not above its receipt's may be a copy, unless the sam
 
 Timestamps of different clients are never ordered, and none is compared with a node's clock. The sweep deletes a receipt after an hour, and a node that was paused for 10 minutes refuses its backlog.
 
-The copy of a conditional write that was applied gets `WriteTimeout`. It used to be answered "not applied".
+The copy of a conditional write that was applied gets `WriteTimeout`. It used to be answered "not applied". So does any other whose effect or result depends on stored values,
+since a tester (a model) lost an item to a repeated move through `LET`.
 
 ## Rejected on paper
 
@@ -32,7 +33,7 @@ The copy of a conditional write that was applied gets `WriteTimeout`. It used to
   sent at that moment. Refusing both is safe, but fails ordinary contended writes. A bound on transit time could narrow this, and was not tried.
 - gocql renews the timestamp and sends no client ID. It resends nothing at its defaults.
 - If one Java session has sent the same statement and values three times in a burst, a copy is recognized only once it is 250 ms late. Otherwise threads that overtake each other would get errors.
-- A copy that runs on unchanged rows repeats a list append. Counter updates have no receipt. Both can apply twice, as in Cassandra.
+- Counter updates have no receipt, and can apply twice, as in Cassandra.
 - Until every node runs 0.6.0, there are no receipts.
 
 ## Cost

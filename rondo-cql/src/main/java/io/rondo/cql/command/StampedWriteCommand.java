@@ -3,6 +3,7 @@ package io.rondo.cql.command;
 import io.rondo.cql.bytes.Digest;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.plan.WriteStamp;
+import io.rondo.cql.type.ListType;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteReader;
@@ -159,14 +160,12 @@ final class StampedWriteCommand implements Command {
     /** A copy may run again where that undoes nothing, so a resend after a lost response normally succeeds. */
     private @Nullable Refusal findRefusal(WriteReceipt receipt, Workspace workspace, long timestampMicros) {
         Refusal refusal = stamp.timestamp() == receipt.driverTimestamp() ? Refusal.DUPLICATE : Refusal.SUPERSEDED;
-        if (!write.getProgram().checks().isEmpty()) {
-            // The condition would test the effect of the first copy, and report a winner as not applied.
-            if (refusal == Refusal.DUPLICATE && stamp.isUnique() && receipt.isApplied()) {
-                return refusal;
-            }
-            if (!CommandResult.isApplied(write.execute(new DryRun(workspace), timestampMicros))) {
-                return null;
-            }
+        if (refusal == Refusal.DUPLICATE && stamp.isUnique() && receipt.isApplied() && !isRepeatable()) {
+            return refusal;
+        }
+        if (!write.getProgram().checks().isEmpty()
+                && !CommandResult.isApplied(write.execute(new DryRun(workspace), timestampMicros))) {
+            return null;
         }
         if (digestRows(workspace) != receipt.rowDigest()) {
             return refusal;
@@ -175,6 +174,19 @@ final class StampedWriteCommand implements Command {
             return streamDeletedSpans().findAny().isPresent() ? Refusal.UNREAD_DELETIONS : null;
         }
         return streamDeletedSpans().allMatch(span -> workspace.scan(span).rows().isEmpty()) ? null : refusal;
+    }
+
+    /** Whether a second run directly after the first has the same effect and result. */
+    private boolean isRepeatable() {
+        WriteProgram program = write.getProgram();
+        return program.checks().isEmpty()
+                && !program.alwaysReturnsRows()
+                && program.mutations().stream()
+                        .flatMap(mutation -> mutation instanceof Mutation.Update update
+                                ? update.operations().stream()
+                                : Stream.<Operation>empty())
+                        .allMatch(operation -> operation.operand().reference() == null
+                                && (operation.kind() == Operation.Kind.SET || !(operation.type() instanceof ListType)));
     }
 
     private long digestRows(Workspace workspace) {

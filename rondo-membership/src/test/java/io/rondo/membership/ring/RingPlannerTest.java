@@ -132,7 +132,16 @@ class RingPlannerTest {
             assertThat(countZones(state, replicas)).isEqualTo(Math.min(replicaCount, zones.size()));
         }
         NodeSet metadataReplicas = ring.goals().getLast();
-        assertThat(metadataReplicas.size()).isGreaterThanOrEqualTo(ring.nodes().size() >= 5 ? 5 : replicaCount);
+        // With one node in each of two zones, the third would hold three of five.
+        int expectedCount = (zones.size() == 3
+                        && zones.values().stream()
+                                        .filter(zone -> zone.size() == 1)
+                                        .count()
+                                == 2)
+                ? 3
+                : 5;
+        assertThat(metadataReplicas.size())
+                .isGreaterThanOrEqualTo(ring.nodes().size() >= 5 ? expectedCount : replicaCount);
         assertThat(countZones(state, metadataReplicas)).isEqualTo(Math.min(metadataReplicas.size(), zones.size()));
         Map<Integer, Long> counts = ring.countRanges();
         for (List<Node> zone : zones.values()) {

@@ -111,6 +111,24 @@ class ResentWriteTest {
         assertThat(send(stalled, SET_A + " IF v = null", 10)).isInstanceOf(WriteTimeout.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE ks.t SET l = l + [3] WHERE k = 1",
+                "DELETE l[0] FROM ks.t WHERE k = 1",
+                "BEGIN TRANSACTION SELECT v FROM ks.t WHERE k = 1; " + SET_B + "; COMMIT TRANSACTION",
+                "BEGIN TRANSACTION LET a = (SELECT v FROM ks.t WHERE k = 1); UPDATE ks.t SET v = a.v WHERE k = 2; "
+                        + SET_B + "; COMMIT TRANSACTION"
+            })
+    void copyThatDependsOnStoredValuesDoesNotRunAgain(String statement) throws IOException {
+        connectDriver(NODE);
+        healthy.query("ALTER TABLE ks.t ADD l list<int>");
+        applyWrite("INSERT INTO ks.t (k, v, l) VALUES (1, 'a', [1, 2])", 5);
+        applyWrite(statement, 10);
+
+        assertThat(send(stalled, statement, 10)).isInstanceOf(WriteTimeout.class);
+    }
+
     @Test
     void clockOfAnotherClientRefusesNothing() throws IOException {
         connectDriver(JAVA);
