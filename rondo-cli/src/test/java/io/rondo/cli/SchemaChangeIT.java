@@ -1,12 +1,17 @@
 package io.rondo.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import io.rondo.testing.KnownBug;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -57,6 +62,29 @@ class SchemaChangeIT {
                     isWriting = false;
                 }
                 writers.forEach(CompletableFuture::join);
+            }
+        }
+    }
+
+    /** The driver's control connection goes to its contact point. */
+    @Test
+    void schemaChangeReturnsWhileTheNodeOfTheControlConnectionIsPaused(@TempDir Path directory) throws Exception {
+        Duration defaultDriverTimeout = Duration.ofSeconds(2);
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.start("--nodes 3");
+            try (CqlSession session = cluster.connect(1)) {
+                session.execute("CREATE KEYSPACE ks WITH replication = {'class': 'NetworkTopologyStrategy'}");
+                SimpleStatement create = SimpleStatement.newInstance("CREATE TABLE ks.t (k int PRIMARY KEY)")
+                        .setTimeout(defaultDriverTimeout)
+                        .setNode(session.getMetadata()
+                                .findNode(new InetSocketAddress(cluster.getHost(2), 9042))
+                                .orElseThrow());
+                cluster.run("pause --node 1");
+
+                KnownBug.expectFailure(
+                        "K25",
+                        () -> assertThatCode(() -> session.execute(create)).doesNotThrowAnyException());
+                cluster.run("resume --node 1");
             }
         }
     }

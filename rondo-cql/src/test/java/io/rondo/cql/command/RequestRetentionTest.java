@@ -2,6 +2,7 @@ package io.rondo.cql.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.horizon.Horizon;
@@ -13,6 +14,7 @@ import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.ring.Ranges;
+import io.rondo.testing.KnownBug;
 import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
@@ -87,6 +89,26 @@ final class RequestRetentionTest {
         session.runWithPayload(DEPOSIT, session.createRequestId());
         assertIsUnknown(fastId);
         assertThat(getCoins()).isEqualTo("300");
+    }
+
+    @Test
+    void newIdAppliesOnADateThatFastClocksOnceShowed() {
+        database.advanceSeconds(YEAR_SECONDS);
+        for (int index = 0; index < 4 * 24; index++) {
+            session.runWithPayload(DEPOSIT, session.createRequestId());
+            database.advanceSeconds(DAY_SECONDS / 24);
+        }
+        session.sweep();
+        database.setCalendarOffsetSeconds(-YEAR_SECONDS);
+        database.advanceSeconds(YEAR_SECONDS - 5 * DAY_SECONDS);
+        session.runWithPayload(DEPOSIT, createIdOfCurrentDate());
+        database.advanceSeconds(2 * DAY_SECONDS + 1);
+
+        KnownBug.expectFailure(
+                "K25",
+                () -> assertThat(String.valueOf(
+                                catchThrowable(() -> session.runWithPayload(DEPOSIT, createIdOfCurrentDate()))))
+                        .doesNotContain("outcome is unknown"));
     }
 
     @Test
@@ -180,6 +202,10 @@ final class RequestRetentionTest {
         session.runWithPayload(DEPOSIT, session.createRequestId());
 
         assertThat(getCoins()).isEqualTo("100");
+    }
+
+    private UUID createIdOfCurrentDate() {
+        return new UUID(((database.getCalendarMicros() / 1000) << 16) | 0x7000, Long.MIN_VALUE);
     }
 
     private void assertIsUnknown(UUID id) {

@@ -6,6 +6,8 @@ import io.rondo.cql.plan.Plan;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
+import io.rondo.testing.KnownBug;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,16 +59,35 @@ final class ExpiryTest {
     @ParameterizedTest
     @ValueSource(strings = {"WHERE name = 'a'", "WHERE name = 'a' ORDER BY slot DESC", ""})
     void queryDeletesTheExpiredRowsThatItSkips(String restriction) {
-        Plan insert = session.prepare("INSERT INTO leases (name, slot) VALUES ('a', ?) USING TTL ?");
-        for (int slot = 0; slot <= 60_000; slot++) {
-            session.run(insert, Values.ofInt(slot), Values.ofInt(slot == 30_000 ? 0 : 1));
-        }
-        database.advanceSeconds(2);
+        insertLiveRowAmongExpiredOnes();
 
         assertThat(session.run("SELECT slot FROM leases " + restriction + " LIMIT 1"))
                 .containsExactly("30000");
         assertThat(database.getRowCount()).isLessThan(35_000);
         assertThat(session.run("SELECT slot FROM leases WHERE name = 'a'")).containsExactly("30000");
+    }
+
+    /** Each of those transactions reads its rows again, which makes the query four times slower than its reads. */
+    @Test
+    void limitDoesNotWaitForADeletionOfEachFetchOfExpiredRows() {
+        insertLiveRowAmongExpiredOnes();
+        database.getCommands().clear();
+        AtomicInteger commandCountAtLastRead = new AtomicInteger();
+        database.setReadListener(
+                _ -> commandCountAtLastRead.set(database.getCommands().size()));
+
+        assertThat(session.run("SELECT slot FROM leases WHERE name = 'a' LIMIT 1"))
+                .containsExactly("30000");
+
+        KnownBug.expectFailure("K23", () -> assertThat(commandCountAtLastRead).hasValueLessThanOrEqualTo(1));
+    }
+
+    private void insertLiveRowAmongExpiredOnes() {
+        Plan insert = session.prepare("INSERT INTO leases (name, slot) VALUES ('a', ?) USING TTL ?");
+        for (int slot = 0; slot <= 60_000; slot++) {
+            session.run(insert, Values.ofInt(slot), Values.ofInt(slot == 30_000 ? 0 : 1));
+        }
+        database.advanceSeconds(2);
     }
 
     @Test

@@ -3,7 +3,10 @@ package io.rondo.cql.select;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.plan.ReadBudget;
+import io.rondo.testing.KnownBug;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ReadBudgetTest {
@@ -23,6 +26,21 @@ class ReadBudgetTest {
         assertThat(thirdGrant).isNotDone();
         first.release();
         assertThat(thirdGrant).isCompletedWithValue(true);
+    }
+
+    /** Both timeouts run on one timer thread, in the order of their deadlines. */
+    @Test
+    void queuedReadIsRefusedBeforeTheJavaDriverTimesOut() {
+        ReadBudget budget = ReadBudget.createDefault(Runnable::run);
+        assertThat(budget.createReservation().tryResize(Long.MAX_VALUE)).isTrue();
+        CompletableFuture<String> driverTimeout =
+                new CompletableFuture<String>().completeOnTimeout("timeout", 2, TimeUnit.SECONDS);
+
+        Object answer = CompletableFuture.anyOf(
+                        driverTimeout, budget.createReservation().resize(1))
+                .join();
+
+        KnownBug.expectFailure("K23", () -> assertThat(answer).isEqualTo(false));
     }
 
     @Test

@@ -71,18 +71,7 @@ final class Scenario {
 
     Scenario(int nodeCount, NodeSet replicasOfA, NodeSet replicasOfB, long maxStateBytes) {
         Ranges ranges = new Ranges(2);
-        Parameters parameters = new Parameters(
-                nodeCount,
-                replicasOfA.size(),
-                1,
-                ranges,
-                List.of(TOKEN_A, TOKEN_A2, TOKEN_B),
-                100,
-                100,
-                50 * MILLISECOND,
-                0,
-                4_000,
-                createSettings(maxStateBytes));
+        Parameters parameters = createParameters(nodeCount, replicasOfA.size(), ranges, maxStateBytes);
         environment = Environment.create(
                 parameters,
                 new SeededRandom(Long.getLong("rondo.seed", 1)),
@@ -354,6 +343,21 @@ final class Scenario {
         finalChecks.checkRecoveredCluster();
         finalChecks.checkProgress();
         finalChecks.checkRecoveredCluster();
+    }
+
+    static Parameters createParameters(int nodeCount, int replicationFactor, Ranges ranges, long maxStateBytes) {
+        return new Parameters(
+                nodeCount,
+                replicationFactor,
+                1,
+                ranges,
+                List.of(TOKEN_A, TOKEN_A2, TOKEN_B),
+                100,
+                100,
+                50 * MILLISECOND,
+                0,
+                4_000,
+                createSettings(maxStateBytes));
     }
 
     private static Settings createSettings(long maxStateBytes) {

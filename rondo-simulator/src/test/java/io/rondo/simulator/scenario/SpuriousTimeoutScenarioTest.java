@@ -1,0 +1,43 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.involving;
+import static io.rondo.simulator.scenario.Packets.sentBy;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.Failure;
+import io.rondo.simulator.workload.Operation;
+import io.rondo.testing.KnownBug;
+import org.junit.jupiter.api.Test;
+
+/** Requests that time out although their coordinator can reach a majority before the deadline, which is after 3 s. */
+class SpuriousTimeoutScenarioTest {
+    private static final Operation.Answer TIMEOUT = new Operation.Answer.Failed(Failure.TIMEOUT);
+
+    private final Scenario scenario = Scenario.withThreeReplicas(3);
+
+    @Test
+    void committedWriteIsAnsweredAfterTheWatermarkHasPassedItsCoordinator() {
+        long startMicros = scenario.getNowMicros();
+        scenario.block(sentTo(1).and(sentBy(2, 3)));
+        Operation write = scenario.append(1, TOKEN_A, TOKEN_B);
+        scenario.runFor(MILLISECOND);
+        scenario.block(involving(1));
+        assertThat(scenario.readVersion(2, TOKEN_A)).isEqualTo(write.getId());
+        scenario.runUntil(() -> scenario.getEngine(2).getTransactionCount()
+                        + scenario.getEngine(3).getTransactionCount()
+                == 0);
+        scenario.healNetwork();
+        assertThat(scenario.getNowMicros() - startMicros).isLessThan(2 * SECOND);
+        assertThat(write.isAnswered()).isFalse();
+
+        Operation.Answer answer = scenario.awaitAnswer(write);
+
+        KnownBug.expectFailure("K25", () -> assertThat(answer).isNotEqualTo(TIMEOUT));
+        scenario.finish();
+    }
+}
