@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,9 +53,11 @@ class DamagedRowsIT {
 
             await().atMost(TestCluster.TIMEOUT)
                     .untilAsserted(() -> assertThat(cluster.readEventCount(1, "rows_repaired"))
-                            .isBetween(1L, ROW_COUNT / 10L));
+                            .isPositive());
             cluster.run("kill --node 2");
             try (CqlSession session = cluster.connect(1)) {
+                assertThat(cluster.readLog(1)).doesNotContain("all rows must be copied");
+                assertThat(countDamagedItems(session, cluster.readLog(1))).isBetween(1L, ROW_COUNT / 10L);
                 assertAllRows(session, cluster.getHost(1));
                 counters.assertNothingLost(session, null);
             }
@@ -176,6 +179,18 @@ class DamagedRowsIT {
         cluster.run("stop");
         flipBits(cluster.getNodeDirectory(1).resolve("data/rows"));
         return counters;
+    }
+
+    /** The metric of repaired rows also counts the receipts of the load's writes, whose number depends on the machine's speed. */
+    private static long countDamagedItems(CqlSession session, String log) {
+        String query = "SELECT count(*) FROM game.items WHERE token(id) >= %s AND token(id) <= %s";
+        return Pattern.compile("tokens (\\S+) to (\\S+) must be copied")
+                .matcher(log)
+                .results()
+                .mapToLong(bounds -> session.execute(query.formatted(bounds.group(1), bounds.group(2)))
+                        .one()
+                        .getLong(0))
+                .sum();
     }
 
     private static ByteBuffer createValue(int id) {
