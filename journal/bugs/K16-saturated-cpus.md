@@ -18,12 +18,38 @@ Other work kept the machine's remaining cores busy, and its speed varied by more
 | A thread writes the journal | 458, 436 | | |
 | Iterations are 3 ms apart | 355, 266 | | |
 
-**Causes.** (1) A loop had one queue for all contended commands, so its batches merged the chains of unrelated partitions, and a slow batch held back all others.
+**Two causes.** (1) A loop had one queue for all contended commands, so its batches merged the chains of unrelated partitions, and a slow batch held back all others.
 (2) The loops asked for time slices of 300 µs, which on a saturated CPU presumably only adds preemptions.
 
-**Fix.** Both optimizations are undone. `BatchQueues` keeps unconnected tokens in separate queues, up to eight, and the loops use the default time slice.
+**Partial fix.** Both optimizations are undone. `BatchQueues` keeps unconnected tokens in separate queues, up to eight, and the loops use the default time slice.
 
 **Cost.** The short slice had [lowered the p99](../around-the-engine.md#the-tail) from 6.1 to 4.9 ms at 60,000 ops/s. Neither that nor the peak rate of contended trades was measured again.
 In a simulated [burst beyond capacity](K9-burst-of-trades.md), separate queues refuse a few more writes.
 
 **Test.** `BatchQueueScenarioTest.slowBatchDoesNotDelayCommandsOnUnconnectedTokens`. The time slice has none.
+
+## Still open
+
+Unserved requests in every run of `verify`, with seed 2 on 3 cores, in order. `ring` was not run. The spread within one version is as large as that between versions,
+so these runs only suggest a gain over 0.5.0, and **do not show parity with 0.4.0**.
+
+| Build | Scenario | Unserved, of requests | `AVAILABILITY` |
+|---|---|---|---|
+| Before the fix | `resize`, which had only one of its two faults | 110 of 13,594 | passed |
+| 0.4.0 | `resize` | 1,290 of 51,717 | failed |
+| 0.5.0, while a compiler briefly shared its cores | `resize` | 3,271 of 54,296 | failed |
+| Default slice and slack | `resize` | 1,838 of 38,660 | failed |
+| That, and an unbounded number of queues | `resize` | 704 of 42,090 | failed |
+| That, and iterations 3 ms apart | `resize` | 836 of 44,383 | failed |
+| The fix, before those of K4 and K9 | `resize` | 2,332 of 53,180 | failed |
+| **The fix** | `resize` | 1,063 of 49,113 | failed |
+| The fix, without K4's rule for batches | `resize` | 614 of 42,721 | failed |
+| **The fix** | `rejoin`; `all-down` | 6 of 22,979; 0 | passed |
+| 0.4.0 | `rejoin`; `all-down` | 0; 0 | passed |
+| 0.4.0 | `resize` | 8 of 35,087 | passed |
+| **The fix** | `resize` | 904 of 38,316 | failed |
+
+Not examined: deferred votes, the low-priority scheduler, the scrub, which `verify` runs every 100 ms and which covers all rows since 0.5.0, and why `replicas_busy` appears at 700 requests a second.
+A profile of the loops had no method of Rondo above 0.5%. No commits were bisected; that needs an idle machine.
+
+What remains has no test, and neither has K20 (cold nodes). In the simulator, slow CPUs fail contended writes but serve uncontended ones only in a narrow band of speeds, where the seed decides.

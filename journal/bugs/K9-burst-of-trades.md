@@ -21,3 +21,17 @@ Failed writes of 4,000 on 1,000 tokens, 3,000 of them at once, with 150 µs for 
 | With the fix and separate batch queues (chosen) | 49, 26, 34 | 0 |
 
 **Test.** `HeldRequestScenarioTest`.
+
+## Still open
+
+A burst far beyond capacity fails later writes for longer than a request timeout: `SaturationScenarioTest.burstOnSixNodesDrainsWithinOneRequestTimeout` is expected to fail.
+The two removed parts (`8b3dcf37`) are not restored, because they have not been measured with the fix. `allWritesSucceedAfterALargeBurst` passes, but was not run on other seeds.
+
+The original 4,500 trades a second need more than the 3 cores that were available. `NODES=6 LOOPS=1 START_OPTIONS=--profile=small trade-contention RONDO ADDRESS 1000:600/s:uniform`, once each:
+
+| Batches | Errors | Seconds with a p99 above 1 s after the generator's stop | p99 afterwards |
+|---|---|---|---|
+| Only of equal replica sets (K4, chosen) | 2 | 2 | 84 to 230 ms |
+| Of any commands | 0 | 1 | 39 to 123 ms |
+
+On three cold nodes that shared those cores with the generator, `1000:3000:uniform` collapsed both before and after the fixes of K9 and K16: 22 and 57 trades a second, with 8,320 and 8,530 errors.

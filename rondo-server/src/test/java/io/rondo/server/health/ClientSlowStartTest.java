@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.ClientLoad;
 import io.rondo.protocol.api.Health;
+import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,21 @@ class ClientSlowStartTest {
                 .isEqualTo(offeredPerSecond);
     }
 
+    /** A client that names its coordinator cannot send a refused request elsewhere. This one has four requests in flight. */
+    @Test
+    void lightClientOfOneCoordinatorIsNotRefused() {
+        ClientLoad load = new ClientLoad(2000, PEER_LATENCY_MICROS, 0, true);
+        ClientLoad peerLoad = new ClientLoad(offeredPerSecond, PEER_LATENCY_MICROS, 0, true);
+
+        slowStart.addSample(createSample(load, peerLoad), false);
+
+        KnownBug.expectFailure("K22", () -> assertThat(slowStart.getLimit()).isGreaterThanOrEqualTo(4));
+    }
+
+    private static HealthSample createSample(ClientLoad load, ClientLoad peerLoad) {
+        return new HealthSample(INTERVAL_MICROS, 0, Health.GOOD, false, true, false, 2, 0.5, load, peerLoad);
+    }
+
     /** Returns the last admitted rate, which follows from the limit by Little's law. */
     private long runLoad(int latencyMicros, int durationSeconds) {
         long admittedPerSecond = 0;
@@ -63,9 +79,7 @@ class ClientSlowStartTest {
                     (long) Math.min(offeredPerSecond, connectionCount * slowStart.getLimit() * 1e6 / latencyMicros);
             ClientLoad load = new ClientLoad(admittedPerSecond, latencyMicros, 0, true);
             ClientLoad peerLoad = new ClientLoad(offeredPerSecond, PEER_LATENCY_MICROS, 0, true);
-            slowStart.addSample(
-                    new HealthSample(INTERVAL_MICROS, 0, Health.GOOD, false, true, false, 2, 0.5, load, peerLoad),
-                    admittedPerSecond < offeredPerSecond);
+            slowStart.addSample(createSample(load, peerLoad), admittedPerSecond < offeredPerSecond);
         }
         return admittedPerSecond;
     }

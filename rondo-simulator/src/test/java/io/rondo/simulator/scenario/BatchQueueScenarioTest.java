@@ -13,6 +13,7 @@ import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.testing.KnownBug;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,7 +79,10 @@ class BatchQueueScenarioTest {
         Interception decisions = scenario.block(decisions());
         submitContendedWrites(TOKEN_A, TOKEN_B);
         submitContendedWrites(healthyTokens);
-        scenario.runFor(MILLISECOND);
+        Interception healthyProposals = scenario.observe(packet ->
+                packet.payload() instanceof PreAccept request && Arrays.equals(request.tokens(), healthyTokens));
+        scenario.runUntil(healthyProposals::hasPackets);
+        scenario.runFor(MILLISECOND / 2);
         IntStream.of(4, 5, 6, 7).forEach(scenario::crash);
         decisions.remove();
         assertThat(scenario.awaitAnswer(scenario.read(1, TOKEN_A))).isInstanceOf(Operation.Answer.Failed.class);

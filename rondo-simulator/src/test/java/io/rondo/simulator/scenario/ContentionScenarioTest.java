@@ -196,7 +196,7 @@ class ContentionScenarioTest {
         }
     }
 
-    private static long[] chooseTokens(SeededRandom random, int chosenCount, int tokenCount) {
+    static long[] chooseTokens(SeededRandom random, int chosenCount, int tokenCount) {
         return random.longs(chosenCount, 0, tokenCount)
                 .map(offset -> offset + (offset % 2 == 0 ? TOKEN_A : TOKEN_B))
                 .toArray();

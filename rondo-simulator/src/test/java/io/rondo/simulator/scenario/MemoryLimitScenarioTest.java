@@ -12,6 +12,9 @@ import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
+import io.rondo.testing.KnownBug;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +66,25 @@ class MemoryLimitScenarioTest {
         assertThat(scenario.getEventCount(Event.PROPOSAL_ABANDONED) - earlierCount)
                 .as("refused attempts in 80 barrier intervals")
                 .isBetween(1L, 11L);
+        scenario.finish();
+    }
+
+    @Test
+    void writesAreServedWhileOneReplicaCopiesAndAnotherIsDown() {
+        Statement put = new Statement(Statement.Kind.PUT, TOKEN_A, 2, 2_000);
+        stallRange(put);
+        scenario.awaitSuccess(scenario.submit(1, put));
+
+        List<Operation.Answer> answers = Stream.generate(() -> {
+                    scenario.runFor(50 * MILLISECOND);
+                    return scenario.awaitAnswer(scenario.submit(1, put));
+                })
+                .limit(200)
+                .toList();
+
+        KnownBug.expectFailure(
+                "K18",
+                () -> assertThat(answers).doesNotContain(new Operation.Answer.Failed(Failure.TRANSACTION_MEMORY)));
         scenario.finish();
     }
 

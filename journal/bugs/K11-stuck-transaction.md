@@ -1,0 +1,14 @@
+# K11: a stuck transaction blocks tokens of healthy ranges
+
+**Found by** the developers (models), and shown on real nodes by a model that tested them. **Partly fixed.** There are three cases:
+
+| Blocked tokens | State |
+|---|---|
+| Those of the stuck request | Inherent. An unreachable node may have executed and acknowledged it, so neither an abort nor a read of the old rows is safe. The tester's script reads only such tokens, so it was not rerun. |
+| Those of other requests in its batch | Fixed with [K4](K4-recover-range-limits.md): every request of a batch needs the same replica sets. |
+| Those of a transaction that has committed behind it | Open. |
+
+**Cause of the last.** `VoteDeferral` lets a batch pass until the token is late, defers on at most 16 tokens, and never defers an `Accept`.
+No fix was tried. [Earlier runs](../admission.md#blocked-tokens) show that deferring every vote still leaves blocked tokens, and that unlimited deferral keeps a burst from draining.
+
+**Test.** `BatchQueueScenarioTest.stuckBatchBlocksOnlyTokensOfCommandsThatNeedTheLostRange`, which is expected to fail.
