@@ -109,8 +109,12 @@ class OldDiskIT {
 
     @Test
     void nodeThatLostOnlyItsSchemaWaitsForItsPeers() throws Exception {
+        Path schemaFile = getDataDirectory().resolve("membership/schema");
+        byte[] oldSchema = Files.readAllBytes(schemaFile);
+        client.executeUntilAnswered(1, "ALTER TABLE game.items ADD IF NOT EXISTS note text");
+        client.writeValue(1, 1, 0);
         cluster.run("kill --all");
-        Files.delete(getDataDirectory().resolve("membership/schema"));
+        Files.write(schemaFile, oldSchema);
         Files.delete(cluster.getNodeDirectory(1).resolve("node.log"));
 
         cluster.run("restart --no-wait --node 1");
