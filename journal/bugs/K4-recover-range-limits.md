@@ -23,3 +23,6 @@ connections work.
 **Cost.** Contended transactions over many replica sets form smaller batches. `bench --workload trade --players 20 --clients 400`
 on 12 small nodes with 4 shared CPUs, one run each: 1,265 trades a second before, and 1,296 after. A patched build that treated
 each of the 64 ranges as its own replica set, as in a cluster of about 200 nodes, reached 426, and refused 21% with `Overloaded`.
+
+A tester (a model) later ran a drop of 300 purchases a second on 17 cold nodes with round trips of 30 to 50 ms. In four runs, the median latency was 426 to 1,051 ms and 0 to 44% were refused.
+In two runs of 0.5.0, it was 150 and 237 ms, and one request was refused. With 14 nodes and 10 ms, the throughput was equal. The rule stays, because the alternative loses acknowledged writes.
