@@ -11,7 +11,7 @@ from uuid import UUID
 from cassandra import DriverException, FunctionFailure, RequestValidationException
 from cassandra.cluster import EXEC_PROFILE_DEFAULT, ExecutionProfile, NoHostAvailable, ResponseFuture, ResultSet, Session
 from cassandra.connection import ConnectionException
-from cassandra.policies import NoSpeculativeExecutionPolicy
+from cassandra.policies import FallthroughRetryPolicy, NoSpeculativeExecutionPolicy
 from cassandra.protocol import IsBootstrappingErrorMessage, OverloadedErrorMessage, ServerError
 from cassandra.query import SimpleStatement, Statement
 from cassandra.util import unix_time_from_uuid1, uuid_from_time
@@ -43,6 +43,8 @@ class RondoClient:
         self._profile: ExecutionProfile = session.execution_profile_clone_update(
             EXEC_PROFILE_DEFAULT,
             speculative_execution_policy=NoSpeculativeExecutionPolicy(),
+            # If a request has `host`, the driver's retries on the "next host" go to that same host, with no delay.
+            retry_policy=FallthroughRetryPolicy(),
             request_timeout=ATTEMPT_TIMEOUT_SECONDS,
         )
         # Servers refuse request IDs that are too old or in the future, so the local wall clock is not used.

@@ -14,6 +14,7 @@ from cassandra import InvalidRequest, WriteTimeout
 from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, ResponseFuture, Session
 from cassandra.connection import DefaultEndPoint, DefaultEndPointFactory
 from cassandra.policies import RoundRobinPolicy
+from cassandra.protocol import IsBootstrappingErrorMessage, OverloadedErrorMessage
 from cassandra.query import SimpleStatement, Statement
 
 from rondo_client import RondoClient
@@ -156,6 +157,24 @@ class RondoClientTest(unittest.TestCase):
         with patch.object(ResponseFuture, "_set_final_result", fail_writes):
             self.assertTrue(self.write(self.add_sales.bind([1, self.item]), self.client.generate_request_id()))
         self.assertEqual(self.read_item(), ("ann", 1))
+
+    def test_refused_request_is_not_resent_to_the_same_node(self) -> None:
+        set_result = ResponseFuture._set_result
+        refusals = {
+            HOSTS[0]: IsBootstrappingErrorMessage(IsBootstrappingErrorMessage.error_code, "", None),
+            HOSTS[1]: OverloadedErrorMessage(OverloadedErrorMessage.error_code, "", None),
+        }
+        addresses: list[str] = []
+
+        def replace_response(future: ResponseFuture, host: Any, connection: object, pool: object, response: object) -> None:
+            addresses.append(host.address)
+            set_result(future, host, connection, pool, refusals.get(host.address, response))
+
+        with patch.object(ResponseFuture, "_set_result", replace_response), patch("rondo_client.HEDGE_DELAY_SECONDS", 60):
+            rows = self.client.read(SimpleStatement(f"SELECT owner FROM python.items WHERE id = {self.item}"))
+
+        self.assertEqual(rows.one().owner, "ann")
+        self.assertEqual(addresses[: len(HOSTS)], HOSTS)
 
     def test_false_condition_is_not_applied(self) -> None:
         self.assertTrue(self.write(self.sell.bind([self.item]), self.client.generate_request_id()))

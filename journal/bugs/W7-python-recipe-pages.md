@@ -6,5 +6,7 @@
   Pages after the first ran in the driver, with no hedge, retry or timeout.
 - **Fix.** The recipe hedges by itself, with one future for each host, and requests each page separately. Doing only the latter would still let a late answer
   pair one attempt's rows with another's paging state.
-- **Test.** `test_read_hedges_every_page` in `examples/python/test_rondo_client.py`.
+- **Regression.** A tester (a model) saw the first version send one request up to 27 times to a node in its slow start: for a request with `host`, the driver's
+  "next host" is the same one. The recipe now turns the driver's retries off. A retry policy on the statement itself still overrides that.
+- **Tests.** `test_read_hedges_every_page` and `test_refused_request_is_not_resent_to_the_same_node` in `examples/python/test_rondo_client.py`.
 - **Cost.** `read` fetches all pages before it returns, as `rondo-client` does.
