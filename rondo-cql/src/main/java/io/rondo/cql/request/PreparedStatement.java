@@ -65,8 +65,11 @@ final class PreparedStatement {
             Function<Key, @Nullable PreparedStatement> findPrevious) {
         this.text = text;
         this.planned = planned;
-        mayHaveChangedFields = planned.getTables().stream().anyMatch(schema.history()::mayBeRedefined)
-                && planned.getVariables().stream().map(ColumnSpec::type).anyMatch(PlannedStatement::containsUserType);
+        mayHaveChangedFields =
+                planned.getVariables().stream().map(ColumnSpec::type).anyMatch(PlannedStatement::containsUserType)
+                        && planned.getTables().stream()
+                                .anyMatch(table ->
+                                        schema.history().mayHaveChangedType(table, name -> containsName(text, name)));
         id = computeId(text, planned, schema);
         metadataId = mayHaveChangedMetadata()
                 ? appendHash(

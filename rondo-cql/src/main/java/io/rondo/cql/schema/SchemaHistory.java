@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +32,22 @@ public record SchemaHistory(BitSet redefinedNames, List<FormerColumn> formerColu
         return mayBeRedefined(table)
                 ? formerColumns.stream().filter(former -> former.conflictsWith(table))
                 : Stream.of();
+    }
+
+    /** Whether a column of {@code table} whose name matches {@code nameFilter} may have had another type, or other fields. */
+    public boolean mayHaveChangedType(Table table, Predicate<String> nameFilter) {
+        if (!mayBeRedefined(table)) {
+            return false;
+        }
+        for (FormerColumn former : formerColumns) {
+            Column current =
+                    former.belongsTo(table) ? table.findColumn(former.column().name()) : null;
+            if (current != null && !current.type().equals(former.column().type()) && nameFilter.test(current.name())) {
+                return true;
+            }
+        }
+        // Evictions are not recorded, so a history above half of its limit counts as incomplete.
+        return formerColumns.stream().mapToLong(SchemaCodec::countBytes).sum() > MAX_FORMER_COLUMN_BYTES / 2;
     }
 
     /** Whether {@code former}, an element of {@link #formerColumns}, itself replaced a column of an incompatible type. */

@@ -229,6 +229,32 @@ class StalePreparedStatementTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"ALTER TABLE ks.w ADD level int", "ALTER TABLE ks.w DROP v", "ALTER TYPE ks.purse ADD gems int"})
+    void writeStaysPreparedIfItsTypeIsUnchanged(String schemaChange) throws IOException {
+        client.query("CREATE TYPE ks.item (kind int)");
+        client.query("CREATE TYPE ks.purse (gold int)");
+        client.query("CREATE TABLE ks.w (k int PRIMARY KEY, v int, item frozen<item>, purse frozen<purse>)");
+        Prepared update = (Prepared) client.call(new Prepare("UPDATE ks.w SET item = ? WHERE k = 1"));
+
+        assertThat(client.query(schemaChange)).isInstanceOf(Result.class);
+
+        assertThat(client.call(createExecute(update.preparedQueryId, ONE_FIELD)))
+                .isInstanceOf(Result.class);
+    }
+
+    @Test
+    void writeIsUnpreparedAfterItsFormerTypeIsEvicted() throws IOException {
+        client.query("CREATE TYPE ks.item (kind int)");
+        client.query("CREATE TABLE ks.w (k int PRIMARY KEY, item frozen<item>)");
+        Prepared update = (Prepared) client.call(new Prepare("UPDATE ks.w SET item = ? WHERE k = 1"));
+        client.query("ALTER TYPE ks.item ADD gems int");
+        evictFormerColumns();
+
+        assertUnprepared(client, createExecute(update.preparedQueryId, ONE_FIELD));
+    }
+
     @Test
     void nodeJsIsUnpreparedAlthoughItHasPreparedInTheBackground() throws IOException {
         client.query("CREATE TYPE ks.item (kind int)");
@@ -279,11 +305,7 @@ class StalePreparedStatementTest {
         client.query("CREATE TABLE ks.w (k int PRIMARY KEY, a int)");
         Prepared insert = (Prepared) client.call(new Prepare("INSERT INTO ks.w (k, a) VALUES (1, ?)"));
         client.query("DROP TABLE ks.w");
-        String columns = IntStream.range(0, 400)
-                .mapToObj(index -> "c".repeat(1000) + index + " int")
-                .collect(Collectors.joining(", "));
-        client.query("CREATE TABLE ks.wide (k int PRIMARY KEY, " + columns + ")");
-        assertThat(client.query("DROP TABLE ks.wide")).isInstanceOf(SchemaChange.class);
+        evictFormerColumns();
         client.query("CREATE TABLE ks.w (k int PRIMARY KEY, a float)");
 
         KnownBug.expectFailure(
@@ -301,6 +323,14 @@ class StalePreparedStatementTest {
         byte[] id = ((Prepared) client.call(insert)).preparedQueryId;
 
         KnownBug.expectFailure("U12", () -> assertThat(id).isEqualTo(idOfRelease04));
+    }
+
+    private void evictFormerColumns() throws IOException {
+        String columns = IntStream.range(0, 400)
+                .mapToObj(index -> "c".repeat(1000) + index + " int")
+                .collect(Collectors.joining(", "));
+        client.query("CREATE TABLE ks.wide (k int PRIMARY KEY, " + columns + ")");
+        assertThat(client.query("DROP TABLE ks.wide")).isInstanceOf(SchemaChange.class);
     }
 
     private static Execute createExecute(byte[] id, String hexValue) {
