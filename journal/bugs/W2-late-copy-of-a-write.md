@@ -41,3 +41,6 @@ since a tester (a model) lost an item to a repeated move through `LET`.
 A new command tag and key space. Each such write reads and stores one more row of 51 bytes, for an hour and until the sweep reaches it, and hashes the rows that it names.
 It allocates about 6 KB instead of under 2.8 KB, and the two budgets of `StatementAllocationTest` were raised for that. An application that repeats a write with a timestamp
 of its own that does not advance can get one error on each connection.
+
+With speculative execution, a plain write to a contended row can get `WriteTimeout` with no fault: the second copy finds the row changed, and its error overtakes the first copy's success.
+A tester (a model) saw that for 47 of 62,503 writes of Node.js on warm nodes and 387 of 26,594 on cold ones, and for none on 0.5.0 or without speculative execution.

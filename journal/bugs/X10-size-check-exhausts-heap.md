@@ -7,3 +7,4 @@
 - **Test.** `LargeInputIT`.
 - **Cost.** One more round trip for a query of 17 to 64 rows or slices, and up to six more for a request of many partitions. A replica of an earlier
   release still sends the rows.
+  Such a query is now refused above 192 MiB, even if its page needs few of the rows: [U22](U22-paged-in-of-large-rows.md).

@@ -8,6 +8,9 @@ import com.datastax.oss.driver.api.core.type.DataType;
 import com.datastax.oss.driver.api.core.type.DataTypes;
 import com.datastax.oss.protocol.internal.util.Bytes;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.type.Literals;
+import io.rondo.cql.type.NativeType;
+import io.rondo.testing.KnownBug;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +47,17 @@ class CellTextTest {
     @Test
     void keepsMappedAddressApartFromItsIpv4Address() {
         assertRoundTrip(DataTypes.listOf(DataTypes.INET), "['::ffff:192.0.2.7','192.0.2.7']");
+    }
+
+    @Test
+    void importedMappedAddressEqualsItsConstant() {
+        String text = "::ffff:192.0.2.7";
+        byte[] imported = ScalarText.parse(NativeType.INET, text);
+        byte[] constant = Literals.parse(NativeType.INET, text);
+
+        KnownBug.expectFailure(
+                "W46 imported mapped address is not found by its constant",
+                () -> assertThat(imported).isEqualTo(constant));
     }
 
     @Test

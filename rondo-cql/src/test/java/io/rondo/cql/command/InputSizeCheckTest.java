@@ -1,6 +1,7 @@
 package io.rondo.cql.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.cql.row.Limits;
@@ -8,11 +9,13 @@ import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Failure;
 import io.rondo.testing.KnownBug;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class InputSizeCheckTest {
+    private static final int LARGE_ROW_COUNT = 50;
     private static final String KEYS = formatKeys(1000);
     private static final String UPDATE = "UPDATE documents SET flag = 1 WHERE id IN " + KEYS;
     private static final String SELECT = "SELECT flag FROM documents WHERE id IN " + KEYS;
@@ -67,9 +70,38 @@ final class InputSizeCheckTest {
     }
 
     @Test
+    void queryThatNeedsOneOfManyLargeRowsIsServed() {
+        String select = "SELECT id FROM documents WHERE id IN " + formatKeys(LARGE_ROW_COUNT) + " LIMIT 1";
+        writeRowsAboveTheInputLimit();
+
+        KnownBug.expectFailure(
+                "U22 paged IN of 17 to 64 large rows is refused",
+                () -> assertThatCode(() -> session.run(select)).doesNotThrowAnyException());
+    }
+
+    @Test
+    void resendAfterItsRowsExceedTheLimitGetsTheFirstAnswer() {
+        String update = "UPDATE documents SET flag = 1 WHERE id IN " + formatKeys(LARGE_ROW_COUNT);
+        UUID requestId = session.createRequestId();
+        session.runWithPayload(update, requestId);
+        writeRowsAboveTheInputLimit();
+
+        KnownBug.expectFailure(
+                "W47 resend gets Invalid after its rows exceed the input limit",
+                () -> assertThatCode(() -> session.runWithPayload(update, requestId))
+                        .doesNotThrowAnyException());
+    }
+
+    @Test
     void timeoutOfTheMeasurementIsADefiniteError() {
         session.getDatabase().setFailure(Failure.TIMEOUT);
         assertThatThrownBy(() -> session.run(UPDATE)).hasMessageContaining("nothing was applied");
+    }
+
+    private void writeRowsAboveTheInputLimit() {
+        for (int id = 0; id < LARGE_ROW_COUNT; id++) {
+            session.run("INSERT INTO documents (id, body) VALUES (?, ?)", Values.ofInt(id), new byte[4 << 20]);
+        }
     }
 
     private long getInputLimitOfAWrite() {
