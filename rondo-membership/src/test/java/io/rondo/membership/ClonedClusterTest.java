@@ -46,6 +46,43 @@ class ClonedClusterTest {
                 .isEqualTo(isCloneMisconfigured);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, true"})
+    void nodeThatJoinedAfterTheCopyIgnoresTheClone(int nodeId, boolean isOriginalRemoved) {
+        FakeCluster cluster = FakeCluster.start(3);
+        FakeCluster cloneCluster = startClusterAndClone(3);
+        FakeNode joiner = cluster.addNodes(1, 3).getFirst();
+        cluster.waitUntilStable();
+        cluster.getNode(nodeId).kill();
+        cluster.events.runFor(30 * SECOND);
+        if (isOriginalRemoved) {
+            cluster.request(joiner, (membership, callback) -> membership.remove(nodeId, callback));
+            cluster.waitUntil(600 * SECOND, () -> joiner.membership.getState().findNode(nodeId) == null);
+        }
+        List<FakeNode> originals = cluster.getRunningNodes();
+
+        FakeNode source = cloneCluster.getNode(3 + nodeId);
+        FakeNode clone = cluster.getNode(nodeId);
+        clone.wipe();
+        clone.files.putAll(source.files);
+        clone.hasDatabase = false;
+        clone.seeds = List.of(joiner.getAddress());
+        cluster.moveNode(clone, source.getAddress());
+        clone.start();
+        cluster.events.runFor(SECOND);
+        // Once it is ready, the TransitionChecker would reject its diverged state.
+        clone.kill();
+        cluster.events.runFor(10 * SECOND);
+
+        assertThat(originals)
+                .allMatch(node -> node.membership
+                                .getRegister(RegisterName.SCHEMA)
+                                .getCached()
+                                .version()
+                        == 0);
+        assertThat(joiner.warnings).anyMatch(warning -> warning.contains("before this node joined"));
+    }
+
     @Test
     void cloneIgnoresAnOriginalWhoseCopyIsDown() {
         FakeCluster cluster = startClusterAndClone(3);

@@ -53,9 +53,13 @@ public final class CloneFilter {
                 || acceptedSenders.contains(sender)) {
             return true;
         }
-        ClusterState senderState =
-                envelope.message() instanceof RevisionReply reply ? Registers.findWholeState(reply) : null;
-        if (senderState != null) {
+        RevisionReply reply = envelope.message() instanceof RevisionReply message ? message : null;
+        ClusterState senderState = reply == null ? null : Registers.findWholeState(reply);
+        if (reply != null && senderState != null) {
+            if (hasDivergedBeforeJoin(sender, senderState, reply)) {
+                reportSender(sender, "its cluster diverged from this one before this node joined");
+                return false;
+            }
             return checkSender(sender, senderState) && addTemporarily(acceptedSenders, sender, ACCEPTANCE_MICROS);
         }
         if (addTemporarily(askedSenders, sender, REQUEST_INTERVAL_MICROS)) {
@@ -67,19 +71,45 @@ public final class CloneFilter {
     private boolean checkSender(Sender sender, ClusterState senderState) {
         Node self = senderState.findNode(context.identity.hostId());
         if (self != null && history.isAddressOfCopy(self.getAddress(), senderState.getEpoch())) {
-            if (addTemporarily(reportedSenders, sender, WARNING_INTERVAL_MICROS)) {
-                context.host
-                        .listener()
-                        .onWarning("ignoring node " + sender.nodeId() + " at " + sender.address()
-                                + ": in its cluster, a copy of this node's data directory runs at " + self.getAddress()
-                                + "; give each cluster only its own nodes as seeds");
-            }
+            reportSender(sender, "in its cluster, a copy of this node's data directory runs at " + self.getAddress());
             return false;
         }
         // A state that lacks this node's address is outdated, or has diverged. A member has not moved while it is up
         // elsewhere.
         return (self != null && self.getAddress().equals(context.descriptor.address()))
                 || !liveness.isUp(sender.nodeId());
+    }
+
+    /** A {@code senderState} that has never listed this node is either an earlier state of this cluster, or that of a clone. */
+    private boolean hasDivergedBeforeJoin(Sender sender, ClusterState senderState, RevisionReply reply) {
+        ClusterState state = context.getRegisteredState();
+        if (senderState.findNode(context.identity.hostId()) != null
+                || senderState.departedHostIds().contains(context.identity.hostId())
+                || state.topology().isLost(sender.nodeId())) {
+            return false;
+        }
+        if (senderState.getEpoch() >= state.getEpoch()) {
+            return true;
+        }
+        Node current = state.findNode(sender.nodeId());
+        if (current == null) {
+            return Registers.hasOtherRegisters(reply);
+        }
+        // A member that had registered its current address after senderState would have a later state.
+        Node earlier = senderState.findNode(sender.nodeId());
+        return earlier != null
+                && earlier.getAddress().equals(sender.address())
+                && !current.getAddress().equals(sender.address())
+                && !current.getAddress().equals(sender.address().toVacated());
+    }
+
+    private void reportSender(Sender sender, String reason) {
+        if (addTemporarily(reportedSenders, sender, WARNING_INTERVAL_MICROS)) {
+            context.host
+                    .listener()
+                    .onWarning("ignoring node " + sender.nodeId() + " at " + sender.address() + ": " + reason
+                            + "; give each cluster only its own nodes as seeds");
+        }
     }
 
     private boolean addTemporarily(Set<Sender> senders, Sender sender, long durationMicros) {

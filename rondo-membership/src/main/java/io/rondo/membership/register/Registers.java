@@ -83,6 +83,13 @@ public final class Registers {
         return value.version() == 0 ? null : ClusterStateCodec.decode(value);
     }
 
+    /** Whether {@code reply} has a revision of any register besides the cluster state. */
+    public static boolean hasOtherRegisters(RevisionReply reply) {
+        return IntStream.range(0, reply.revisions().size())
+                .anyMatch(index -> index != RegisterName.CLUSTER.ordinal()
+                        && !reply.revisions().get(index).isEmpty());
+    }
+
     /** Applies {@code reply}. A node that has not joined accepts it only if it contains a state that lists the node. */
     public void apply(RevisionReply reply) {
         List<List<Revision>> revisions = reply.revisions();
