@@ -82,10 +82,7 @@ public final class Restore {
                     contact + " runs a release before 0.6.0; upgrade it, or restore with its own release");
         }
         long wallClockMicros = TimeShift.readWallClockMicros();
-        client.runOperation(
-                contact,
-                "restore/start",
-                inheritHorizon(manifest, horizon, Math.max(target.clusterMicros(), wallClockMicros)));
+        client.runOperation(contact, "restore/start", inheritHorizon(manifest, horizon, target, wallClockMicros));
         try {
             runner.runPhase(
                     "Restoring rows",
@@ -121,14 +118,18 @@ public final class Restore {
     }
 
     /** The horizons move into the schema, because the new cluster may have other ranges and lower timestamps. */
-    private static BackupMetadata inheritHorizon(Manifest manifest, Horizon horizon, long nowMicros) {
+    private static BackupMetadata inheritHorizon(
+            Manifest manifest, Horizon horizon, BackupMetadata target, long wallClockMicros) {
         BackupMetadata metadata = manifest.metadata();
+        long nowMicros = Math.max(target.clusterMicros(), wallClockMicros);
+        long latestMicros = Math.max(nowMicros, Math.max(target.calendarMicros(), metadata.calendarMicros()));
         Schema schema = metadata.decodeSchema();
         long highestPointMicros = manifest.ranges().stream()
                 .mapToLong(Manifest.RangeFiles::pointMicros)
                 .max()
                 .orElseThrow();
         InheritedHorizon inherited = schema.inheritedHorizon()
+                .withRestoreMicros(latestMicros)
                 .toRestored(horizon, Math.min(nowMicros / 1000, RequestId.getFirstRetainedMillis(highestPointMicros)));
         return new BackupMetadata(
                 metadata.dataRangeCount(),

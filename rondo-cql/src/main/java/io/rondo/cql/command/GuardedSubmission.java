@@ -104,9 +104,11 @@ public final class GuardedSubmission implements Callback<byte[]> {
         // This guard adds no token to those of the request.
         return inherited.losses().isEmpty()
                 ? 0
-                : inherited.getLossMicros(commandFactory
-                        .apply(RequestGuard.createBeforeUpgrade(id))
-                        .getTokens());
+                : inherited.getLossMicros(
+                        commandFactory
+                                .apply(RequestGuard.createBeforeUpgrade(id))
+                                .getTokens(),
+                        id::isPastRetention);
     }
 
     private static boolean isDeletionRecorded(Execution execution, RequestId id) {

@@ -2,6 +2,7 @@ package io.rondo.cql.horizon;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -29,11 +30,22 @@ public record InheritedHorizon(Horizon restored, long unrecordedMillis, List<Inh
                 Stream.concat(losses.stream(), addedLosses.stream()).toList());
     }
 
-    /** The time of the latest inherited loss on any of {@code tokens}, or 0. */
-    public long getLossMicros(long[] tokens) {
+    public InheritedHorizon withRestoreMicros(long nowMicros) {
+        return new InheritedHorizon(
+                restored,
+                unrecordedMillis,
+                losses.stream().map(loss -> loss.withRestoreMicros(nowMicros)).toList());
+    }
+
+    /**
+     * The time of the latest inherited loss on any of {@code tokens}, or 0.
+     *
+     * @param isIdPastRetention whether the request's ID is past retention at a time in microseconds
+     */
+    public long getLossMicros(long[] tokens, LongPredicate isIdPastRetention) {
         return losses.stream()
                 .filter(loss -> Arrays.stream(tokens).anyMatch(loss::containsToken))
-                .mapToLong(InheritedLoss::micros)
+                .mapToLong(loss -> loss.getEffectiveMicros(isIdPastRetention))
                 .max()
                 .orElse(0);
     }
