@@ -90,6 +90,7 @@ final class Proposal {
 
     private boolean isRefusedPermanently;
     private boolean hasSeenNoRecord;
+    private boolean hasSeenStaleSchema;
     private boolean hasTimedOut;
     private boolean isChoiceScheduled;
 
@@ -145,6 +146,7 @@ final class Proposal {
         if (index >= 0) {
             isRefusedPermanently |= !(refusal.reason() instanceof Refusal.NotReady);
             hasSeenNoRecord |= refusal.reason() instanceof Refusal.NoRecord;
+            hasSeenStaleSchema |= refusal.reason() instanceof Refusal.StaleSchema;
             if (!isMajorityPossible(index)) {
                 coordinator.capacity.recordRefusal(refusal);
             }
@@ -256,11 +258,20 @@ final class Proposal {
                             index -> votes.isFastPathPossible(index, getPromptMask(index), mayUseQuorumPath))) {
                 sendAccept(Phase.ACCEPTING, votes.getHighestMicros());
             }
-        } else if ((isRefusedPermanently || blocksLiveToken()) && !votes.holdsOnEveryToken(this::isMajorityPossible)) {
-            // Waiting would block the transaction's other tokens, or could never succeed.
+        } else if (shouldAbandon()) {
             coordinator.observer.countEvent(Event.PROPOSAL_ABANDONED);
             sendAccept(Phase.INVALIDATING, Acceptance.INVALID);
         }
+    }
+
+    /**
+     * Whether waiting would block the transaction's other tokens, or could never succeed. After a refusal for a stale schema, the
+     * vote of a slow replica is not awaited either, because the commands can be planned again sooner.
+     */
+    private boolean shouldAbandon() {
+        return (isRefusedPermanently || blocksLiveToken())
+                && !votes.holdsOnEveryToken(index -> votes.isMajorityPossible(
+                        index, hasSeenStaleSchema ? getPromptMask(index) : getLiveMask(index)));
     }
 
     /** Whether the other voters can finish the slow path long before the own sync, which both fast paths need. */

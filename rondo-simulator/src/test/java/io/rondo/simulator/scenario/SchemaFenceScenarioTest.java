@@ -1,5 +1,6 @@
 package io.rondo.simulator.scenario;
 
+import static io.rondo.simulator.scenario.Packets.involving;
 import static io.rondo.simulator.scenario.Packets.ofType;
 import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
@@ -11,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.message.Refusal;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.simulator.cluster.SimulatedNetwork;
 import io.rondo.simulator.workload.Operation;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,29 @@ class SchemaFenceScenarioTest {
         raiseFence();
         scenario.crash(3);
         assertThat(scenario.awaitAnswer(scenario.append(1, TOKEN_A))).isEqualTo(STALE);
+        scenario.finish();
+    }
+
+    @Test
+    void oneInformedReplicaSufficesWhileTheOtherIsSlow() {
+        long delayMicros = 100 * MILLISECOND;
+        SimulatedNetwork network = scenario.getNetwork();
+        network.addRule((packet, delivery) -> network.delay(involving(3).test(packet) ? delayMicros : 0, delivery));
+        for (int index = 0; index < 1000; index++) {
+            scenario.append(1, TOKEN_A - index);
+            scenario.runFor(2 * MILLISECOND);
+        }
+
+        scenario.getMachine(2).raiseSchemaFence(1);
+        Operation write = scenario.append(1, TOKEN_A);
+        // Requests through node 3 keep it from being suspected.
+        for (long elapsedMicros = 0; elapsedMicros < delayMicros; elapsedMicros += 2 * MILLISECOND) {
+            scenario.read(3, TOKEN_A - 1);
+            scenario.runFor(2 * MILLISECOND);
+        }
+
+        assertThat(write.isAnswered()).isTrue();
+        assertThat(write.getAnswer()).isEqualTo(STALE);
         scenario.finish();
     }
 
