@@ -11,7 +11,12 @@ with fast clocks.
 uncounted outage, which is likely before this command, reduces it. So a node stores the lead when it changes. A timestamp above
 cluster time is reported as `any write`.
 
-**Test.** `RangeRecoveryTest.reportedDatePrecedesTheLossInClusterFoundedWithFastClocks`.
+The first fix was incomplete, as a second tester (a model) showed: it measured the lead only against calendar time, which equals cluster
+time on a survivor that starts alone. The lead over the node's own wall clock now counts too. If it has grown while the node was down, the
+earlier lead is unknown, and earlier timestamps are reported as `any write`. A survivor whose own clock is still fast reports a date by that clock.
 
-**Cost.** The file `membership/clock-lead`, only where cluster time has led the date by a second. A node knows no lead from before
-its join.
+**Test.** `RangeRecoveryTest.reportedDatePrecedesTheLossInClusterFoundedWithFastClocks` and
+`reportedDatePrecedesTheLossIfOnlyTheSurvivorHasACorrectClock`.
+
+**Cost.** The file `membership/clock-lead`, only where cluster time has led the date by a second. A survivor with a slow wall clock
+reports an earlier date than necessary, or `any write`.

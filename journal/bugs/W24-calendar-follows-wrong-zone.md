@@ -6,9 +6,14 @@ clock while cluster time lagged.
 **Cause.** A zone counted as right only if it was within 50 ms of cluster time, which a slew or a lag rules out. The estimate so far then won, even if it was
 a starting node's choice between its own clock and the first answer.
 
-**Fix.** A node remembers each calendar time from which all zones have jumped away, and follows a majority that returns to one, or to within 86 s of a distant cluster time.
+**Partial fix.** A node remembers each calendar time from which all zones have jumped away, and follows a majority that returns to one, or to within 86 s of a distant cluster time.
 A starting node's choice has no weight until a second zone or cluster time agrees with it. Pongs carry the sender's calendar time, which a starting node prefers, so
 a restart is also right with one zone down or two wrong.
+
+**Open.** A second tester (a model) showed that two zones which are corrected with a restart each keep the wrong time if the error is below 172 s. It lasts
+until cluster time has slewed back, about as long as the clocks were wrong. A starting node prefers its peers' calendar time, and the former times are only in memory.
+That the corrected nodes are wrong too is new with this fix. Storing the former times, or sending them in pongs, was not tried.
+`CalendarTimeTest.followsTwoZonesThatAreCorrectedWithRestarts` is expected to fail.
 
 **What cannot be decided.** If a cluster has only ever seen wrong clocks, two corrected zones look like two that have jumped. It follows once the third is corrected.
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
+import io.rondo.testing.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +54,22 @@ class CalendarTimeTest {
         cluster.events.runFor(15 * SECOND);
 
         assertCalendarIsTrue();
+    }
+
+    @Test
+    void followsTwoZonesThatAreCorrectedWithRestarts() {
+        startWithLag(0);
+        cluster.nodes.forEach(node -> node.skewMicros = 120 * SECOND);
+        cluster.events.runFor(130 * SECOND);
+
+        for (int number = 1; number <= 2; number++) {
+            cluster.getNode(number).kill();
+            cluster.getNode(number).skewMicros = 0;
+            cluster.getNode(number).start();
+            cluster.events.runFor(15 * SECOND);
+        }
+
+        KnownBug.expectFailure("W24", this::assertCalendarIsTrue);
     }
 
     private void startWithLag(long lagMicros) {

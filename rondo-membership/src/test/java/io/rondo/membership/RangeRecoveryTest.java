@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RangeRecoveryTest {
@@ -163,6 +164,34 @@ class RangeRecoveryTest {
         assertThat(recover(cluster, 3, AcceptedLoss.NOTHING, 1, 2).ranges())
                 .isNotEmpty()
                 .allSatisfy(loss -> assertThat(loss.completeMicros()).isBetween(stallMicros - 3 * SECOND, stallMicros));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "3600, 0", "3600, 600"})
+    void reportedDatePrecedesTheLossIfOnlyTheSurvivorHasACorrectClock(long initialSkewSeconds, long outageSeconds) {
+        FakeCluster cluster = new FakeCluster(1);
+        FakeNode survivor = cluster.addNodes(3, 3).getLast();
+        for (FakeNode node : cluster.nodes) {
+            node.skewMicros = (node.equals(survivor) ? initialSkewSeconds : 3600) * SECOND;
+            node.start();
+        }
+        cluster.initializeAndWait(FakeCluster.PARAMETERS);
+        cluster.events.runFor(120 * SECOND);
+        long lossMicros = cluster.getTrueMicros();
+        survivor.maxCompleteMicros = survivor.membership.getClock().getClusterMicros();
+
+        cluster.nodes.forEach(FakeNode::losePower);
+        cluster.events.runFor(outageSeconds * SECOND);
+        survivor.skewMicros = 0;
+        survivor.start();
+        cluster.events.runFor(30 * SECOND);
+        // The fake replicas report a timestamp from their second survey on.
+        recover(cluster, 3, AcceptedLoss.NOTHING, 1, 2);
+        cluster.events.runFor(SECOND);
+
+        assertThat(recover(cluster, 3, AcceptedLoss.NOTHING, 1, 2).ranges())
+                .isNotEmpty()
+                .allSatisfy(loss -> assertThat(loss.completeMicros()).isLessThan(lossMicros + SECOND));
     }
 
     @Test

@@ -18,6 +18,7 @@ final class ClockLead {
 
     private final Context context;
     private History history;
+    private boolean isFirstSample = true;
 
     ClockLead(Context context) {
         this.context = context;
@@ -30,6 +31,7 @@ final class ClockLead {
 
     /** A date at which cluster time had not passed {@code timestampMicros}, or 0 if a wrong clock has chosen that. */
     long toEarliestDateMicros(long timestampMicros) {
+        updateHistory();
         long clusterMicros = Timestamp.toClusterMicros(timestampMicros);
         if (clusterMicros > context.clock.getClusterMicros() + MIN_CHANGE_MICROS) {
             return 0;
@@ -40,23 +42,36 @@ final class ClockLead {
     }
 
     private void sampleLead() {
+        updateHistory();
+        context.scheduler.schedule(SAMPLE_INTERVAL_MICROS, this::sampleLead);
+    }
+
+    private void updateHistory() {
+        if (!context.isReady()) {
+            return;
+        }
         long leadMicros = getLeadMicros();
-        if (context.isReady() && Math.abs(leadMicros - history.leadMicros()) >= MIN_CHANGE_MICROS) {
+        if (Math.abs(leadMicros - history.leadMicros()) >= MIN_CHANGE_MICROS) {
+            // If the clock was corrected while the node was down, an outage may have reduced the lead by any amount.
+            boolean isEarlierLeadUnknown = isFirstSample && leadMicros > history.leadMicros();
             history = new History(
                     leadMicros,
                     context.clock.getClusterMicros(),
-                    Math.max(history.leadMicros(), history.maxEarlierMicros()));
+                    isEarlierLeadUnknown ? Long.MAX_VALUE : Math.max(history.leadMicros(), history.maxEarlierMicros()));
             context.files.write(
                     FILE_NAME,
                     buffer -> buffer.writeLong(history.leadMicros())
                             .writeLong(history.changeMicros())
                             .writeLong(history.maxEarlierMicros()));
         }
-        context.scheduler.schedule(SAMPLE_INTERVAL_MICROS, this::sampleLead);
+        isFirstSample &= !context.clock.isTrusted();
     }
 
-    /** A lag does not count, because it may have arisen after the timestamp. */
+    /**
+     * The lead over the earlier of calendar time and the wall clock, since either may be fast. A lag does not count, because it may
+     * have arisen after the timestamp.
+     */
     private long getLeadMicros() {
-        return Math.max(0, -context.clock.getLagMicros());
+        return Math.max(0, -context.clock.getLagMicros() - Math.min(0, context.clock.getOffsetMicros()));
     }
 }

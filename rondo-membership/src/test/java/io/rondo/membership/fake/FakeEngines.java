@@ -36,11 +36,12 @@ final class FakeEngines {
         topology = newTopology;
     }
 
-    List<RangeStatus> getStatuses(boolean isStalled, boolean hasPartialCopies) {
+    List<RangeStatus> getStatuses(boolean isStalled, boolean hasPartialCopies, long maxCompleteMicros) {
         long nowMicros = cluster.events.getNowMicros();
         long clusterMicros = cluster.getRunningNodes().stream()
                 .filter(node -> node.nodeId == nodeId)
-                .mapToLong(node -> node.membership.getClock().getClusterMicros())
+                .mapToLong(node ->
+                        Math.min(maxCompleteMicros, node.membership.getClock().getClusterMicros()))
                 .findFirst()
                 .orElse(0);
         for (int range = 0; range < topology.ranges().getCount(); range++) {

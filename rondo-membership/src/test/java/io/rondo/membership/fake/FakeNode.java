@@ -35,6 +35,9 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     /** Whether every range reports an unfinished copy. */
     public boolean hasPartialCopies;
 
+    /** The highest timestamp up to which a range reports that it is complete. */
+    public long maxCompleteMicros = Long.MAX_VALUE;
+
     /** Runs while a write of a file is not yet durable. */
     public Runnable beforeWrite = () -> {};
 
@@ -81,7 +84,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
                 (address, message) -> cluster.send(this, address, message),
                 this,
                 cluster.database.connect(() -> hasDatabase && !cluster.isolatedNodes.contains(this)),
-                callback -> callback.accept(engines.getStatuses(isStalled, hasPartialCopies)),
+                callback -> callback.accept(engines.getStatuses(isStalled, hasPartialCopies, maxCompleteMicros)),
                 this);
         process[0] = new Membership(
                 host,
