@@ -8,9 +8,9 @@
 ## Fix
 
 Each write without a request ID stores a receipt in its first token, under a hash of the statement, its values and the driver's client ID. The Python driver has no such ID, and
-keeps one timestamp for all copies, so that is part of its hash. Java driver 4 generates one for each copy, so its receipt holds the highest. So does that of Node.js:
-the first version hashed its timestamp, and a tester (a model) showed that this driver renews it after `UNPREPARED`.
-A write whose timestamp is not above its receipt's may be a copy, unless the same connection repeats that timestamp. It runs only if its rows are as the other copy left them, or if its condition fails. Otherwise it gets an error.
+keeps one timestamp for all copies, so that is part of its hash. Java driver 4 generates one for each copy, so its receipt holds the highest. So does that of a Node.js batch:
+the first version hashed its timestamp, and a tester (a model) showed that this driver renews it after `UNPREPARED`. Treating its single statements that way too hid a copy behind an equal write, as another showed.
+A write whose timestamp is not above its receipt's may be a copy, unless the same connection repeats that timestamp. It runs only if its rows are as the other copy left them, or if its condition fails. Otherwise it gets an error. So does a condition that failed and has become true, since a tester (a model) took a lock that way after its TTL.
 
 Timestamps of different clients are never ordered, and none is compared with a node's clock. The sweep deletes a receipt after an hour, and a node that was paused for 10 minutes refuses its backlog.
 
@@ -34,9 +34,12 @@ since a tester (a model) lost an item to a repeated move through `LET`.
 - gocql renews the timestamp and sends no client ID. It resends nothing at its defaults.
 - If one Java session has sent the same statement and values three times in a burst, a copy is recognized only once it is 250 ms late. Otherwise threads that overtake each other would get errors.
 - Counter updates have no receipt, and can apply twice, as in Cassandra.
+- A Node.js batch is recognized only once it is 250 ms late, if an equal batch ran in between. A new batch that an equal one overtakes by that much is refused.
 - Until every node runs 0.6.0, there are no receipts.
 
 ## Cost
+
+The main job's peak [fell by a third](../../docs/performance.md#cost-of-the-fixes-in-060). The receipts are the likely cause: trades, which have none, did not slow down. They were not measured alone.
 
 A new command tag and key space. Each such write reads and stores one more row of 51 bytes, for an hour and until the sweep reaches it, and hashes the rows that it names.
 It allocates about 6 KB instead of under 2.8 KB, and the two budgets of `StatementAllocationTest` were raised for that. An application that repeats a write with a timestamp

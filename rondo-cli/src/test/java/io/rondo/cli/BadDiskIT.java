@@ -36,6 +36,11 @@ class BadDiskIT {
     }
 
     @Test
+    void diskWithoutSchemaIsQuarantinedAndRejoins() throws IOException {
+        assertRejoins(_ -> {}, data -> Files.delete(data.resolve("membership/schema")), "schema is missing");
+    }
+
+    @Test
     void rolledBackDiskIsQuarantinedAndRejoins() throws IOException {
         Path copy = directory.resolve("copy");
         assertRejoins(

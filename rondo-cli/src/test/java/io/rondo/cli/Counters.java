@@ -32,6 +32,7 @@ final class Counters {
 
     private final AtomicIntegerArray acknowledgedValues = new AtomicIntegerArray(ROW_COUNT);
     private final AtomicIntegerArray attemptedValues = new AtomicIntegerArray(ROW_COUNT);
+    private final AtomicIntegerArray incrementCounts = new AtomicIntegerArray(ROW_COUNT);
     private final Set<List<Integer>> wins = ConcurrentHashMap.newKeySet();
     private List<CompletableFuture<Void>> writers = List.of();
 
@@ -94,10 +95,16 @@ final class Counters {
         }
     }
 
+    /** The number of writes that were sent for row {@code id}, its INSERT included. */
+    int countWrites(int id) {
+        return 1 + incrementCounts.get(id);
+    }
+
     private void incrementRandomRow(CqlSession session, PreparedStatement increment) {
         int id = ThreadLocalRandom.current().nextInt(ROW_COUNT);
         int expected = acknowledgedValues.get(id);
         attemptedValues.accumulateAndGet(id, expected + 1, Math::max);
+        incrementCounts.incrementAndGet(id);
         ResultSet result = session.execute(increment.bind(expected + 1, id, expected));
         boolean isApplied = result.wasApplied();
         int observed = isApplied ? expected + 1 : result.one().getInt("value");

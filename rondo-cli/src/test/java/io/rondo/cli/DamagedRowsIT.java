@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,7 +58,15 @@ class DamagedRowsIT {
             cluster.run("kill --node 2");
             try (CqlSession session = cluster.connect(1)) {
                 assertThat(cluster.readLog(1)).doesNotContain("all rows must be copied");
-                assertThat(countDamagedItems(session, cluster.readLog(1))).isBetween(1L, ROW_COUNT / 10L);
+                long repairedCount = cluster.readEventCount(1, "rows_repaired");
+                long itemCount =
+                        streamDamagedIds(session, "items", cluster.readLog(1)).count();
+                long receiptCount = itemCount
+                        + streamDamagedIds(session, "counters", cluster.readLog(1))
+                                .map(counters::countWrites)
+                                .sum();
+                assertThat(itemCount).isBetween(1L, ROW_COUNT / 10L);
+                assertThat(repairedCount).isLessThanOrEqualTo(ROW_COUNT / 10L + receiptCount);
                 assertAllRows(session, cluster.getHost(1));
                 counters.assertNothingLost(session, null);
             }
@@ -181,16 +190,14 @@ class DamagedRowsIT {
         return counters;
     }
 
-    /** The metric of repaired rows also counts the receipts of the load's writes, whose number depends on the machine's speed. */
-    private static long countDamagedItems(CqlSession session, String log) {
-        String query = "SELECT count(*) FROM game.items WHERE token(id) >= %s AND token(id) <= %s";
+    private static IntStream streamDamagedIds(CqlSession session, String table, String log) {
+        String query = "SELECT id FROM game.%s WHERE token(id) >= %s AND token(id) <= %s";
         return Pattern.compile("tokens (\\S+) to (\\S+) must be copied")
                 .matcher(log)
                 .results()
-                .mapToLong(bounds -> session.execute(query.formatted(bounds.group(1), bounds.group(2)))
-                        .one()
-                        .getLong(0))
-                .sum();
+                .flatMap(bounds ->
+                        session.execute(query.formatted(table, bounds.group(1), bounds.group(2))).all().stream())
+                .mapToInt(row -> row.getInt(0));
     }
 
     private static ByteBuffer createValue(int id) {

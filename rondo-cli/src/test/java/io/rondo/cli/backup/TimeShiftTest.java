@@ -58,6 +58,8 @@ class TimeShiftTest {
                         .isEqualTo(TimeUnit.MINUTES.toMicros(ELAPSED_MINUTES));
         if (sourceCluster > 0 && sourceCluster < ELAPSED_MINUTES) {
             KnownBug.expectFailure("W23", assertion);
+            assertThat(target.clusterMicros() - (pointMicros + shift.micros()))
+                    .isEqualTo(TimeUnit.MINUTES.toMicros(ELAPSED_MINUTES - sourceCluster));
         } else {
             assertion.run();
         }

@@ -163,9 +163,14 @@ final class StampedWriteCommand implements Command {
         if (refusal == Refusal.DUPLICATE && stamp.isUnique() && receipt.isApplied() && !isRepeatable()) {
             return refusal;
         }
-        if (!write.getProgram().checks().isEmpty()
-                && !CommandResult.isApplied(write.execute(new DryRun(workspace), timestampMicros))) {
-            return null;
+        if (!write.getProgram().checks().isEmpty()) {
+            if (!CommandResult.isApplied(write.execute(new DryRun(workspace), timestampMicros))) {
+                return null;
+            }
+            // An expiry can make the condition true without changing the stored rows.
+            if (!receipt.isApplied()) {
+                return refusal;
+            }
         }
         if (digestRows(workspace) != receipt.rowDigest()) {
             return refusal;

@@ -46,22 +46,29 @@ public record Driver(String name, String clientId) {
             case StatementMessage statement ->
                 findStamp(
                         List.of(new BatchMessage.Entry(statement.id, statement.text, statement.values)),
+                        renewsTimestamps(),
                         statement.timestamp,
                         refusedTimestamp,
                         connectionId);
-            case BatchMessage batch -> findStamp(batch.entries, batch.timestamp, refusedTimestamp, connectionId);
+            // Node.js renews the timestamp of a batch whose resend gets UNPREPARED.
+            case BatchMessage batch ->
+                findStamp(batch.entries, !clientId.isEmpty(), batch.timestamp, refusedTimestamp, connectionId);
             default -> null;
         };
     }
 
     private @Nullable WriteStamp findStamp(
-            List<BatchMessage.Entry> entries, long timestamp, long refusedTimestamp, long connectionId) {
+            List<BatchMessage.Entry> entries,
+            boolean mayBeRenewed,
+            long timestamp,
+            long refusedTimestamp,
+            long connectionId) {
         if (timestamp == StatementMessage.NO_TIMESTAMP
                 || timestamp == refusedTimestamp
                 || (renewsTimestamps() && timestamp < refusedTimestamp)) {
             return null;
         }
-        Digest digest = new Digest().addText(clientId).addLong(clientId.isEmpty() ? timestamp : 0);
+        Digest digest = new Digest().addText(clientId).addLong(mayBeRenewed ? 0 : timestamp);
         for (BatchMessage.Entry entry : entries) {
             digest.addBytes(entry.id()).addText(entry.text()).addLong(entry.values().length);
             for (byte[] value : entry.values()) {

@@ -47,6 +47,15 @@ final class OperandTest {
         KnownBug.expectFailure("W25", () -> assertThat(status).isEqualTo("'NOT_APPLIED'"));
     }
 
+    @Test
+    void nullOperandOfAConcatenationIsAnError() {
+        session.define("ALTER TABLE t ADD name text");
+        String update = "UPDATE t SET name = (text) ? + (text) ? WHERE k = 1";
+        session.run(update, Values.ofText("a"), Values.ofText("b"));
+
+        KnownBug.expectFailure("W25", () -> session.assertInvalid(update, "null", Values.ofText("a"), null));
+    }
+
     private static String formatItems(int count) {
         return IntStream.range(0, count)
                 .mapToObj(index -> "('%s', %d.5)".formatted("x".repeat(85), index))

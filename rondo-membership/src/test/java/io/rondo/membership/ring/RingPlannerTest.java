@@ -142,6 +142,8 @@ class RingPlannerTest {
                 : 5;
         assertThat(metadataReplicas.size())
                 .isGreaterThanOrEqualTo(ring.nodes().size() >= 5 ? expectedCount : replicaCount);
+        assertThat(metadataReplicas.size())
+                .isLessThanOrEqualTo(ring.replicationFactor() <= 3 ? expectedCount : Math.max(5, replicaCount));
         assertThat(countZones(state, metadataReplicas)).isEqualTo(Math.min(metadataReplicas.size(), zones.size()));
         Map<Integer, Long> counts = ring.countRanges();
         for (List<Node> zone : zones.values()) {

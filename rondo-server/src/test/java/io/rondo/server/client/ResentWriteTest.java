@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
+import com.datastax.oss.protocol.internal.request.Batch;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
@@ -73,10 +74,10 @@ class ResentWriteTest {
     @Test
     void lateCopyUndoesNothingAfterNodeJsHasPreparedItsResendAgain() throws IOException {
         connectDriver(NODE);
-        applyWrite(SET_A, 12_000_010);
+        assertThat(healthy.call(createBatch(12_000_010))).isInstanceOf(Result.class);
         applyWrite(SET_B, 12_000_020);
 
-        send(stalled, SET_A, 10);
+        stalled.call(createBatch(10));
 
         assertThat(readValues()).containsExactly("b");
     }
@@ -166,6 +167,29 @@ class ResentWriteTest {
 
         List<String> values = readValues();
         KnownBug.expectFailure("W2", () -> assertThat(values).containsExactly("b"));
+    }
+
+    @Test
+    void equalWriteInBetweenHidesNoCopyOfNodeJs() throws IOException {
+        connectDriver(NODE);
+        applyWrite(SET_A, 10);
+        applyWrite(SET_A, 15);
+        applyWrite(SET_B, 20);
+
+        assertThat(send(stalled, SET_A, 10)).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    private static Batch createBatch(long timestamp) {
+        return new Batch(
+                (byte) 0,
+                List.of(SET_A),
+                List.of(List.of()),
+                ConsistencyLevel.ONE,
+                ConsistencyLevel.SERIAL,
+                timestamp,
+                null,
+                QueryOptions.NO_NOW_IN_SECONDS);
     }
 
     private void connectDriver(String driverName) throws IOException {

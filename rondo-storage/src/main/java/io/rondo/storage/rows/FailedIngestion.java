@@ -36,7 +36,8 @@ final class FailedIngestion {
     static List<Path> markFiles(List<Path> files, long highestFileNumber) throws IOException {
         List<Path> markedFiles = new ArrayList<>();
         for (Path file : files) {
-            markedFiles.add(Files.move(file, Path.of(file + MARK + highestFileNumber)));
+            markedFiles.add(Path.of(file + MARK + highestFileNumber));
+            DurableFiles.move(file, markedFiles.getLast());
         }
         return markedFiles;
     }
