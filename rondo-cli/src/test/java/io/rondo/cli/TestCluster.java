@@ -11,6 +11,7 @@ import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.config.Addresses;
 import io.rondo.server.fault.FaultPlan;
 import io.rondo.server.format.Json;
+import io.rondo.server.loop.Sockets;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -41,6 +42,7 @@ public final class TestCluster implements AutoCloseable {
     private static final int FIRST_SUBNET_OCTET = 128;
     private static final int LAST_SUBNET_OCTET = 255;
     private static final int RESERVATION_PORT = 7001;
+    private static final int MAX_NODE_COUNT = 16;
 
     private final Path directory;
     private final ServerSocket reservation;
@@ -165,12 +167,29 @@ public final class TestCluster implements AutoCloseable {
     private static ServerSocket reserveSubnet() throws IOException {
         for (int octet = FIRST_SUBNET_OCTET; ; octet++) {
             try {
-                return new ServerSocket(RESERVATION_PORT, 1, InetAddress.ofLiteral(formatHost(octet, 1)));
+                ServerSocket lock = new ServerSocket(RESERVATION_PORT, 1, InetAddress.ofLiteral(formatHost(octet, 1)));
+                if (areClientPortsFree(octet)) {
+                    return lock;
+                }
+                lock.close();
             } catch (BindException e) {
                 if (octet == LAST_SUBNET_OCTET) {
                     throw e;
                 }
             }
+        }
+    }
+
+    /** A killed node of the subnet's previous test can hold its ports for seconds. */
+    private static boolean areClientPortsFree(int subnetOctet) {
+        try {
+            for (int nodeNumber = 1; nodeNumber <= MAX_NODE_COUNT; nodeNumber++) {
+                Sockets.checkCanListen(
+                        new InetSocketAddress(formatHost(subnetOctet, nodeNumber), Addresses.CLIENT_PORT));
+            }
+            return true;
+        } catch (IOException e) {
+            return false;
         }
     }
 }
