@@ -161,7 +161,8 @@ public final class StoredValue<T> {
         return bytes;
     }
 
-    private static <R> Callback<R> createCallback(CompletableFuture<R> future, Failure timeoutMeaning) {
+    /** Completes {@code future}. A timeout is reported as {@code timeoutMeaning}. */
+    public static <R> Callback<R> createCallback(CompletableFuture<R> future, Failure timeoutMeaning) {
         return new Callback<>() {
             @Override
             public void onSuccess(R result) {

@@ -8,6 +8,7 @@ import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.reclaim.CoveredSchema;
 import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.request.RequestProcessor;
+import io.rondo.cql.request.RoleCommands;
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.protocol.api.Database;
@@ -42,7 +43,6 @@ final class ClientService {
     private final Membership membership;
     private final boolean hasTakenAddress;
     private final @Nullable SslContext sslContext;
-    private final @Nullable AccessControl accessControl;
     private final RequestProcessor processor;
     private final ClientInitializer initializer;
     private final Sweeper sweeper;
@@ -65,7 +65,7 @@ final class ClientService {
         this.sslContext = sslContext;
         Executor executor = createExecutor("cql-", loops.getEngineLoops().size());
         LowPriorityService lowPriority = loops.getLowPriorityService();
-        accessControl = sslContext == null
+        AccessControl accessControl = sslContext == null
                 ? null
                 : new AccessControl(membership.getRegister(RegisterName.ROLES), executor, lowPriority::executeHash);
 
@@ -129,8 +129,8 @@ final class ClientService {
     }
 
     /** Empty if clients need not log in. Thread-safe. */
-    Optional<AccessControl> findAccessControl() {
-        return Optional.ofNullable(accessControl);
+    Optional<RoleCommands> findRoleCommands() {
+        return processor.findRoleCommands();
     }
 
     ClientInitializer getInitializer() {

@@ -3,8 +3,8 @@ package io.rondo.server;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.ChannelHandler;
-import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.command.Commands;
+import io.rondo.cql.request.RoleCommands;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.system.StatementWarmUp;
 import io.rondo.membership.Membership;
@@ -407,8 +407,8 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     }
 
     @Override
-    public Optional<AccessControl> findAccessControl() {
-        return Optional.ofNullable(clients).flatMap(ClientService::findAccessControl);
+    public Optional<RoleCommands> findRoleCommands() {
+        return Optional.ofNullable(clients).flatMap(ClientService::findRoleCommands);
     }
 
     @Override

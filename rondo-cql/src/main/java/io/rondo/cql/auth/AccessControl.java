@@ -65,21 +65,21 @@ public final class AccessControl {
         return roles.refresh();
     }
 
-    /** Hashes no password once {@code isAbandoned}, so that clients that have given up do not delay the others. */
+    /**
+     * Checks a login against the roles that this node knows. Hashes no password once {@code isAbandoned}, so that clients that
+     * have given up do not delay the others.
+     */
     public CompletableFuture<Identity> logIn(String name, String password, BooleanSupplier isAbandoned) {
         StoredValue.Snapshot<Roles> cached = roles.getSnapshot();
         if (isRemembered(findPassword(cached.value(), name), password)) {
             return CompletableFuture.completedFuture(createIdentity(name, cached));
         }
-        // The role may be new. If the register is unavailable, the cached roles still serve.
-        return roles.refresh()
-                .exceptionally(_ -> roles.getSnapshot())
-                .thenCompose(snapshot -> runHash(() -> {
-                    if (isAbandoned.getAsBoolean()) {
-                        throw CqlException.ofWriteFailure(Failure.PASSWORD_CHECKS);
-                    }
-                    return verify(name, password, snapshot);
-                }));
+        return runHash(() -> {
+            if (isAbandoned.getAsBoolean()) {
+                throw CqlException.ofWriteFailure(Failure.PASSWORD_CHECKS);
+            }
+            return verify(name, password, roles.getSnapshot());
+        });
     }
 
     /** {@code identity} under the newest roles that this node knows. */
@@ -117,7 +117,7 @@ public final class AccessControl {
         String owner = creator == null || creator.isSuperuser() ? null : creator.getName();
         return roles.update(current -> Roles.of(current.stream()
                 .map(role -> role.editGrants(grants -> {
-                    grants.removeIf(grant -> Grant.contains(resource, grant.resource()));
+                    grants.removeIf(grant -> resource.contains(grant.resource()));
                     if (role.name().equals(owner)) {
                         Stream.of(Permission.values())
                                 .filter(permission -> RoleEditor.isApplicable(permission, resource))

@@ -20,13 +20,6 @@ public record Grant(Permission permission, Resource resource) {
     /** Held by every role that may modify some table. It cannot be granted by itself. */
     static final Grant MODIFY_ANY_TABLE = new Grant(Permission.MODIFY, new Resource(null, ""));
 
-    /** Whether {@code inner} is {@code outer} or lies in it. */
-    static boolean contains(Resource outer, Resource inner) {
-        return outer.keyspace() == null
-                || (outer.keyspace().equals(inner.keyspace())
-                        && (outer.table() == null || outer.table().equals(inner.table())));
-    }
-
     /** The grants that {@code statement} requires, once planned in {@code scope}. The checks of a {@link RoleStatement} depend on the roles instead. */
     public static List<Grant> getRequired(Statement statement, SchemaScope scope) {
         Stream<Grant> revealed = scope.getRevealedTables().stream()

@@ -1,6 +1,8 @@
 package io.rondo.cql.auth;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.plan.Requester;
+import io.rondo.cql.syntax.RoleStatement.Permission;
 import io.rondo.cql.syntax.RoleStatement.Resource;
 import java.util.List;
 import java.util.Set;
@@ -55,6 +57,32 @@ public final class Identity {
             }
         }
         return null;
+    }
+
+    /**
+     * This role as the sender of a statement with a request ID that needs {@code required}. A status query aborts a request on
+     * any table that the role may modify, and a write takes its ID only on those of them that it names.
+     */
+    public Requester createRequester(List<Grant> required, boolean isStatusQuery) {
+        checkHolds(required);
+        List<Resource> tables = required.stream()
+                .filter(grant -> !grant.equals(Grant.MODIFY_ANY_TABLE))
+                .map(Grant::resource)
+                .distinct()
+                .toList();
+        List<Resource> scope =
+                getModifiableResources(isStatusQuery ? grants.stream().map(Grant::resource) : tables.stream());
+        return new Requester(new Requester.Owner(name, scope), tables.isEmpty() ? scope : tables);
+    }
+
+    private List<Resource> getModifiableResources(Stream<Resource> candidates) {
+        return holds(new Grant(Permission.MODIFY, Grant.ALL_KEYSPACES))
+                ? List.of(Grant.ALL_KEYSPACES)
+                : candidates
+                        .distinct()
+                        .filter(resource -> !resource.equals(Grant.MODIFY_ANY_TABLE.resource())
+                                && holds(new Grant(Permission.MODIFY, resource)))
+                        .toList();
     }
 
     void checkHolds(List<Grant> required) {

@@ -146,7 +146,7 @@ final class RoleEditor {
         Stream<Stream<String>> rows = getVisibleRoles(statement.role())
                 .flatMap(role -> role.grants().stream()
                         .filter(grant -> statement.permissions().contains(grant.permission())
-                                && (resource == null || Grant.contains(grant.resource(), resource)))
+                                && (resource == null || grant.resource().contains(resource)))
                         .sorted(Comparator.comparing(Grant::formatResource).thenComparing(Grant::permission))
                         .map(grant -> Stream.of(
                                 role.name(),

@@ -49,7 +49,8 @@ public final class GuardedSubmission implements Callback<byte[]> {
                         chooseProof(execution, id),
                         chooseLossRule(execution.getClock(), id),
                         execution.getRanges(),
-                        getInheritedLossMicros(execution, id, commandFactory))
+                        getInheritedLossMicros(execution, id, commandFactory),
+                        execution.supportsRelease06() ? execution.findRequester() : null)
                 : RequestGuard.createBeforeUpgrade(id);
         InputSizeCheck.submit(
                 execution,
@@ -63,7 +64,13 @@ public final class GuardedSubmission implements Callback<byte[]> {
         if (!CommandResult.isUnproven(result)) {
             callback.onSuccess(result);
         } else if (guard.proof() == Proof.AGE && isDeletionRecorded(execution, id)) {
-            guard = new RequestGuard(id, Proof.HORIZON, guard.lossRule(), guard.ranges(), guard.inheritedLossMicros());
+            guard = new RequestGuard(
+                    id,
+                    Proof.HORIZON,
+                    guard.lossRule(),
+                    guard.ranges(),
+                    guard.inheritedLossMicros(),
+                    guard.requester());
             execution.getDatabase().submit(commandFactory.apply(guard), this);
         } else {
             boolean isAhead = id.isTooFarAhead(execution.getClock().getLatestMicros());

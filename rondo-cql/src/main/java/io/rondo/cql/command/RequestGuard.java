@@ -5,14 +5,15 @@ import static io.rondo.cql.CqlException.invalid;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.horizon.InheritedLoss;
+import io.rondo.cql.plan.Requester;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Span;
-import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Timestamp;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -29,8 +30,15 @@ import org.jspecify.annotations.Nullable;
  * @param ranges locates the horizons
  * @param inheritedLossMicros the time of an {@link InheritedLoss} on a token of the command, or 0. Only a restore creates
  *     one, and it needs release 0.6.0 on every node.
+ * @param requester null if clients need not log in, or a node of an earlier release than 0.6.0 may execute the command
  */
-public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges ranges, long inheritedLossMicros) {
+public record RequestGuard(
+        RequestId id,
+        Proof proof,
+        LossRule lossRule,
+        Ranges ranges,
+        long inheritedLossMicros,
+        @Nullable Requester requester) {
     /** What shows that an absent outcome was not deleted. The ordinal is encoded. */
     enum Proof {
         /** As {@link #AGE}, with the encoding and the errors of release 0.4.0, whose nodes may execute the command. */
@@ -61,11 +69,16 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
     /** In the byte of the loss rule. */
     private static final int HAS_INHERITED_LOSS = 0x40;
 
+    private static final int HAS_REQUESTER = 0x20;
+
     /** Above this size of all its copies together, a result is stored only in the first token. */
     private static final int MAX_COPIED_RESULT_BYTES = 256 << 10;
 
+    /** Likewise for the number of table names in the scope of the owner. */
+    private static final int MAX_COPIED_TABLE_COUNT = 8192;
+
     static RequestGuard createBeforeUpgrade(RequestId id) {
-        return new RequestGuard(id, Proof.AGE_BEFORE_UPGRADE, LossRule.EARLIER_TIME, UNUSED_RANGES, 0);
+        return new RequestGuard(id, Proof.AGE_BEFORE_UPGRADE, LossRule.EARLIER_TIME, UNUSED_RANGES, 0, null);
     }
 
     static void write(@Nullable RequestGuard guard, ByteWriter writer) {
@@ -76,10 +89,15 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
         writer.writeByte(guard.proof.ordinal() + 1).writeRaw(guard.id.uuid());
         if (guard.proof != Proof.AGE_BEFORE_UPGRADE) {
             boolean hasInheritedLoss = guard.inheritedLossMicros != 0;
-            writer.writeByte(guard.lossRule.ordinal() | (hasInheritedLoss ? HAS_INHERITED_LOSS : 0))
+            writer.writeByte(guard.lossRule.ordinal()
+                            | (hasInheritedLoss ? HAS_INHERITED_LOSS : 0)
+                            | (guard.requester != null ? HAS_REQUESTER : 0))
                     .writeVarint(guard.ranges.dataRangeCount());
             if (hasInheritedLoss) {
                 writer.writeLong(guard.inheritedLossMicros);
+            }
+            if (guard.requester != null) {
+                guard.requester.write(writer);
             }
         }
     }
@@ -98,9 +116,10 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
         return new RequestGuard(
                 id,
                 proof,
-                LOSS_RULES[lossBits & ~HAS_INHERITED_LOSS],
+                LOSS_RULES[lossBits & ~(HAS_INHERITED_LOSS | HAS_REQUESTER)],
                 new Ranges(reader.readVarint()),
-                (lossBits & HAS_INHERITED_LOSS) == 0 ? 0 : reader.readLong());
+                (lossBits & HAS_INHERITED_LOSS) == 0 ? 0 : reader.readLong(),
+                (lossBits & HAS_REQUESTER) == 0 ? null : Requester.read(reader));
     }
 
     /** The tokens of a command whose request has {@code tokens}. */
@@ -129,7 +148,7 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
             Fingerprint fingerprint,
             Supplier<byte[]> request) {
         try {
-            Outcome stored = findOutcome(workspace, timestampMicros, tokens);
+            Outcome stored = findOutcome(workspace, timestampMicros, tokens, fingerprint);
             if (stored != null) {
                 return getFirstResult(stored, fingerprint);
             }
@@ -146,25 +165,37 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
         }
         byte[] result = request.get();
         Status status = CommandResult.isApplied(result) ? Status.APPLIED : Status.NOT_APPLIED;
-        byte[] outcome = new Outcome(status, fingerprint, result).encode();
-        byte[] copy = (long) result.length * tokens.length <= MAX_COPIED_RESULT_BYTES
-                ? outcome
-                : new Outcome(status, fingerprint, new byte[0]).encode();
-        for (int index = 0; index < tokens.length; index++) {
-            workspace.write(new Write.Put(id.getOutcomeKey(tokens[index]), index == 0 ? outcome : copy));
-        }
+        storeOutcome(workspace, tokens, new Outcome(status, fingerprint, result));
         return result;
     }
 
-    /** The status in {@code token}, or null if its outcome may have been deleted. A request that has not run is fenced off. */
+    /**
+     * The entry with the status in {@code token}, or null if it may have been deleted. A request that has not run is fenced off.
+     *
+     * @param reported the entries that earlier queries have returned
+     */
     @Nullable
-    Status settleStatus(Workspace workspace, long timestampMicros, long token) {
-        Outcome stored = findOutcome(workspace, timestampMicros, token);
+    OwnedOutcome settleStatus(Workspace workspace, long timestampMicros, long token, List<OwnedOutcome> reported) {
+        if (reported.isEmpty()) {
+            checkAgeBeforeUpgrade(timestampMicros);
+        }
+        List<OwnedOutcome> entries = new ArrayList<>(reported);
+        entries.addAll(OwnedOutcome.readRow(workspace, id.getOutcomeKey(token)));
+        OwnedOutcome stored = OwnedOutcome.findForQuery(entries, requester);
         if (stored != null) {
-            return stored.status();
+            checkKnown(stored.outcome());
+            return stored;
         }
         if (mayBeDeleted(workspace, timestampMicros, token)) {
-            return null;
+            return entries.stream()
+                    .filter(entry -> entry.isAbortOfRole(requester))
+                    .findFirst()
+                    .orElse(null);
+        }
+        // The query may mean that request, or one of its own role that has not arrived.
+        if (entries.stream().anyMatch(OwnedOutcome::hasRun)) {
+            throw invalid("Request ID " + id + " was used by another role on other tables. Query its status on a"
+                    + " table that it writes, or send the request again");
         }
         boolean isUpgraded = proof != Proof.AGE_BEFORE_UPGRADE;
         if (mayBeLost(workspace, token, isUpgraded ? LossRule.ACCEPTED_TIME : lossRule)) {
@@ -174,37 +205,61 @@ public record RequestGuard(RequestId id, Proof proof, LossRule lossRule, Ranges 
             throw createLossError(workspace, token);
         }
         // A late copy of the request finds this until it is deleted, and the horizon from then on.
-        workspace.write(new Write.Put(id.getOutcomeKey(token), Outcome.ABORTED.encode()));
-        return Status.ABORTED;
+        OwnedOutcome abort = OwnedOutcome.create(requester, Outcome.ABORTED);
+        abort.appendTo(workspace, List.of(id.getOutcomeKey(token)));
+        return abort;
     }
 
     void recordLoss(Workspace workspace, long token) {
         byte[] key = id.getOutcomeKey(token);
-        if (workspace.get(key) == null) {
-            workspace.write(new Write.Put(key, Outcome.UNKNOWN.encode()));
+        if (OwnedOutcome.readRow(workspace, key).stream().allMatch(entry -> entry.owner() != null)) {
+            new OwnedOutcome(null, Outcome.UNKNOWN).appendTo(workspace, List.of(key));
         }
     }
 
-    /** The first outcome in {@code tokens}. Refuses the ID if that is {@link Status#UNKNOWN}. */
-    private @Nullable Outcome findOutcome(Workspace workspace, long timestampMicros, long... tokens) {
+    private void storeOutcome(Workspace workspace, long[] tokens, Outcome outcome) {
+        List<byte[]> keys = Arrays.stream(tokens).mapToObj(id::getOutcomeKey).toList();
+        OwnedOutcome entry = OwnedOutcome.create(requester, outcome);
+        entry.appendTo(workspace, keys.subList(0, 1));
+        Requester.Owner owner = entry.owner();
+        OwnedOutcome copy = new OwnedOutcome(
+                owner == null || (long) owner.scope().size() * tokens.length <= MAX_COPIED_TABLE_COUNT
+                        ? owner
+                        : new Requester.Owner(owner.role(), List.of()),
+                (long) outcome.result().length * tokens.length <= MAX_COPIED_RESULT_BYTES
+                        ? outcome
+                        : new Outcome(outcome.status(), outcome.fingerprint(), new byte[0]));
+        copy.appendTo(workspace, keys.subList(1, keys.size()));
+    }
+
+    /** The first outcome in {@code tokens} that decides the request. Refuses the ID if that is {@link Status#UNKNOWN}. */
+    private @Nullable Outcome findOutcome(
+            Workspace workspace, long timestampMicros, long[] tokens, Fingerprint fingerprint) {
+        checkAgeBeforeUpgrade(timestampMicros);
+        for (long token : tokens) {
+            OwnedOutcome stored = OwnedOutcome.findForRequest(
+                    OwnedOutcome.readRow(workspace, id.getOutcomeKey(token)), requester, fingerprint);
+            if (stored != null) {
+                checkKnown(stored.outcome());
+                return stored.outcome();
+            }
+        }
+        return null;
+    }
+
+    private void checkAgeBeforeUpgrade(long timestampMicros) {
         if (proof == Proof.AGE_BEFORE_UPGRADE && id.isPastRetention(timestampMicros)) {
             throw id.createRetentionError();
         }
         if (proof == Proof.AGE_BEFORE_UPGRADE && id.isTooFarAhead(timestampMicros)) {
             throw id.createFutureError();
         }
-        for (long token : tokens) {
-            byte[] stored = workspace.get(id.getOutcomeKey(token));
-            if (stored != null) {
-                Outcome outcome = Outcome.decode(stored);
-                if (outcome.status() == Status.UNKNOWN) {
-                    throw invalid(
-                            "Request " + id + " was dropped by a recovery with data loss, so its outcome is unknown");
-                }
-                return outcome;
-            }
+    }
+
+    private void checkKnown(Outcome outcome) {
+        if (outcome.status() == Status.UNKNOWN) {
+            throw invalid("Request " + id + " was dropped by a recovery with data loss, so its outcome is unknown");
         }
-        return null;
     }
 
     private boolean mayBeDeleted(Workspace workspace, long timestampMicros, long... tokens) {

@@ -9,7 +9,6 @@ import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Span;
-import io.rondo.protocol.row.Write;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  * Settles the status of a request in one token. If the request has not run, it is fenced off as aborted. The answer is
  * stored apart from the outcome, where it never expires.
  */
-public record StatusCommand(long token, RequestGuard guard) implements Command {
+public record StatusCommand(long token, RequestGuard guard, long schemaVersion) implements Command {
+    @Override
+    public long getSchemaVersion() {
+        return schemaVersion;
+    }
+
     @Override
     public long[] getTokens() {
         return guard.extendTokens(new long[] {token});
@@ -61,23 +65,27 @@ public record StatusCommand(long token, RequestGuard guard) implements Command {
     }
 
     static StatusCommand read(ByteReader reader) {
-        return new StatusCommand(reader.readLong(), requireNonNull(RequestGuard.read(reader)));
+        return new StatusCommand(reader.readLong(), requireNonNull(RequestGuard.read(reader)), ANY_SCHEMA_VERSION);
     }
 
     static StatusCommand readBeforeUpgrade(ByteReader reader) {
         return new StatusCommand(
-                reader.readLong(), RequestGuard.createBeforeUpgrade(new RequestId(reader.readRaw(RequestId.LENGTH))));
+                reader.readLong(),
+                RequestGuard.createBeforeUpgrade(new RequestId(reader.readRaw(RequestId.LENGTH))),
+                ANY_SCHEMA_VERSION);
     }
 
     private @Nullable Status settleStatus(Workspace workspace, long timestampMicros) {
         byte[] statusKey = guard.id().getStatusKey(token);
-        byte[] reported = workspace.get(statusKey);
-        if (reported != null) {
-            return Outcome.decode(reported).status();
+        List<OwnedOutcome> reported = OwnedOutcome.readRow(workspace, statusKey);
+        OwnedOutcome entry = guard.settleStatus(workspace, timestampMicros, token, reported);
+        if (entry == null) {
+            return null;
         }
-        Status status = guard.settleStatus(workspace, timestampMicros, token);
-        if (status != null) {
-            workspace.write(new Write.Put(statusKey, new Outcome(status, Fingerprint.NONE, new byte[0]).encode()));
+        Status status = entry.outcome().status();
+        if (!reported.contains(entry)) {
+            new OwnedOutcome(entry.owner(), new Outcome(status, Fingerprint.NONE, new byte[0]))
+                    .appendTo(workspace, List.of(statusKey));
         }
         return status;
     }

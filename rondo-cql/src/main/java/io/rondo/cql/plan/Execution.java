@@ -26,6 +26,11 @@ public interface Execution {
     /** The unvalidated custom payload {@code request-id}. */
     byte @Nullable [] getRequestId();
 
+    /** Null if clients need not log in. */
+    default @Nullable Requester findRequester() {
+        return null;
+    }
+
     /** Throws unless {@code tokens} include the one at which the client will query the status, if it has named one. */
     default void checkStatusToken(long[] tokens) {}
 

@@ -9,9 +9,13 @@ import io.rondo.cql.OverloadedException;
 import io.rondo.cql.StaleSchemaException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.UnknownNameException;
+import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.auth.Grant;
+import io.rondo.cql.auth.Identity;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
+import io.rondo.cql.plan.Requester;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.priority.Costs;
@@ -55,6 +59,7 @@ final class Request extends BoundedExecution {
     private ReadBudget.@Nullable Reservation readReservation;
     private long schemaVersion = Command.ANY_SCHEMA_VERSION;
     private Set<Table> tables = Set.of();
+    private List<Grant> requiredGrants = List.of();
     private int restartCount;
     private boolean mayHaveWritten;
     private boolean isWriteSubmitted;
@@ -110,6 +115,28 @@ final class Request extends BoundedExecution {
     /** Unless {@code boundValues} is empty, {@link #executeStatement} uses it in place of the values of the message. */
     void setBoundValues(byte[] @Nullable [] boundValues) {
         values = boundValues;
+    }
+
+    void setRequiredGrants(List<Grant> grants) {
+        requiredGrants = grants;
+    }
+
+    /** The error for a required grant that the role lacks, under the newest roles that this node knows. */
+    @Nullable
+    CqlException findDenial() {
+        Identity identity = findIdentity();
+        return identity == null ? null : identity.findDenial(requiredGrants);
+    }
+
+    @Override
+    public @Nullable Requester findRequester() {
+        Identity identity = findIdentity();
+        return identity == null ? null : identity.createRequester(requiredGrants, !mayHaveWritten);
+    }
+
+    private @Nullable Identity findIdentity() {
+        AccessControl accessControl = environment.accessControl();
+        return accessControl == null ? null : getSession().getIdentity(accessControl);
     }
 
     void executeStatement(PlannedStatement planned, Plan plan) {
@@ -238,7 +265,9 @@ final class Request extends BoundedExecution {
         continueAfter(environment.schema().refreshIfBelow(fence), schema -> {
             if (schema.version() < fence && ++restartCount < MAX_RESTART_COUNT) {
                 complete(copy);
-            } else if (schema.version() >= fence && tables.stream().allMatch(schema.value()::hasTable)) {
+            } else if (schema.version() >= fence
+                    && tables.stream().allMatch(schema.value()::hasTable)
+                    && findDenial() == null) {
                 respondWithResult(copy);
             } else {
                 restart();

@@ -1,20 +1,16 @@
 package io.rondo.cql.request;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
-import com.datastax.oss.protocol.internal.request.AuthResponse;
 import com.datastax.oss.protocol.internal.request.Prepare;
-import com.datastax.oss.protocol.internal.response.AuthSuccess;
 import com.datastax.oss.protocol.internal.response.Event;
 import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Grant;
-import io.rondo.cql.auth.Identity;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.priority.LowPriorityService;
@@ -40,6 +36,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -57,6 +54,7 @@ public final class RequestProcessor {
 
     private final Environment environment;
     private final SchemaCommands schemaCommands;
+    private final @Nullable RoleCommands roleCommands;
     private final PreparedStatements preparedStatements = new PreparedStatements();
     private final TextStatements textStatements = new TextStatements();
     private final Consumer<Request> dispatcher = this::dispatch;
@@ -88,6 +86,7 @@ public final class RequestProcessor {
                 new AtomicLongArray(Failure.values().length),
                 accessControl);
         schemaCommands = new SchemaCommands(environment);
+        roleCommands = accessControl == null ? null : new RoleCommands(environment, accessControl, schemaCommands);
         // Loading the parser and the system schema would otherwise stall an event loop at the first request.
         executor.execute(() -> new PlannedStatement(
                 StatementParser.parse("SELECT * FROM system.local"),
@@ -97,7 +96,7 @@ public final class RequestProcessor {
 
     /**
      * Fetches the schema and the roles. A starting node waits for this before it serves clients, because it would otherwise
-     * accept logins that were revoked while it was down. The future fails if the metadata is unavailable.
+     * describe the schema from before its stop. The future fails if the metadata is unavailable.
      */
     public CompletableFuture<?> refreshMetadata() {
         AccessControl accessControl = environment.accessControl();
@@ -108,6 +107,11 @@ public final class RequestProcessor {
     /** Records in the schema that the upgrade from release 0.4.0 is complete, if it is. Call periodically. */
     public CompletableFuture<?> recordUpgrade() {
         return schemaCommands.recordUpgrade();
+    }
+
+    /** Empty if clients need not log in. */
+    public Optional<RoleCommands> findRoleCommands() {
+        return Optional.ofNullable(roleCommands);
     }
 
     public boolean requiresLogin() {
@@ -128,9 +132,8 @@ public final class RequestProcessor {
     public void process(Session session, Session.Snapshot arrival, RequestFrame frame) {
         Request request = new Request(environment, session, arrival, frame, dispatcher);
         try {
-            AccessControl accessControl = environment.accessControl();
-            if (accessControl != null && !session.isLoggedIn()) {
-                logIn(request, frame.message(), accessControl);
+            if (roleCommands != null && !session.isLoggedIn()) {
+                roleCommands.logIn(request, frame.message());
             } else {
                 dispatch(request);
             }
@@ -162,23 +165,6 @@ public final class RequestProcessor {
             case BatchMessage batch -> runBySize(request, batch.getTextLength(), () -> executeBatch(request, batch));
             default -> throw CqlException.protocol("Unexpected message with opcode " + request.getMessage().opcode);
         }
-    }
-
-    /** The token is that of SASL PLAIN: an ignored authorization ID, the role and the password, separated by NUL. */
-    private static void logIn(Request request, Message message, AccessControl accessControl) {
-        if (!(message instanceof AuthResponse response)) {
-            throw CqlException.protocol("Expected AUTH_RESPONSE, but got opcode " + message.opcode);
-        }
-        String[] fields = response.token == null
-                ? new String[0]
-                : UTF_8.decode(response.token).toString().split("\0", -1);
-        if (fields.length != 3) {
-            throw CqlException.badCredentials("The credentials are not in the form of SASL PLAIN");
-        }
-        request.continueAfter(accessControl.logIn(fields[1], fields[2], request.getSession()::isClosed), identity -> {
-            request.getSession().setIdentity(identity);
-            request.respond(new AuthSuccess(null));
-        });
     }
 
     private PreparedStatement getPreparedStatement(byte[] id) {
@@ -250,17 +236,12 @@ public final class RequestProcessor {
     private void execute(Request request, PlannedStatement statement) {
         List<Grant> required = Grant.extendForRequestId(
                 statement.getRequiredGrants(), statement.getStatement(), request.hasRequestIdPayload());
-        if (isPermitted(request, required)) {
+        request.setRequiredGrants(required);
+        if (request.findDenial() == null) {
             executePermitted(request, statement);
         } else {
             authorize(request, required, () -> executePermitted(request, statement));
         }
-    }
-
-    private boolean isPermitted(Request request, List<Grant> required) {
-        AccessControl accessControl = environment.accessControl();
-        return accessControl == null
-                || request.getSession().getIdentity(accessControl).findDenial(required) == null;
     }
 
     /** Asks the cluster before refusing, because this node may lack a recent GRANT. */
@@ -322,19 +303,10 @@ public final class RequestProcessor {
     }
 
     private void executeRoleStatement(Request request, RoleStatement statement, @Nullable String keyspace) {
-        AccessControl accessControl = environment.accessControl();
-        if (accessControl == null) {
+        if (roleCommands == null) {
             throw CqlException.unauthorized("Roles and permissions need a login, which is turned off on this node");
         }
-        Identity actor = request.getSession().getIdentity(accessControl);
-        request.markWriteStarted();
-        request.continueAfter(
-                environment
-                        .schema()
-                        .refresh()
-                        .thenCompose(schema -> accessControl.execute(
-                                statement, actor, SystemSchema.createScope(schema.value(), keyspace))),
-                request::complete);
+        roleCommands.executeStatement(request, statement, keyspace);
     }
 
     private void executeBatch(Request request, BatchMessage batch) {
@@ -371,7 +343,8 @@ public final class RequestProcessor {
                     batch.entries.get(index).values().length);
         }
         PlannedBatch planned = PlannedBatch.combine(batch.kind, statements);
-        if (isPermitted(request, planned.requiredGrants())) {
+        request.setRequiredGrants(planned.requiredGrants());
+        if (request.findDenial() == null) {
             request.executeBatch(planned, batch.concatenateValues());
         } else {
             authorize(

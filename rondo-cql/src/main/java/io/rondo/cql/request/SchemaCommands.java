@@ -45,7 +45,7 @@ final class SchemaCommands {
         startChange(request);
         List<String> warnings = new ArrayList<>();
         var update = updateSchema(current -> {
-            SchemaEditor editor = createEditor(current, keyspace);
+            SchemaEditor editor = createEditor(request, current, keyspace);
             Schema changed = editor.apply(statement);
             warnings.clear();
             warnings.addAll(editor.getWarnings());
@@ -78,8 +78,22 @@ final class SchemaCommands {
         checkUserKeyspace(statement.table(), keyspace);
         startChange(request);
         request.continueAfter(
-                updateSchema(current -> createEditor(current, keyspace).truncateTable(statement.table())),
+                updateSchema(current -> createEditor(request, current, keyspace).truncateTable(statement.table())),
                 change -> awaitFence(request, change.after(), () -> request.complete(Result.EMPTY)));
+    }
+
+    /** Makes every statement that was planned earlier stale. The result tells whether every majority has confirmed that. */
+    CompletableFuture<Boolean> raiseFence() {
+        return environment
+                .schema()
+                .updateSnapshot(current ->
+                        canRaiseFence(current) ? current.value().withFence(current.version() + 1) : current.value())
+                .thenCompose(change -> awaitCoverage(change.after()));
+    }
+
+    /** A restore needs the first versions of the register for itself. No table is usable before the version that ends it. */
+    static boolean canRaiseFence(StoredValue.Snapshot<Schema> schema) {
+        return schema.version() > 0 && !schema.value().isRestoring();
     }
 
     /** Bounds the inherited horizon of a schema that release 0.4.0 created, once no node runs that release. */
@@ -126,8 +140,7 @@ final class SchemaCommands {
 
     /** Also waits for the fence of an earlier statement, because this one may reuse the name that it dropped. */
     private void awaitFence(Request request, Schema schema, Runnable onSuccess) {
-        long deadlineMicros = environment.clock().getMonotonicMicros() + COVERAGE_TIMEOUT_MICROS;
-        request.continueAfter(pollCoverage(schema.fenceVersion(), deadlineMicros), isCovered -> {
+        request.continueAfter(awaitCoverage(schema), isCovered -> {
             if (!isCovered) {
                 // Not TruncateError: drivers resend after it, and a second TRUNCATE would erase later writes.
                 throw CqlException.writeTimeout(
@@ -137,6 +150,10 @@ final class SchemaCommands {
             }
             onSuccess.run();
         });
+    }
+
+    private CompletableFuture<Boolean> awaitCoverage(Schema schema) {
+        return pollCoverage(schema.fenceVersion(), environment.clock().getMonotonicMicros() + COVERAGE_TIMEOUT_MICROS);
     }
 
     private CompletableFuture<Boolean> pollCoverage(long version, long deadlineMicros) {
@@ -152,7 +169,12 @@ final class SchemaCommands {
                                                 COVERAGE_POLL_MILLIS, TimeUnit.MILLISECONDS, environment.executor())));
     }
 
-    private SchemaEditor createEditor(Schema schema, @Nullable String keyspace) {
+    private SchemaEditor createEditor(Request request, Schema schema, @Nullable String keyspace) {
+        // The roles were fetched with the schema, after the first check.
+        CqlException denial = request.findDenial();
+        if (denial != null) {
+            throw denial;
+        }
         if (schema.isRestoring()) {
             throw CqlException.invalid("The schema cannot change, because a restore is running or was interrupted");
         }

@@ -114,7 +114,11 @@ public final class StatusPlan implements Plan {
                                     : result.status().name()));
             return Result.Rows.ofRow(columns, values);
         });
-        GuardedSubmission.submit(execution, id.requestId(), guard -> new StatusCommand(id.token(), guard), callback);
+        GuardedSubmission.submit(
+                execution,
+                id.requestId(),
+                guard -> new StatusCommand(id.token(), guard, execution.getSchemaVersion()),
+                callback);
     }
 
     private static boolean isStatusCall(DataStatement.Selector selector) {

@@ -26,7 +26,13 @@ public sealed interface RoleStatement extends Statement {
     }
 
     /** All keyspaces if {@code keyspace} and {@code table} are null, else a keyspace or a table. */
-    record Resource(@Nullable String keyspace, @Nullable String table) {}
+    record Resource(@Nullable String keyspace, @Nullable String table) {
+        /** Whether {@code inner} is this resource or lies in it. */
+        public boolean contains(Resource inner) {
+            return keyspace == null
+                    || (keyspace.equals(inner.keyspace) && (table == null || table.equals(inner.table)));
+        }
+    }
 
     record CreateRole(String role, boolean isConditional, Options options) implements RoleStatement {}
 

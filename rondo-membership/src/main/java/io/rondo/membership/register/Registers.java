@@ -98,8 +98,20 @@ public final class Registers {
             return;
         }
         for (int index = Math.min(caches.size(), revisions.size()) - 1; index >= clusterIndex; index--) {
-            caches.get(index).advance(revisions.get(index));
+            if (index != RegisterName.SCHEMA.ordinal() || hasRolesOf(reply)) {
+                caches.get(index).advance(revisions.get(index));
+            }
         }
+    }
+
+    /** A schema's fence enforces the roles that preceded it. Their patch does not apply if the cache has advanced since the request. */
+    private boolean hasRolesOf(RevisionReply reply) {
+        long cachedVersion = get(RegisterName.ROLES).getCached().version();
+        return reply.revisions().stream()
+                .skip(RegisterName.ROLES.ordinal())
+                .limit(1)
+                .flatMap(List::stream)
+                .allMatch(revision -> revision.version() <= cachedVersion);
     }
 
     private boolean listsThisNode(List<Revision> clusterRevisions) {

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.request.RoleCommands;
 import io.rondo.membership.Membership;
 import io.rondo.membership.clock.StepMode;
 import io.rondo.membership.state.Address;
@@ -208,14 +208,14 @@ public final class AdminApi {
     }
 
     private HttpAnswer setSuperuser(SuperuserRequest request) {
-        Optional<AccessControl> accessControl = localNode.findAccessControl();
-        if (accessControl.isEmpty()) {
+        Optional<RoleCommands> roleCommands = localNode.findRoleCommands();
+        if (roleCommands.isEmpty()) {
             return toAnswer(AdminResult.refuse("the node has no login: it lacks tls_directory, or does not serve yet"));
         }
         if (request.name().isBlank()) {
             throw new IllegalArgumentException("name must not be blank");
         }
-        return awaitResult(accessControl
+        return awaitResult(roleCommands
                 .get()
                 .setSuperuser(request.name(), request.password())
                 .thenApply(

@@ -1,6 +1,6 @@
 package io.rondo.server.admin;
 
-import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.request.RoleCommands;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.server.backup.BackupService;
 import io.rondo.server.backup.RestoreService;
@@ -13,7 +13,7 @@ public interface AdministeredNode {
     NodeStatus getStatus();
 
     /** Empty until the node serves clients, and if they need not log in. */
-    Optional<AccessControl> findAccessControl();
+    Optional<RoleCommands> findRoleCommands();
 
     /** Empty until the engines have started. */
     Optional<BackupService> findBackupService();

@@ -1,6 +1,7 @@
 package io.rondo.server.client;
 
 import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -15,13 +16,22 @@ final class MemoryRegister implements Register {
     private final List<Consumer<Value>> listeners = new CopyOnWriteArrayList<>();
     private volatile Value cached = INITIAL;
 
-    MemoryRegister(AtomicReference<Value> shared) {
+    private final List<MemoryRegister> prerequisites;
+
+    /** Whether {@link #refresh} reaches a majority. */
+    volatile boolean isAvailable = true;
+
+    /** @param prerequisites the registers that a node stores before this one whenever it fetches it */
+    MemoryRegister(AtomicReference<Value> shared, MemoryRegister... prerequisites) {
         this.shared = shared;
+        this.prerequisites = List.of(prerequisites);
     }
 
     synchronized void catchUp() {
-        if (shared.get().version() > cached.version()) {
-            cached = shared.get();
+        Value current = shared.get();
+        prerequisites.forEach(MemoryRegister::catchUp);
+        if (current.version() > cached.version()) {
+            cached = current;
             listeners.forEach(listener -> listener.accept(cached));
         }
     }
@@ -38,8 +48,12 @@ final class MemoryRegister implements Register {
 
     @Override
     public void refresh(Callback<Value> callback) {
-        catchUp();
-        callback.onSuccess(cached);
+        if (isAvailable) {
+            catchUp();
+            callback.onSuccess(cached);
+        } else {
+            callback.onFailure(Failure.UNAVAILABLE);
+        }
     }
 
     @Override

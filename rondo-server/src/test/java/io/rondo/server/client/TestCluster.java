@@ -133,9 +133,10 @@ final class TestCluster implements AutoCloseable {
     }
 
     final class TestNode implements ClusterView, Database {
-        final MemoryRegister schemaRegister = new MemoryRegister(schema);
+        final MemoryRegister rolesRegister = new MemoryRegister(roles);
+        final MemoryRegister schemaRegister = new MemoryRegister(schema, rolesRegister);
         final AccessControl accessControl =
-                new AccessControl(new MemoryRegister(roles), executor, task -> hashExecutor.execute(task));
+                new AccessControl(rolesRegister, executor, task -> hashExecutor.execute(task));
         final List<BiConsumer<Change, InetSocketAddress>> listeners = new CopyOnWriteArrayList<>();
         final EventLoop loop = new EventLoop("test-loop", failures::add);
         /** With one thread and a stopped clock it keeps the order of requests, and never pauses. */

@@ -1,0 +1,135 @@
+package io.rondo.cql.command;
+
+import io.rondo.cql.bytes.Writers;
+import io.rondo.cql.plan.Requester;
+import io.rondo.cql.plan.Requester.Owner;
+import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
+import io.rondo.protocol.row.Write;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry of the row under a {@link RequestId}. Roles that may modify none of each other's tables can each store one, so that
+ * none can abort or take the ID of another's request.
+ *
+ * @param owner null if the outcome decides the requests of all roles. Alone in its row, it is stored as a plain {@link Outcome}.
+ */
+record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
+    /** In place of the format version of an {@link Outcome}. */
+    private static final int LIST_FORMAT = 0x40;
+
+    /** What an entry means to a status query, in the order of precedence. */
+    private enum Relevance {
+        ABORT,
+        OWN_REQUEST,
+        UNOWNED,
+        SHARED_TABLE,
+        LOSS,
+        NONE
+    }
+
+    static OwnedOutcome create(@Nullable Requester requester, Outcome outcome) {
+        return new OwnedOutcome(
+                requester == null || requester.owner().hasAllKeyspaces() ? null : requester.owner(), outcome);
+    }
+
+    static List<OwnedOutcome> readRow(Workspace workspace, byte[] key) {
+        byte[] row = workspace.get(key);
+        if (row == null) {
+            return List.of();
+        }
+        return row[0] == LIST_FORMAT
+                ? new ByteReader(row, 1).readList(OwnedOutcome::read)
+                : List.of(new OwnedOutcome(null, Outcome.decode(row)));
+    }
+
+    /** The entry that prevents a request from running. The request's own first execution takes precedence. */
+    static @Nullable OwnedOutcome findForRequest(
+            List<OwnedOutcome> entries, @Nullable Requester requester, Fingerprint fingerprint) {
+        OwnedOutcome conflict = null;
+        for (OwnedOutcome entry : entries) {
+            if (entry.hasRun() && entry.outcome.fingerprint().matches(fingerprint)) {
+                return entry;
+            }
+            if (conflict == null && entry.getRelation(requester) != Relevance.NONE) {
+                conflict = entry;
+            }
+        }
+        return conflict;
+    }
+
+    /** The entry that answers a status query. Of equally relevant ones, it is the first. */
+    static @Nullable OwnedOutcome findForQuery(List<OwnedOutcome> entries, @Nullable Requester requester) {
+        return entries.stream()
+                .filter(entry -> entry.getRelevance(requester) != Relevance.NONE)
+                .sorted(Comparator.comparing(entry -> entry.getRelevance(requester)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    boolean hasRun() {
+        return outcome.status() == Status.APPLIED || outcome.status() == Status.NOT_APPLIED;
+    }
+
+    /** Whether this entry has aborted every request that {@code requester} can have sent. */
+    boolean isAbortOfRole(@Nullable Requester requester) {
+        return outcome.status() == Status.ABORTED && getRelation(requester) == Relevance.OWN_REQUEST;
+    }
+
+    /** Adds this entry to the row of each of {@code keys}. */
+    void appendTo(Workspace workspace, List<byte[]> keys) {
+        byte[] newRow = keys.isEmpty() ? new byte[0] : encodeRow(List.of(this));
+        for (byte[] key : keys) {
+            List<OwnedOutcome> entries = new ArrayList<>(readRow(workspace, key));
+            entries.add(this);
+            workspace.write(new Write.Put(key, entries.size() == 1 ? newRow : encodeRow(entries)));
+        }
+    }
+
+    /** An abort answers a query only if it has the effect that the query's own would have. */
+    private Relevance getRelevance(@Nullable Requester requester) {
+        if (outcome.status() != Status.ABORTED) {
+            return hasRun() ? getRelation(requester) : Relevance.LOSS;
+        }
+        return owner == null
+                        || (requester != null
+                                && isAbortOfRole(requester)
+                                && requester.targets().stream().allMatch(owner::containsResource))
+                ? Relevance.ABORT
+                : Relevance.NONE;
+    }
+
+    private Relevance getRelation(@Nullable Requester requester) {
+        if (owner == null) {
+            return Relevance.UNOWNED;
+        }
+        if (requester != null && owner.role().equals(requester.owner().role())) {
+            return Relevance.OWN_REQUEST;
+        }
+        return requester == null || requester.targets().stream().anyMatch(owner::overlapsResource)
+                ? Relevance.SHARED_TABLE
+                : Relevance.NONE;
+    }
+
+    private static byte[] encodeRow(List<OwnedOutcome> entries) {
+        return entries.size() == 1 && entries.getFirst().owner == null
+                ? entries.getFirst().outcome.encode()
+                : Writers.create(128)
+                        .writeByte(LIST_FORMAT)
+                        .writeList(entries, OwnedOutcome::write)
+                        .toArray();
+    }
+
+    private static OwnedOutcome read(ByteReader reader) {
+        return new OwnedOutcome(reader.readNullable(Owner::read), Outcome.decode(reader.readBytes()));
+    }
+
+    private static void write(ByteWriter writer, OwnedOutcome entry) {
+        writer.writeNullable(entry.owner, (target, owner) -> owner.write(target))
+                .writeBytes(entry.outcome.encode());
+    }
+}

@@ -1,0 +1,136 @@
+package io.rondo.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.uuid.Uuids;
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.response.result.Rows;
+import io.rondo.cql.Murmur3Partitioner;
+import io.rondo.cql.type.Values;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RequestOwnerTest extends LoginTestBase {
+    private static final String STATUS_BY_ID = "SELECT status FROM system.transactions WHERE id = '%d:%s'";
+    private static final String STATUS_OF_T = "SELECT transaction_status(%2$s) FROM ks.t WHERE k = 1";
+    private static final String STATUS_OF_WALLETS = "SELECT transaction_status(%2$s) FROM ks.wallets WHERE k = 1";
+
+    private final UUID id = Uuids.timeBased();
+    private final String credit = "UPDATE ks.wallets USING REQUEST_ID " + id + " SET coins += 1 WHERE k = 1";
+    private final String insert = "INSERT INTO ks.t (k) VALUES (1) USING REQUEST_ID " + id;
+    private RawClient guest;
+    private RawClient shop;
+
+    @BeforeEach
+    void createRoles() throws IOException {
+        runStatement(admin, "CREATE TABLE ks.wallets (k int PRIMARY KEY, coins int)");
+        runStatement(admin, "INSERT INTO ks.wallets (k, coins) VALUES (1, 0)");
+        guest = createRole("guest", "MODIFY ON ks.t", "SELECT ON ks.wallets");
+        shop = createRole("shop", "SELECT, MODIFY ON ks.wallets");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {STATUS_BY_ID, STATUS_OF_T})
+    void roleCannotAbortARequestOnTablesThatItMayNotModify(String query) throws IOException {
+        assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
+
+        runStatement(shop, credit);
+
+        assertThat(readStatus(shop, STATUS_BY_ID)).isEqualTo("APPLIED");
+        assertThat(readStatus(admin, STATUS_BY_ID)).isEqualTo("APPLIED");
+        assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
+        assertError(guest.query(insert), ErrorCode.INVALID, "ABORTED");
+        assertThat(readCoins()).isEqualTo(1);
+    }
+
+    @Test
+    void roleCannotTakeTheIdOfARequestOnTablesThatItMayNotModify() throws IOException {
+        runStatement(
+                guest,
+                "BEGIN TRANSACTION USING REQUEST_ID " + id
+                        + " LET w = (SELECT coins FROM ks.wallets WHERE k = 1); INSERT INTO ks.t (k) VALUES (1); COMMIT TRANSACTION");
+        assertError(queryStatus(shop, STATUS_BY_ID), ErrorCode.INVALID, "used by another role");
+        assertError(queryStatus(admin, STATUS_OF_WALLETS), ErrorCode.INVALID, "used by another role");
+
+        runStatement(shop, credit);
+
+        assertThat(readStatus(admin, STATUS_OF_WALLETS)).isEqualTo("APPLIED");
+        assertThat(readCoins()).isEqualTo(1);
+    }
+
+    @Test
+    void requestAppliesOnceWhicheverRoleSendsIt() throws IOException {
+        assertThat(readStatus(guest, STATUS_OF_T)).isEqualTo("ABORTED");
+
+        for (RawClient client : List.of(shop, admin, shop)) {
+            runStatement(client, credit);
+        }
+
+        assertThat(readCoins()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {STATUS_BY_ID, STATUS_OF_WALLETS})
+    void abortAppliesToEveryRoleOnTheTablesOfItsOwner(String query) throws IOException {
+        assertThat(readStatus(guest, STATUS_OF_T)).isEqualTo("ABORTED");
+        runStatement(admin, "GRANT MODIFY ON KEYSPACE ks TO guest");
+
+        assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
+
+        assertError(shop.query(credit), ErrorCode.INVALID, "ABORTED");
+        assertError(admin.query(credit), ErrorCode.INVALID, "ABORTED");
+    }
+
+    @Test
+    void abortAppliesToTheReadOnlyTransactionOfItsOwner() throws IOException {
+        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
+
+        Message response =
+                guest.query("BEGIN TRANSACTION SELECT * FROM ks.wallets WHERE k = 1; COMMIT TRANSACTION", id);
+
+        assertError(response, ErrorCode.INVALID, "ABORTED");
+    }
+
+    @Test
+    void roleCannotReuseItsIdOnAnotherTable() throws IOException {
+        runStatement(admin, "GRANT MODIFY ON ks.t TO shop");
+        runStatement(shop, credit);
+
+        assertError(shop.query(insert), ErrorCode.INVALID, "already used for a different statement");
+        assertThat(readStatus(shop, STATUS_OF_T)).isEqualTo("APPLIED");
+    }
+
+    @Test
+    void abortFromBeforeTheUpgradeAppliesToEveryRole() throws IOException {
+        cluster.supportsRelease06 = false;
+        assertThat(readStatus(guest, STATUS_OF_T)).isEqualTo("ABORTED");
+        cluster.supportsRelease06 = true;
+
+        assertError(shop.query(credit), ErrorCode.INVALID, "ABORTED");
+    }
+
+    private Message queryStatus(RawClient client, String query) throws IOException {
+        return client.query(query.formatted(Murmur3Partitioner.getToken(Values.ofInt(1)), id));
+    }
+
+    private String readStatus(RawClient client, String query) throws IOException {
+        Message response = queryStatus(client, query);
+        assertThat(response).isInstanceOf(Rows.class);
+        return UTF_8.decode(((Rows) response).getData().element().getFirst()).toString();
+    }
+
+    private int readCoins() throws IOException {
+        return ((Rows) admin.query("SELECT coins FROM ks.wallets WHERE k = 1"))
+                .getData()
+                .element()
+                .getFirst()
+                .getInt();
+    }
+}
