@@ -1,6 +1,7 @@
 package io.rondo.cql.request;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.schema.FormerColumn.RenamedField;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.type.CollectionType;
 import io.rondo.cql.type.ColumnSpec;
@@ -34,13 +35,14 @@ final class BoundValues {
         }
     }
 
-    /** Refuses positional {@code values} that contain a value of a user-defined type without its last fields. */
-    static void checkHasAllFields(List<ColumnSpec> variables, byte[] @Nullable [] values) {
+    /** Refuses positional {@code values} that contain a value of a user-defined type without its last fields, or with null in one of {@code renamedFields}. */
+    static void checkHasAllFields(
+            List<ColumnSpec> variables, byte[] @Nullable [] values, Set<RenamedField> renamedFields) {
         for (int index = 0; index < Math.min(variables.size(), values.length); index++) {
             byte[] value = values[index];
             try {
                 if (value != null && !Term.isUnset(value)) {
-                    checkHasAllFields(variables.get(index).type(), new ByteReader(value), value.length);
+                    checkHasAllFields(variables.get(index).type(), new ByteReader(value), value.length, renamedFields);
                 }
             } catch (IndexOutOfBoundsException e) {
                 throw CqlException.invalid("Not enough bytes to read the value of "
@@ -49,7 +51,8 @@ final class BoundValues {
         }
     }
 
-    private static void checkHasAllFields(DataType type, ByteReader reader, int byteCount) {
+    private static void checkHasAllFields(
+            DataType type, ByteReader reader, int byteCount, Set<RenamedField> renamedFields) {
         List<DataType> subtypes = type.getSubtypes();
         if (byteCount <= 0 || subtypes.isEmpty()) {
             reader.skip(Math.max(byteCount, 0));
@@ -59,13 +62,25 @@ final class BoundValues {
         reader.skip(type instanceof CollectionType ? Integer.BYTES : 0);
         int partCount = 0;
         while (reader.getRemaining() > remainingAtEnd) {
-            checkHasAllFields(
-                    subtypes.get(partCount++ % subtypes.size()), reader, (int) reader.readFixed(Integer.BYTES));
+            int partBytes = (int) reader.readFixed(Integer.BYTES);
+            if (partBytes < 0 && type instanceof UserType userType && partCount < subtypes.size()) {
+                checkNotRenamed(userType, partCount, renamedFields);
+            }
+            checkHasAllFields(subtypes.get(partCount++ % subtypes.size()), reader, partBytes, renamedFields);
         }
         if (type instanceof UserType userType && partCount < subtypes.size()) {
             throw CqlException.invalid(
                     "Type %s has gained the field %s since the statement was prepared, and the driver would drop its value; prepare the statement again"
                             .formatted(userType.name(), userType.fieldNames().get(partCount)));
+        }
+    }
+
+    private static void checkNotRenamed(UserType type, int fieldIndex, Set<RenamedField> renamedFields) {
+        String name = type.fieldNames().get(fieldIndex);
+        if (renamedFields.contains(new RenamedField(type.name(), fieldIndex, name))) {
+            throw CqlException.invalid(
+                    "Field %s of type %s is null, and has been renamed since the statement was prepared, so the driver may have dropped its value; set it by that name, or prepare the statement in a new client"
+                            .formatted(name, type.name()));
         }
     }
 

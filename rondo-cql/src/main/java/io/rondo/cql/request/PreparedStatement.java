@@ -7,6 +7,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.FormerColumn;
+import io.rondo.cql.schema.FormerColumn.RenamedField;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaHistory;
 import io.rondo.cql.schema.Table;
@@ -22,6 +23,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -52,6 +54,12 @@ final class PreparedStatement {
     /** {@link #id}, followed by a hash of the variables and result columns if those may have changed. */
     private final byte[] metadataId;
 
+    /** {@link #id}, followed by a hash of {@link #renamedFields} if there are any. */
+    private final byte[] fieldNameId;
+
+    /** The fields of the variables that an earlier preparation may have had under another name. */
+    private final Set<RenamedField> renamedFields;
+
     private final long metadataVersion;
 
     /** Whether an earlier preparation may have had variables of a user-defined type with other fields. */
@@ -71,6 +79,8 @@ final class PreparedStatement {
                                 .anyMatch(table ->
                                         schema.history().mayHaveChangedType(table, name -> containsName(text, name)));
         id = computeId(text, planned, schema);
+        renamedFields = mayHaveChangedFields ? findRenamedFields(text, planned, schema.history()) : Set.of();
+        fieldNameId = renamedFields.isEmpty() ? id : appendHash(id, describeFields(renamedFields));
         metadataId = mayHaveChangedMetadata()
                 ? appendHash(
                         id,
@@ -93,7 +103,7 @@ final class PreparedStatement {
     }
 
     byte[] getId(Driver driver) {
-        return usesMetadataId(driver) ? metadataId : id;
+        return usesMetadataId(driver) ? metadataId : bindsFieldsByName(driver) ? fieldNameId : id;
     }
 
     /** Whether an earlier preparation of the statement may have had other variables or result columns. */
@@ -113,7 +123,14 @@ final class PreparedStatement {
         if (mayHaveChangedFields && driver.isNodeJs() && request.getSession().discardInitialPreparation(this)) {
             throw new UnpreparedException(requestedId);
         }
-        boolean hasCurrentId = Arrays.equals(requestedId, getId(driver));
+        boolean precedesRename = precedesRename(requestedId, driver);
+        // After UNPREPARED, Python reports a changed ID as an error but sends the write again, so it must never be
+        // applied.
+        if (precedesRename && driver.isPython()) {
+            throw CqlException.invalid(
+                    "A field of a bound type has been renamed since the statement was prepared; prepare it again");
+        }
+        boolean hasCurrentId = precedesRename || Arrays.equals(requestedId, getId(driver));
         boolean dependsOnMetadata =
                 mayHaveChangedFields || (planned.mayHaveChangedResultColumns() && request.skipsMetadata());
         if (usesMetadataId(driver)
@@ -125,12 +142,23 @@ final class PreparedStatement {
             throw CqlException.invalid(
                     "A column has changed its type since the statement was prepared; prepare it again in a new session");
         }
-        // These drivers encode exactly the fields of their metadata, and silently drop any others of the application's
-        // value.
-        if (mayHaveChangedFields && (driver.isPython() || driver.isNodeJs())) {
-            BoundValues.checkHasAllFields(planned.getVariables(), values);
+        if (mayHaveChangedFields && bindsFieldsByName(driver)) {
+            BoundValues.checkHasAllFields(planned.getVariables(), values, precedesRename ? renamedFields : Set.of());
         }
         return planned;
+    }
+
+    /** These drivers encode exactly the fields of their metadata, and silently drop any others of the application's value. */
+    private static boolean bindsFieldsByName(Driver driver) {
+        return driver.isPython() || driver.isNodeJs();
+    }
+
+    /** Whether {@code requestedId} differs from the current ID only by the names of fields. */
+    private boolean precedesRename(byte[] requestedId, Driver driver) {
+        return !renamedFields.isEmpty()
+                && bindsFieldsByName(driver)
+                && !Arrays.equals(requestedId, fieldNameId)
+                && Arrays.equals(Arrays.copyOf(requestedId, id.length), id);
     }
 
     /** gocql accepts a new ID, and its goroutines can still hold old metadata after their connection has prepared again. */
@@ -164,6 +192,29 @@ final class PreparedStatement {
         return retypedColumns.isEmpty() ? key : appendHash(key, retypedColumns);
     }
 
+    private static Set<RenamedField> findRenamedFields(String text, PlannedStatement planned, SchemaHistory history) {
+        return planned.getTables().stream()
+                .flatMap(table -> history.findRenamedFields(table, name -> containsName(text, name)))
+                .distinct()
+                .filter(field -> bindsType(planned, field.typeName()))
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    private static boolean bindsType(PlannedStatement planned, String typeName) {
+        return planned.getVariables().stream()
+                .map(ColumnSpec::type)
+                .anyMatch(type -> type.contains(part -> part instanceof UserType user && typeName.equals(user.name())));
+    }
+
+    private static String describeFields(Set<RenamedField> fields) {
+        return fields.stream()
+                .map(field -> Identifiers.quoteString(field.typeName())
+                        + field.index()
+                        + Identifiers.quoteString(field.name()))
+                .sorted()
+                .collect(Collectors.joining(","));
+    }
+
     private static byte[] appendHash(byte[] prefix, String input) {
         return ByteBuffer.allocate(prefix.length + SUFFIX_BYTE_COUNT)
                 .put(prefix)
@@ -185,6 +236,9 @@ final class PreparedStatement {
     private static String describeConflict(FormerColumn former, Table table, SchemaHistory history) {
         DataType formerType = former.column().type();
         Column column = table.getColumn(former.column().name());
+        if (former.isPlaceholder() && PlannedStatement.containsUserType(column.type())) {
+            return column.name() + " " + column.type() + " " + former.column().id();
+        }
         boolean isAmbiguous = formerType.toString().equals(column.type().toString()) && history.wasRetyped(former);
         return column.name() + " " + column.type() + (isAmbiguous ? " after " + describeStructure(formerType) : "");
     }

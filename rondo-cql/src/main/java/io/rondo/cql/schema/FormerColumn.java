@@ -5,6 +5,7 @@ import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.UserType;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The type that a column name had in a table name. A client that prepared a statement then still encodes values with
@@ -13,6 +14,26 @@ import java.util.stream.IntStream;
  * @param isDropped whether the column was dropped from a table that still exists
  */
 public record FormerColumn(String keyspace, String table, Column column, boolean isDropped) {
+    /** A field of a user-defined type, under its current name. */
+    public record RenamedField(String typeName, int index, String name) {}
+
+    /** Set in the column ID of a placeholder, and in no other. */
+    private static final int PLACEHOLDER_FLAG = 1 << 30;
+
+    /**
+     * Replaces the evicted former columns with the name of {@code successor}. Its type is blob, which conflicts with every other
+     * type, and its ID is a hash of the type of {@code successor}.
+     */
+    static FormerColumn createPlaceholder(Table table, Column successor) {
+        int id = PLACEHOLDER_FLAG | Math.floorMod(SchemaCodec.hashType(successor.type()), PLACEHOLDER_FLAG);
+        Column column = new Column(successor.name(), id, NativeType.BLOB, Column.Kind.REGULAR, -1, false);
+        return new FormerColumn(table.keyspace(), table.name(), column, false);
+    }
+
+    public boolean isPlaceholder() {
+        return (column.id() & PLACEHOLDER_FLAG) != 0;
+    }
+
     public boolean belongsTo(Table other) {
         return keyspace.equals(other.keyspace()) && table.equals(other.name());
     }
@@ -27,6 +48,33 @@ public record FormerColumn(String keyspace, String table, Column column, boolean
     boolean conflictsWith(FormerColumn successor) {
         return getQualifiedName().equals(successor.getQualifiedName())
                 && !isCompatible(column.type(), successor.column.type());
+    }
+
+    /** The fields that have another name in the column of this name in {@code current}. */
+    Stream<RenamedField> findRenamedFields(Table current) {
+        Column successor = belongsTo(current) ? current.findColumn(column.name()) : null;
+        return successor == null || !isCompatible(column.type(), successor.type())
+                ? Stream.of()
+                : findRenamedFields(column.type(), successor.type());
+    }
+
+    private static Stream<RenamedField> findRenamedFields(DataType former, DataType current) {
+        List<DataType> formerParts = former.getSubtypes();
+        List<DataType> currentParts = current.getSubtypes();
+        Stream.Builder<RenamedField> fields = Stream.builder();
+        for (int index = 0; index < Math.min(formerParts.size(), currentParts.size()); index++) {
+            if (former instanceof UserType formerType
+                    && current instanceof UserType currentType
+                    && !formerType
+                            .fieldNames()
+                            .get(index)
+                            .equals(currentType.fieldNames().get(index))) {
+                fields.add(new RenamedField(
+                        currentType.name(), index, currentType.fieldNames().get(index)));
+            }
+            findRenamedFields(formerParts.get(index), currentParts.get(index)).forEach(fields);
+        }
+        return fields.build();
     }
 
     List<String> getQualifiedName() {

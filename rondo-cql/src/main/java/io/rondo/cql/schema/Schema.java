@@ -91,7 +91,9 @@ public record Schema(
         Map<String, Keyspace> newKeyspaces = new HashMap<>(keyspaces);
         Keyspace previous = replacement == null ? newKeyspaces.remove(name) : newKeyspaces.put(name, replacement);
         Map<String, Table> newTables = replacement == null ? Map.of() : replacement.tables();
-        SchemaHistory newHistory = previous == null ? history : history.withChange(previous.tables(), newTables);
+        SchemaHistory newHistory = previous == null
+                ? history
+                : history.withChange(previous.tables(), newTables).evictOldest(newKeyspaces);
         int highestId = newTables.values().stream().mapToInt(Table::id).max().orElse(0);
         return new Schema(
                 newKeyspaces,

@@ -1,5 +1,6 @@
 package io.rondo.cql.schema;
 
+import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.StoredValue;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.horizon.Horizon;
@@ -87,12 +88,18 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     public int countExemptBytes(Schema schema) {
         ByteWriter writer = Writers.create(1024);
         writeHistory(schema.history(), writer);
-        return writer.getLength();
+        return writer.getLength() - schema.history().countPinnedBytes(schema.keyspaces());
     }
 
     private static void writeHistory(SchemaHistory history, ByteWriter writer) {
         writer.writeBytes(history.redefinedNames().toByteArray())
                 .writeList(history.formerColumns(), (target, each) -> writeFormerColumn(each, target));
+    }
+
+    static long hashType(DataType type) {
+        ByteWriter writer = Writers.create(64);
+        writeType(type, writer);
+        return Murmur3Partitioner.getToken(writer.toArray());
     }
 
     static int countBytes(FormerColumn former) {

@@ -277,11 +277,39 @@ class StalePreparedStatementTest {
             driver.call(new Startup(Map.of("DRIVER_NAME", "DataStax Python Driver")));
             Execute nullField = createExecute(((Prepared) driver.call(update)).preparedQueryId, "0xffffffff");
             client.query("ALTER TYPE ks.purse RENAME gold TO coins");
+            assertError(driver.call(nullField), ErrorCode.INVALID, "has been renamed");
+            Execute current = createExecute(((Prepared) driver.call(update)).preparedQueryId, "0xffffffff");
+            evictFormerColumns();
+            assertError(driver.call(nullField), ErrorCode.INVALID, "has been renamed");
+            assertThat(driver.call(current)).isInstanceOf(Result.class);
+
+            client.query("ALTER TYPE ks.purse RENAME coins TO gems");
+            assertError(driver.call(current), ErrorCode.INVALID, "has been renamed");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Apache Cassandra Java Driver, true", "Apache Cassandra Node.js Driver, false"})
+    void writeFromBeforeARenameIsAppliedIfItCannotHaveLostTheField(String driverName, boolean mayBindNull)
+            throws IOException {
+        client.query("CREATE TYPE ks.purse (gold int)");
+        client.query("CREATE TABLE ks.w (k int PRIMARY KEY, purses list<frozen<purse>>)");
+        Prepare update = new Prepare("UPDATE ks.w SET purses = ? WHERE k = 1");
+        try (RawClient driver = new RawClient(cluster.nodes.getFirst().address)) {
+            driver.call(new Startup(Map.of("DRIVER_NAME", driverName)));
+            byte[] id = ((Prepared) driver.call(update)).preparedQueryId;
+            Execute nullField = createExecute(id, "0x00000001" + "00000004" + "ffffffff");
+            client.query("ALTER TYPE ks.purse RENAME gold TO coins");
             assertUnprepared(driver, nullField);
             driver.call(update);
 
-            KnownBug.expectFailure(
-                    "W45", () -> assertThat(driver.call(nullField)).isNotInstanceOf(Result.class));
+            if (mayBindNull) {
+                assertThat(driver.call(nullField)).isInstanceOf(Result.class);
+            } else {
+                assertError(driver.call(nullField), ErrorCode.INVALID, "Field coins of type purse is null");
+            }
+            assertThat(driver.call(createExecute(id, "0x00000001" + "00000008" + "0000000400000005")))
+                    .isInstanceOf(Result.class);
         }
     }
 
@@ -308,8 +336,35 @@ class StalePreparedStatementTest {
         evictFormerColumns();
         client.query("CREATE TABLE ks.w (k int PRIMARY KEY, a float)");
 
-        KnownBug.expectFailure(
-                "K3", () -> assertUnprepared(client, createExecute(insert.preparedQueryId, "0x00000005")));
+        assertUnprepared(client, createExecute(insert.preparedQueryId, "0x00000005"));
+    }
+
+    @Test
+    void evictionChangesNoIdOfARetypedColumn() throws IOException {
+        Prepare insert = new Prepare("INSERT INTO ks.t (k, v) VALUES (1, ?)");
+        client.query("DROP TABLE ks.t");
+        client.query("CREATE TABLE ks.t (k int PRIMARY KEY, v float)");
+        byte[] id = ((Prepared) client.call(insert)).preparedQueryId;
+
+        evictFormerColumns();
+
+        assertThat(((Prepared) client.call(insert)).preparedQueryId).isEqualTo(id);
+    }
+
+    @Test
+    void forgottenTypesOfTheSameNameHaveDifferentIds() throws IOException {
+        Prepare update = new Prepare("UPDATE ks.t SET cost = ? WHERE k = 1");
+        List<String> ids = new ArrayList<>();
+        for (String fieldType : List.of("int", "float", "date")) {
+            client.query("CREATE TYPE ks.price (amount " + fieldType + ")");
+            client.query("ALTER TABLE ks.t ADD cost frozen<price>");
+            ids.add(Bytes.toHexString(((Prepared) client.call(update)).preparedQueryId));
+            client.query("ALTER TABLE ks.t DROP cost");
+            client.query("DROP TYPE ks.price");
+            evictFormerColumns();
+        }
+
+        assertThat(ids).doesNotHaveDuplicates();
     }
 
     @Test
