@@ -25,6 +25,6 @@ A request that restarts behind the schema fence must use its connection's state 
 
 ## What remains
 
-- The schema remembers about 10,000 former columns, and none from before 0.5.0.
+- The schema remembers no former column from before 0.5.0. [K3](bugs/K3-stale-prepared-statements.md) has since closed the gaps of evicted columns and of the next item.
 - gocql shares a statement among its goroutines. One that has taken the old metadata, and sends it only after another has prepared
   again on the same connection, cannot be told apart. `DisableSkipMetadata` or naming the columns rules that out.
