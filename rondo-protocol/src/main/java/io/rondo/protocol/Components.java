@@ -43,6 +43,7 @@ import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Topology;
 import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.runtime.CachedClock;
+import io.rondo.protocol.runtime.DiskSpaceGuard;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.HealthCheck;
@@ -73,6 +74,7 @@ final class Components {
     final Capacity capacity;
     final AdmissionController admission;
     final HealthReports healthReports;
+    final DiskSpaceGuard diskSpaceGuard;
     final HealthCheck healthCheck;
     final DecisionRelay relay;
     final ReplicaState state;
@@ -121,7 +123,9 @@ final class Components {
         FlowControl flowControl = new FlowControl(self, scheduler, peers);
         outbox = new Outbox(host, self, settings, ring, scheduler, peers, dispatcher::dispatch);
         healthReports = new HealthReports(self, settings, ring, scheduler, peers, failureDetector, outbox);
-        healthCheck = new HealthCheck(settings, peers, failureDetector, healthReports, outbox);
+        diskSpaceGuard =
+                new DiskSpaceGuard(self, settings, scheduler, failureDetector, healthReports, outbox, rowStore);
+        healthCheck = new HealthCheck(settings, peers, failureDetector, healthReports, diskSpaceGuard, outbox);
         relay = new DecisionRelay(self, ring, healthReports, outbox, observer);
         Retransmitter retransmitter = new Retransmitter(settings, scheduler, flowControl, outbox, observer);
         StreamingBudget streamingBudget = host.streamingBudget();
@@ -160,9 +164,17 @@ final class Components {
                 new DependencyWaits(settings, ring, scheduler, roundTrips, retransmitter, state, frontierFetcher);
         StallDetector stalls = new StallDetector(settings, ring, scheduler, roundTrips, state, waits);
         voteDeferral = new VoteDeferral(settings.limits(), ring, scheduler, observer, state, waits, stalls);
-        memoryGuard = new MemoryGuard(self, settings, ring, scheduler, journal, rowStore, state);
+        memoryGuard = new MemoryGuard(self, settings, ring, scheduler, journal, rowStore, diskSpaceGuard, state);
         capacity = new Capacity(
-                settings.limits(), ring, scheduler, failureDetector, flowControl, memoryGuard, stalls, voteHold);
+                settings.limits(),
+                ring,
+                scheduler,
+                failureDetector,
+                flowControl,
+                memoryGuard,
+                diskSpaceGuard,
+                stalls,
+                voteHold);
         admission = new AdmissionController(self, settings, scheduler, failureDetector, outbox, observer, capacity);
         acceptor = new Acceptor(
                 self,
@@ -302,6 +314,7 @@ final class Components {
                 catchUp,
                 rowRepair,
                 checkpointer,
+                diskSpaceGuard,
                 memoryGuard);
     }
 

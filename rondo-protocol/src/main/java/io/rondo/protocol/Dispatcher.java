@@ -16,6 +16,7 @@ import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.CommandRows;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.DelegatedRead;
+import io.rondo.protocol.message.DiskReport;
 import io.rondo.protocol.message.Eviction;
 import io.rondo.protocol.message.Fetch;
 import io.rondo.protocol.message.ForwardedRead;
@@ -208,6 +209,7 @@ final class Dispatcher {
                 components.healthReports.sendReportIfDue(sender);
             }
             case HealthReport report -> components.healthReports.onReport(sender.nodeId(), report);
+            case DiskReport report -> components.diskSpaceGuard.onReport(sender.nodeId(), report);
             case Backoff backoff -> components.peers.onBackoff(sender.nodeId(), backoff);
             case NewerEpoch newer -> components.outbox.requestEpoch(sender.nodeId(), newer.topologyEpoch());
         }
@@ -215,6 +217,7 @@ final class Dispatcher {
 
     private void answerPing(Address sender, Ping ping) {
         components.admission.sendBackoffIfShedding(sender);
+        components.diskSpaceGuard.sendReportIfUnderPressure(sender);
         components.outbox.send(sender, new Pong(ping.sentMicros()));
     }
 

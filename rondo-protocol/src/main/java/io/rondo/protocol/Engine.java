@@ -13,6 +13,7 @@ import io.rondo.protocol.host.Host;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.ApplyDelta;
 import io.rondo.protocol.message.DelegatedRead;
+import io.rondo.protocol.message.DiskReport;
 import io.rondo.protocol.message.HealthReport;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Ping;
@@ -92,6 +93,7 @@ public final class Engine implements Database {
         if (!(message instanceof Ping
                 || message instanceof Pong
                 || message instanceof HealthReport
+                || message instanceof DiskReport
                 || message instanceof Scrub)) {
             components.maintenance.wake();
         }

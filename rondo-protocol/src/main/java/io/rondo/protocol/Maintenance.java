@@ -7,6 +7,7 @@ import io.rondo.protocol.catchup.CatchUp;
 import io.rondo.protocol.catchup.RowRepair;
 import io.rondo.protocol.replica.MemoryGuard;
 import io.rondo.protocol.replica.Watermarks;
+import io.rondo.protocol.runtime.DiskSpaceGuard;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
@@ -29,6 +30,7 @@ final class Maintenance {
     private final CatchUp catchUp;
     private final RowRepair rowRepair;
     private final Checkpointer checkpointer;
+    private final DiskSpaceGuard diskSpaceGuard;
     private final MemoryGuard memoryGuard;
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
     private int tickIndex;
@@ -45,6 +47,7 @@ final class Maintenance {
             CatchUp catchUp,
             RowRepair rowRepair,
             Checkpointer checkpointer,
+            DiskSpaceGuard diskSpaceGuard,
             MemoryGuard memoryGuard) {
         this.settings = settings;
         this.scheduler = scheduler;
@@ -55,6 +58,7 @@ final class Maintenance {
         this.catchUp = catchUp;
         this.rowRepair = rowRepair;
         this.checkpointer = checkpointer;
+        this.diskSpaceGuard = diskSpaceGuard;
         this.memoryGuard = memoryGuard;
     }
 
@@ -69,6 +73,7 @@ final class Maintenance {
 
     private void runTick() {
         long nowMicros = scheduler.getNowMicros();
+        diskSpaceGuard.refreshState();
         memoryGuard.updateDiskState(nowMicros);
         boolean hasWork = completion.retry();
         boolean needsCatchUp = false;
@@ -82,8 +87,10 @@ final class Maintenance {
             watermarks.resendProgressIfDue(range, nowMicros);
             needsCatchUp |= !range.isCurrent();
         }
-        hasWork |= needsCatchUp && catchUp.startSessions();
-        rowRepair.startPassIfDue(nowMicros);
+        if (!diskSpaceGuard.isSuspended()) {
+            hasWork |= needsCatchUp && catchUp.startSessions();
+            rowRepair.startPassIfDue(nowMicros);
+        }
         activeTickCount = hasWork ? TICKS_PER_PASS : Math.max(0, activeTickCount - 1);
         checkpointer.checkpointIfDue(activeTickCount == 0);
         scheduleTick();

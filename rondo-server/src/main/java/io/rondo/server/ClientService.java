@@ -13,6 +13,7 @@ import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.StorageUsage;
 import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.client.ClientLimits;
 import io.rondo.server.loop.Sockets;
@@ -82,8 +83,9 @@ final class ClientService {
         sweeper = new Sweeper(
                 database,
                 view.getRanges(),
+                view.getReplicationFactor(),
                 membership.getClock(),
-                view::isSweeper,
+                range -> view.isSweeper(range, false),
                 new CoveredSchema(processor::getSchema, view::checkSchemaCoverage));
     }
 
@@ -171,7 +173,7 @@ final class ClientService {
         if (upgradeRecord.isDone()) {
             upgradeRecord = processor.recordUpgrade();
         }
-        sweeper.runStep();
+        sweeper.runStep(StorageUsage.EMPTY);
     }
 
     private static void awaitBriefly(CompletableFuture<?> future) {

@@ -142,10 +142,21 @@ final class DriverView implements ClusterView {
         return snapshot.joinProgress();
     }
 
-    /** Whether this node is the one replica that reclaims the expired rows of {@code range}. Release 0.4.0 cannot execute its commands. */
-    boolean isSweeper(int range) {
+    /**
+     * Whether this node reclaims the expired rows of {@code range}. One live replica does, and each that {@code needsSpace}. Release 0.4.0
+     * cannot execute their commands.
+     */
+    boolean isSweeper(int range, boolean needsSpace) {
         NodeSet replicas = snapshot.state().getReplicas(range);
-        return isUpgradeComplete() && replicas.get(range % replicas.size()) == localNode.id();
+        for (int offset = 0; offset < replicas.size(); offset++) {
+            int nodeId = replicas.get((range + offset) % replicas.size());
+            if (nodeId == localNode.id()) {
+                return isUpgradeComplete();
+            } else if (!needsSpace && membership.getHealth(nodeId).isUp()) {
+                return false;
+            }
+        }
+        return false;
     }
 
     @Override

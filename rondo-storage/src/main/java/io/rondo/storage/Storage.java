@@ -1,7 +1,9 @@
 package io.rondo.storage;
 
+import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.RowStore;
+import io.rondo.protocol.host.StorageUsage;
 import io.rondo.storage.journal.DirectWriter;
 import io.rondo.storage.journal.DiskDirectory;
 import io.rondo.storage.journal.JournalHost;
@@ -45,6 +47,8 @@ public final class Storage implements Closeable {
     /** Also the least time between the flushes that follow dropped ranges, of which thousands can come in a row. */
     private static final Duration ROW_MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
 
+    private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(200);
+
     private static final int LOOKUP_THREADS_PER_LOOP = 4;
     private static final long THREAD_IDLE_SECONDS = 30;
 
@@ -54,6 +58,8 @@ public final class Storage implements Closeable {
     private final Committer committer;
     private final Worker maintainer;
     private final Worker rowWriter;
+    private final Worker spaceChecker;
+    private final Worker compactor;
     private final ExecutorService lookupThreads;
     /** For scans and journal reads. Catch-up issues many of them, and they must not delay clients' lookups. */
     private final ExecutorService scanThreads;
@@ -77,6 +83,8 @@ public final class Storage implements Closeable {
         loopCount = options.loopCount();
         maintainer = new Worker(createThreadBuilder().name("journal-segments"), this::maintainSegments);
         rowWriter = new Worker(createThreadBuilder().name("row-writer"), this::writeRows);
+        spaceChecker = new Worker(createThreadBuilder().name("disk-space"), this::checkSpace);
+        compactor = new Worker(createThreadBuilder().name("row-compactor"), this::compactRows);
         lookupThreads = createThreadPool("storage-lookup-", LOOKUP_THREADS_PER_LOOP * loopCount);
         scanThreads = createThreadPool("storage-scan-", loopCount);
         importThreads = createThreadPool("storage-import-", loopCount);
@@ -152,6 +160,8 @@ public final class Storage implements Closeable {
         storage.committer.start();
         storage.maintainer.start();
         storage.rowWriter.start();
+        storage.spaceChecker.start();
+        storage.compactor.start();
         return storage;
     }
 
@@ -208,6 +218,11 @@ public final class Storage implements Closeable {
         return journal.getRecoveredOffset();
     }
 
+    /** Never blocks. Any thread may call. */
+    public StorageUsage getUsage() {
+        return rows.getUsage();
+    }
+
     /** Any thread may call. After {@link #close}, every metric is 0. */
     public synchronized long getMetric(StorageMetric metric) {
         if (isClosed) {
@@ -220,6 +235,7 @@ public final class Storage implements Closeable {
                 case JOURNAL_PENDING_SYNC_MICROS -> TimeUnit.NANOSECONDS.toMicros(committer.getPendingCommitNanos());
                 case JOURNAL_WRITTEN_BYTES -> getDurableOffset() - getRecoveredOffset();
                 case JOURNAL_DISK_BYTES -> journal.getDiskBytes();
+                case DISK_PRESSURE -> getUsage().pressure().ordinal();
                 case ROW_CACHE_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.ROW_CACHE));
                 case ROW_MEMORY_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.MEMORY));
                 case ROW_FILE_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.FILES));
@@ -264,6 +280,28 @@ public final class Storage implements Closeable {
         }
     }
 
+    private void checkSpace(Worker worker) {
+        try {
+            rows.measureSpace();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (getUsage().pressure() != DiskPressure.NONE) {
+            compactor.requestWork();
+        }
+        worker.waitForRequest(SPACE_CHECK_INTERVAL);
+    }
+
+    private void compactRows(Worker worker) {
+        try {
+            if (worker.waitForRequest()) {
+                rows.getDiskSpaceMonitor().compactIfDue();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private void fail(Throwable cause) {
         if (hasFailed.compareAndSet(false, true)) {
             journal.fail(new IOException("storage has failed", cause));
@@ -286,6 +324,9 @@ public final class Storage implements Closeable {
             committer.stop();
             maintainer.stop();
             rowWriter.stop();
+            spaceChecker.stop();
+            rows.getDiskSpaceMonitor().stopCompactions();
+            compactor.stop();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while stopping the storage threads");

@@ -7,6 +7,7 @@ public enum StorageMetric {
     JOURNAL_PENDING_SYNC_MICROS(false, "Age of the group commit in progress."),
     JOURNAL_WRITTEN_BYTES(true, "Bytes written to the journal."),
     JOURNAL_DISK_BYTES(false, "Size of the journal's segments, spare ones included."),
+    DISK_PRESSURE(false, "0 none, 1 moderate, 2 high (no space for new data), 3 critical (none for deletions either)."),
     ROW_CACHE_READS(true, "Spans read from the row cache."),
     ROW_MEMORY_READS(true, "Spans read on an event loop from write buffers or Bloom filters."),
     ROW_FILE_READS(true, "Spans read from the table files."),

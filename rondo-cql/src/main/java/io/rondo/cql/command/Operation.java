@@ -66,6 +66,11 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
         return kind != Kind.SET || (type.isMultiCell() && !copiesCells);
     }
 
+    /** Whether this operation can only remove cells or elements. */
+    boolean isDeletion() {
+        return operand.equals(Operand.NULL) || (kind == Kind.SUBTRACT && type.isMultiCell());
+    }
+
     void write(ByteWriter writer) {
         writer.writeByte(kind.ordinal()).writeVarint(columnId - Cell.EXACT_CLUSTERING);
         TypeCodec.write(type, writer);

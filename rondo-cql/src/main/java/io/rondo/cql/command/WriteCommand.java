@@ -130,6 +130,13 @@ public final class WriteCommand implements Command {
     }
 
     @Override
+    public boolean addsData() {
+        return program.mutations().stream()
+                .anyMatch(mutation -> mutation instanceof Mutation.Update update
+                        && !update.operations().stream().allMatch(Operation::isDeletion));
+    }
+
+    @Override
     public byte[] encode() {
         return encoded;
     }

@@ -8,6 +8,7 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Clock;
+import io.rondo.protocol.host.StorageUsage;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
@@ -15,10 +16,8 @@ import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -26,124 +25,75 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Walks through a node's share of the ring, and deletes the garbage that it finds. No answer depends on it. It keeps no
- * durable state, and two sweepers on one range only waste reads.
- *
- * <p>Its timer reads slowly. Each byte of garbage earns credit for further reads, which follow without a pause, so the
- * sweep speeds up to whatever rate garbage is produced at. See journal/reclamation.md.
+ * durable state, and two sweepers on one range only waste reads. {@link SweepPacer} sets its speed.
  */
 public final class Sweeper {
     /** The intended time between calls of {@link #runStep}. Without credit, those read at most about 2.5 MiB a second. */
     public static final long STEP_INTERVAL_MILLIS = 100;
 
-    private static final long FIRST_PASS_DELAY_MICROS = TimeUnit.MINUTES.toMicros(10);
-    private static final long PASS_INTERVAL_MICROS = TimeUnit.HOURS.toMicros(1);
-
-    /** Between passes, one step in this many reads a page, in order to notice new garbage. */
-    private static final int SAMPLE_INTERVAL_STEPS = 10;
-
     private static final int PAGE_ROWS = 2048;
     private static final int PAGE_BYTES = 256 << 10;
 
-    /** The sweep keeps its speed while at least one byte in this many is garbage. */
-    private static final int CREDIT_PER_GARBAGE_BYTE = 8;
-
-    /** The cost of a read apart from its rows. It makes small ranges collect enough garbage to fill a command. */
-    private static final int READ_OVERHEAD_BYTES = 32 << 10;
-
-    private static final int MAX_CREDIT_BYTES = 8 << 20;
+    /** Under overload, a large range would otherwise never be read to its end. */
+    private static final int MAX_READ_RETRIES = 16;
 
     private final Database database;
     private final Ranges ranges;
     private final Clock clock;
     private final IntPredicate isOwnRange;
     private final Supplier<Schema> schemas;
+    private final SweepPacer pacer;
+    private final List<Worker> workers = new ArrayList<>();
 
-    /** The unanswered requests of the last step. The other fields belong to whoever holds one, or to the next step. */
-    private final AtomicInteger pendingCount = new AtomicInteger();
-
-    private long nextPassMicros;
-    private int remainingRangeCount;
-    private long stepCount;
-    private long creditBytes;
-    private int range;
-    private byte @Nullable [] position;
+    /** The range that was started last. Guarded by {@code this}. */
+    private int lastRange;
 
     /**
      * Creates an idle sweeper.
      *
-     * @param isOwnRange whether this node sweeps a range; true at one replica of each
+     * @param isOwnRange whether this node sweeps a range; true at one or more replicas of each
      * @param schemas supplies a schema that no statement can precede any more, as {@link CoveredSchema} does
      */
-    public Sweeper(Database database, Ranges ranges, Clock clock, IntPredicate isOwnRange, Supplier<Schema> schemas) {
+    public Sweeper(
+            Database database,
+            Ranges ranges,
+            int replicationFactor,
+            Clock clock,
+            IntPredicate isOwnRange,
+            Supplier<Schema> schemas) {
         this.database = database;
         this.ranges = ranges;
         this.clock = clock;
         this.isOwnRange = isOwnRange;
         this.schemas = schemas;
-        nextPassMicros = clock.getMonotonicMicros() + FIRST_PASS_DELAY_MICROS;
+        pacer = new SweepPacer(ranges.dataRangeCount(), replicationFactor, clock.getMonotonicMicros());
         // A node that restarts often must not sweep the same first ranges every time.
-        range = Math.floorMod(clock.getClusterMicros() / 1000, ranges.dataRangeCount());
+        lastRange = Math.floorMod(clock.getClusterMicros() / 1000, ranges.dataRangeCount());
     }
 
-    /** Starts a read if one is due and the last step has ended. Never blocks. Call from one thread. */
-    public void runStep() {
-        if (pendingCount.get() > 0) {
-            return;
+    /** Starts the reads that are due. Never blocks. Call from one thread. */
+    public void runStep(StorageUsage usage) {
+        int workerCount = pacer.startStep(usage, clock.getMonotonicMicros());
+        while (workers.size() < workerCount) {
+            workers.add(new Worker(workers.size()));
         }
-        if (remainingRangeCount == 0 && clock.getMonotonicMicros() >= nextPassMicros) {
-            remainingRangeCount = ranges.dataRangeCount();
-            nextPassMicros = clock.getMonotonicMicros() + PASS_INTERVAL_MICROS;
-        }
-        if (remainingRangeCount > 0 || creditBytes > 0 || ++stepCount % SAMPLE_INTERVAL_STEPS == 0) {
-            readNextPage();
-        }
-    }
-
-    private void readNextPage() {
-        byte[] start = position == null ? startNextRange() : position;
-        if (start == null) {
-            return;
-        }
-        // After a failure, the rest of the range waits for the next pass.
-        position = null;
-        Span span = new Span(start, Keys.getTokenEnd(ranges.getLastToken(range)), false, PAGE_ROWS, PAGE_BYTES);
-        // The read waits for every statement of an older schema, so none can execute after the deletions.
-        Schema schema = schemas.get();
-        database.read(
-                List.of(span),
-                track(result -> reclaim(schema, span, result.pages().getFirst(), result.observedMicros())));
-    }
-
-    private byte @Nullable [] startNextRange() {
-        for (int count = 0; count < ranges.dataRangeCount(); count++) {
-            remainingRangeCount = Math.max(0, remainingRangeCount - 1);
-            range = (range + 1) % ranges.dataRangeCount();
-            if (isOwnRange.test(range)) {
-                return Keys.getTokenStart(ranges.getFirstToken(range));
+        for (Worker worker : workers) {
+            // Every worker finishes its range, which the others skip.
+            if (!worker.isBusy && (worker.index < workerCount || (workerCount > 0 && worker.position != null))) {
+                worker.readNextPage();
             }
         }
-        return null;
     }
 
-    private void reclaim(Schema schema, Span span, Page page, long nowMicros) {
-        Garbage garbage = new Garbage(nowMicros, clock.getCalendarMicros(), schema.getRetiredTableIds());
-        position = page.isTruncated() ? getResumeKey(page.rows().getLast(), garbage) : null;
-        long earnedBytes = CREDIT_PER_GARBAGE_BYTE
-                * Row.countBytes(page.rows().stream().filter(garbage::contains).toList());
-        creditBytes =
-                Math.clamp(creditBytes + earnedBytes - page.byteCount() - READ_OVERHEAD_BYTES, 0, MAX_CREDIT_BYTES);
-        List<Command> commands = new ArrayList<>(garbage.createCommands(span, page, ranges.getLastToken(range)));
-        DroppedCells.createCommands(schema, page.rows()).forEach(commands::add);
-        submitInTurn(commands.iterator());
-    }
-
-    /** One at a time, because they share the token of the horizon, and together would hold up an event loop. */
-    private void submitInTurn(Iterator<Command> commands) {
-        if (commands.hasNext()) {
-            database.submit(commands.next(), track(_ -> submitInTurn(commands)));
-        } else if (creditBytes > 0) {
-            readNextPage();
+    private synchronized OptionalInt takeNextRange() {
+        for (int count = 0; count < ranges.dataRangeCount(); count++) {
+            pacer.countRange();
+            lastRange = (lastRange + 1) % ranges.dataRangeCount();
+            if (isOwnRange.test(lastRange)) {
+                return OptionalInt.of(lastRange);
+            }
         }
+        return OptionalInt.empty();
     }
 
     /** Skips the outcomes after one that is still retained, because they are younger. */
@@ -153,19 +103,89 @@ public final class Sweeper {
                 : Keys.getSuccessor(lastRow.key());
     }
 
-    private <T> Callback<T> track(Consumer<T> action) {
-        pendingCount.incrementAndGet();
+    private static <T> Callback<T> createCallback(Consumer<T> successHandler, Runnable failureHandler) {
         return new Callback<>() {
             @Override
             public void onSuccess(T result) {
-                action.accept(result);
-                pendingCount.decrementAndGet();
+                successHandler.accept(result);
             }
 
             @Override
             public void onFailure(Failure failure) {
-                pendingCount.decrementAndGet();
+                failureHandler.run();
             }
         };
+    }
+
+    /** Sweeps one range at a time. While it is busy, its fields belong to the callbacks of its requests. */
+    private final class Worker {
+        final int index;
+        volatile boolean isBusy;
+        int range;
+        byte @Nullable [] position;
+        int remainingRetryCount;
+
+        Worker(int index) {
+            this.index = index;
+        }
+
+        void readNextPage() {
+            byte[] start = position == null ? startNextRange() : position;
+            isBusy = start != null;
+            if (start == null) {
+                return;
+            }
+            Span span = new Span(start, Keys.getTokenEnd(ranges.getLastToken(range)), false, PAGE_ROWS, PAGE_BYTES);
+            // The read waits for every statement of an older schema, so none can execute after the deletions.
+            Schema schema = schemas.get();
+            database.read(
+                    List.of(span),
+                    createCallback(
+                            result -> reclaim(schema, span, result.pages().getFirst(), result.observedMicros()),
+                            this::onReadFailure));
+        }
+
+        private byte @Nullable [] startNextRange() {
+            OptionalInt nextRange = takeNextRange();
+            range = nextRange.orElse(range);
+            remainingRetryCount = 0;
+            return nextRange.isEmpty() ? null : Keys.getTokenStart(ranges.getFirstToken(range));
+        }
+
+        /** Without a retry, the rest of the range waits for the next pass. */
+        private void onReadFailure() {
+            if (remainingRetryCount-- == 0) {
+                position = null;
+            }
+            isBusy = false;
+        }
+
+        private void reclaim(Schema schema, Span span, Page page, long nowMicros) {
+            Garbage garbage = new Garbage(nowMicros, clock.getCalendarMicros(), schema.getRetiredTableIds());
+            position = page.isTruncated() ? getResumeKey(page.rows().getLast(), garbage) : null;
+            remainingRetryCount = MAX_READ_RETRIES;
+            List<Row> garbageRows =
+                    page.rows().stream().filter(garbage::contains).toList();
+            long garbageBytes = Row.countBytes(garbageRows);
+            int garbageCount = garbageRows.size();
+            long readBytes = page.byteCount();
+            List<Command> commands = new ArrayList<>(garbage.createCommands(span, page, ranges.getLastToken(range)));
+            DroppedCells.createCommands(schema, page.rows()).forEach(commands::add);
+            new ConcurrentCommands(database, commands, successRatio -> {
+                        pacer.countPage(
+                                readBytes, (long) (garbageBytes * successRatio), (long) (garbageCount * successRatio));
+                        continueOrPause();
+                    })
+                    .submitAll(pacer.getConcurrency());
+        }
+
+        private void continueOrPause() {
+            int workerCount = pacer.countContinuousWorkers();
+            if (index < workerCount || (workerCount > 0 && position != null)) {
+                readNextPage();
+            } else {
+                isBusy = false;
+            }
+        }
     }
 }

@@ -8,6 +8,7 @@ import io.rondo.cql.schema.Schema;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.StorageUsage;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -24,7 +25,7 @@ final class SweeperTest {
             new TestSession("CREATE TABLE items (player int, item int, PRIMARY KEY (player, item))");
     private final CheckedDatabase database = session.getDatabase();
     private final Sweeper sweeper =
-            new Sweeper(database, CheckedDatabase.RANGES, database, range -> true, session::getSchema);
+            new Sweeper(database, CheckedDatabase.RANGES, 1, database, range -> true, session::getSchema);
 
     @Test
     void deletesExpiredOutcomesOfColdAndHotTokens() {
@@ -101,9 +102,9 @@ final class SweeperTest {
             session.define(schemaChange);
         });
 
-        sweeper.runStep();
+        sweeper.runStep(StorageUsage.EMPTY);
         assertThat(database.getCommands()).isEmpty();
-        sweeper.runStep();
+        sweeper.runStep(StorageUsage.EMPTY);
         assertThat(database.getCommands()).isNotEmpty();
     }
 
@@ -130,14 +131,14 @@ final class SweeperTest {
         AtomicLong storedVersion = new AtomicLong(6);
         CoveredSchema covered = new CoveredSchema(
                 () -> schema, version -> CompletableFuture.completedFuture(version <= storedVersion.get()));
-        Sweeper nodeSweeper = new Sweeper(database, CheckedDatabase.RANGES, database, _ -> true, covered);
+        Sweeper nodeSweeper = new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, covered);
 
         database.advanceSeconds(3600);
-        IntStream.range(0, 1000).forEach(_ -> nodeSweeper.runStep());
+        IntStream.range(0, 1000).forEach(_ -> nodeSweeper.runStep(StorageUsage.EMPTY));
         assertThat(database.getRowCount()).isEqualTo(200);
 
         storedVersion.set(7);
-        IntStream.range(0, 1000).forEach(_ -> nodeSweeper.runStep());
+        IntStream.range(0, 1000).forEach(_ -> nodeSweeper.runStep(StorageUsage.EMPTY));
         assertThat(database.getRowCount()).isZero();
     }
 
@@ -160,7 +161,7 @@ final class SweeperTest {
         IntStream.range(0, 5000).forEach(player -> insertItem(player, 0, "TTL 1"));
         database.advanceSeconds(2);
         database.getCommands().clear();
-        IntStream.range(0, 10).forEach(_ -> sweeper.runStep());
+        IntStream.range(0, 10).forEach(_ -> sweeper.runStep(StorageUsage.EMPTY));
 
         assertThat(database.getRowCount()).isZero();
         assertThat(database.getCommands()).hasSizeLessThan(100);
@@ -203,6 +204,6 @@ final class SweeperTest {
     }
 
     private void sweep() {
-        IntStream.range(0, 200).forEach(_ -> sweeper.runStep());
+        IntStream.range(0, 200).forEach(_ -> sweeper.runStep(StorageUsage.EMPTY));
     }
 }

@@ -22,6 +22,7 @@ import io.rondo.cql.system.SystemSchema;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.Json;
 import io.rondo.cql.type.Values;
+import io.rondo.protocol.host.StorageUsage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,8 +70,8 @@ public final class TestSession {
 
     /** Runs a pass of the sweeper. */
     public void sweep() {
-        Sweeper sweeper = new Sweeper(database, CheckedDatabase.RANGES, database, _ -> true, () -> schema);
-        IntStream.range(0, 1000).forEach(_ -> sweeper.runStep());
+        Sweeper sweeper = new Sweeper(database, CheckedDatabase.RANGES, 1, database, _ -> true, () -> schema);
+        IntStream.range(0, 1000).forEach(_ -> sweeper.runStep(StorageUsage.EMPTY));
     }
 
     public void define(String cql) {

@@ -10,6 +10,7 @@ import io.rondo.protocol.replica.StallDetector;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.runtime.DiskSpaceGuard;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.FlowControl;
 import io.rondo.protocol.runtime.Scheduler;
@@ -33,6 +34,7 @@ public final class Capacity {
     private final FailureDetector failureDetector;
     private final FlowControl flowControl;
     private final MemoryGuard memoryGuard;
+    private final DiskSpaceGuard diskSpaceGuard;
     private final StallDetector stalls;
     private final VoteHold voteHold;
     private final LongSet reportedBlockedTokens = new LongOpenHashSet();
@@ -53,6 +55,7 @@ public final class Capacity {
             FailureDetector failureDetector,
             FlowControl flowControl,
             MemoryGuard memoryGuard,
+            DiskSpaceGuard diskSpaceGuard,
             StallDetector stalls,
             VoteHold voteHold) {
         this.limits = limits;
@@ -61,6 +64,7 @@ public final class Capacity {
         this.failureDetector = failureDetector;
         this.flowControl = flowControl;
         this.memoryGuard = memoryGuard;
+        this.diskSpaceGuard = diskSpaceGuard;
         this.stalls = stalls;
         this.voteHold = voteHold;
         this.reportedFullRanges = new FullRanges(scheduler, ring.getRanges().getCount());
@@ -83,6 +87,8 @@ public final class Capacity {
             return new Bottleneck(Failure.UNAVAILABLE, null, 0, true);
         } else if (memoryGuard.isJournalBacklogged()) {
             return new Bottleneck(Failure.DISK_BACKLOG, null, 0, true);
+        } else if (!hasDiskSpace(command, tokens)) {
+            return new Bottleneck(Failure.DISK_FULL, null, 0, true);
         }
         for (long token : tokens) {
             Bottleneck bottleneck = findTokenBottleneck(token, tokens.length > 1, needsWindow);
@@ -187,6 +193,15 @@ public final class Capacity {
         return token != Ranges.METADATA_TOKEN
                 && ((!reservedWindows.isEmpty() && reservedWindows.contains(shards))
                         || flowControl.isCongested(shards));
+    }
+
+    private boolean hasDiskSpace(Command command, long[] tokens) {
+        for (long token : tokens) {
+            if (!diskSpaceGuard.hasSpaceFor(command, ring.getShards(ring.getRange(token)))) {
+                return false;
+            }
+        }
+        return !diskSpaceGuard.isSuspended();
     }
 
     private boolean hasLiveMajority(Shards shards) {

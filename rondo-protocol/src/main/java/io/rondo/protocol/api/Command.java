@@ -57,6 +57,11 @@ public interface Command {
         return false;
     }
 
+    /** Whether {@link #execute} may store more than a record of itself. Such a command is refused if the replicas' disks are almost full. */
+    default boolean addsData() {
+        return false;
+    }
+
     /** The input of {@link CommandDecoder#decode}. */
     byte[] encode();
 

@@ -17,6 +17,7 @@ public enum Failure {
     PARTITION_BLOCKED("a partition waits for a transaction that cannot finish"),
     LARGE_WRITES("too many large writes are in flight"),
     DISK_BACKLOG("the disk is behind the writes"),
+    DISK_FULL("the disk of a replica is almost full; delete data or add disk space"),
     TRANSACTION_MEMORY("the memory for transactions is full"),
     CLOCK_UNCONFIRMED("no majority has confirmed the cluster time"),
     CLOCK_UNSETTLED("no TTL can start until cluster time is settled after an outage; see 'rondo admin status'"),

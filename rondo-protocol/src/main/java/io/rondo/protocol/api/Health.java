@@ -7,6 +7,8 @@ public enum Health {
     GOOD,
     /** Its syncs take far longer than those of a majority. */
     SLOW_DISK,
+    /** Its disk has no space for the transactions that a majority still stores. */
+    FULL_DISK,
     /** Its round trips take far longer than those of a majority, because of its network or its processor. */
     SLOW,
     /** No other replica responds. */

@@ -44,6 +44,11 @@ public record RestoreCommand(List<Write> writes) implements Command {
     }
 
     @Override
+    public boolean addsData() {
+        return true;
+    }
+
+    @Override
     public long getSchemaVersion() {
         return SCHEMA_VERSION;
     }

@@ -1,5 +1,6 @@
 package io.rondo.protocol.host;
 
+import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
@@ -68,4 +69,9 @@ public interface RowStore {
 
     /** Whether unwritten data is over its memory limit. The engine then refuses new writes and pauses catch-up. */
     boolean isBacklogged();
+
+    /** Cheap enough to call for each request. */
+    default DiskPressure getDiskPressure() {
+        return DiskPressure.NONE;
+    }
 }

@@ -56,6 +56,7 @@ public sealed interface Message permits Message.ForTokens, Message.ForRange, Mes
                     CommandRows,
                     ForwardedResult,
                     HealthReport,
+                    DiskReport,
                     NewerEpoch,
                     NoOutcome,
                     NoticeStored,

@@ -62,7 +62,8 @@ public final class MessageCodec {
             new Type(HealthReport.class, HealthReport::readFrom),
             new Type(Eviction.class, Eviction::readFrom),
             new Type(DelegatedRead.class, DelegatedRead::readFrom),
-            new Type(RepairRefusal.class, RepairRefusal::readFrom));
+            new Type(RepairRefusal.class, RepairRefusal::readFrom),
+            new Type(DiskReport.class, DiskReport::readFrom));
 
     private static final ClassValue<Integer> TYPE_INDEXES = new ClassValue<>() {
         @Override

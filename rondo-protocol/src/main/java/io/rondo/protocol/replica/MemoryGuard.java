@@ -7,12 +7,15 @@ import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Apply;
+import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Recover;
+import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.runtime.DiskSpaceGuard;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
@@ -38,6 +41,7 @@ public final class MemoryGuard {
     private final Settings settings;
     private final Journal journal;
     private final RowStore rowStore;
+    private final DiskSpaceGuard diskSpaceGuard;
     private final long maxBytes;
     private final long stallMicros;
     private long lastDiskProgressMicros;
@@ -50,10 +54,12 @@ public final class MemoryGuard {
             Scheduler scheduler,
             Journal journal,
             RowStore rowStore,
+            DiskSpaceGuard diskSpaceGuard,
             ReplicaState state) {
         this.settings = settings;
         this.journal = journal;
         this.rowStore = rowStore;
+        this.diskSpaceGuard = diskSpaceGuard;
         this.self = self;
         this.ring = ring;
         this.scheduler = scheduler;
@@ -77,7 +83,7 @@ public final class MemoryGuard {
 
     /** A short backlog is not a stall: coordinators then hold new writes, and those in flight should finish. */
     public void updateDiskState(long nowMicros) {
-        if (!rowStore.isBacklogged()) {
+        if (!rowStore.isBacklogged() && !diskSpaceGuard.isSuspended()) {
             lastDiskProgressMicros = nowMicros;
         }
         isDiskStalled = nowMicros - lastDiskProgressMicros > settings.requestTimeoutMicros() || isJournalBacklogged();
@@ -111,6 +117,9 @@ public final class MemoryGuard {
      */
     public boolean shouldIgnore(int senderNodeId, Message message) {
         if (isDiskStalled && message instanceof Message.ForTransaction) {
+            return true;
+        }
+        if (diskSpaceGuard.isSuspended() && (message instanceof CatchUpChunk || message instanceof RepairReply)) {
             return true;
         }
         // The margin admits the invalidation of a refused transaction, whose client then gets a definite error.

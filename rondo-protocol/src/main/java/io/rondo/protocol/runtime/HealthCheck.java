@@ -22,6 +22,7 @@ public final class HealthCheck {
     private final Peers peers;
     private final FailureDetector failureDetector;
     private final HealthReports reports;
+    private final DiskSpaceGuard diskSpaceGuard;
     private final Outbox outbox;
     private final long marginMicros;
     private final long maxSilenceMicros;
@@ -30,10 +31,16 @@ public final class HealthCheck {
     private final long minSlowSyncMicros;
 
     public HealthCheck(
-            Settings settings, Peers peers, FailureDetector failureDetector, HealthReports reports, Outbox outbox) {
+            Settings settings,
+            Peers peers,
+            FailureDetector failureDetector,
+            HealthReports reports,
+            DiskSpaceGuard diskSpaceGuard,
+            Outbox outbox) {
         this.peers = peers;
         this.failureDetector = failureDetector;
         this.reports = reports;
+        this.diskSpaceGuard = diskSpaceGuard;
         this.outbox = outbox;
         this.marginMicros = settings.minRetryMicros() / 2;
         this.maxSilenceMicros = settings.getMaxTimeoutMicros();
@@ -61,6 +68,9 @@ public final class HealthCheck {
         NodeSet others = reports.getOtherReplicas();
         if (others.stream().allMatch(nodeId -> failureDetector.getSilenceMicros(nodeId) > maxSilenceMicros)) {
             return others.size() == 0 ? Health.UNKNOWN : Health.ISOLATED;
+        }
+        if (diskSpaceGuard.isSuspendedInMinority() && hasServingMajorities(_ -> true)) {
+            return Health.FULL_DISK;
         }
         long syncMicros = outbox.getExpectedSyncMicros();
         if (syncMicros > minSlowSyncMicros

@@ -64,6 +64,7 @@ public final class HealthMonitor {
         return switch (EventLoop.getMonotonicMicros() < healthExpiryMicros ? health : Health.PAUSED) {
             case GOOD, UNKNOWN -> null;
             case SLOW_DISK -> "its disk is much slower than those of the other replicas";
+            case FULL_DISK -> "its disk is almost full";
             case SLOW -> "its network or processor is much slower than those of the other replicas";
             case ISOLATED -> "it reaches no majority of any range";
             case PAUSED -> "it has just resumed from a pause";

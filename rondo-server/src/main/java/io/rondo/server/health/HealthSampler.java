@@ -143,6 +143,9 @@ final class HealthSampler {
     }
 
     private Health combineHealth(List<HealthAssessment> assessments) {
+        if (2 * countEngines(assessments, Health.FULL_DISK) > assessments.size()) {
+            return Health.FULL_DISK;
+        }
         long slowDiskCount = countEngines(assessments, Health.SLOW_DISK);
         long slowCount = countEngines(assessments, Health.SLOW);
         if (2 * (slowDiskCount + slowCount) > assessments.size()) {

@@ -3,6 +3,7 @@ package io.rondo.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.membership.rollback.Progress;
+import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.simulator.core.Environment;
 import io.rondo.simulator.core.Trace;
@@ -37,6 +38,7 @@ public final class Machine {
     private long schemaFence;
     private long ttlDelayMicros;
     private boolean isBacklogged;
+    private DiskPressure diskPressure = DiskPressure.NONE;
     private int messageVersion = MessageCodec.VERSION;
     private boolean isEnabled = true;
 
@@ -212,6 +214,15 @@ public final class Machine {
 
     long getTaskMicros() {
         return taskMicros;
+    }
+
+    public void setDiskPressure(DiskPressure pressure) {
+        environment.trace().log(this, "has disk pressure:", pressure);
+        diskPressure = pressure;
+    }
+
+    DiskPressure getDiskPressure() {
+        return diskPressure;
     }
 
     boolean isBacklogged() {

@@ -1,5 +1,6 @@
 package io.rondo.simulator.cluster;
 
+import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.row.KeyIntervals;
@@ -104,6 +105,11 @@ final class SimulatedRowStore implements RowStore {
     @Override
     public boolean isBacklogged() {
         return process.getMachine().isBacklogged();
+    }
+
+    @Override
+    public DiskPressure getDiskPressure() {
+        return process.getMachine().getDiskPressure();
     }
 
     private @Nullable List<Page> readPages(List<Span> spans, long maxBytes) {

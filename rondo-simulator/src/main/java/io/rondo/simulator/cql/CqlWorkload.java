@@ -8,6 +8,8 @@ import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.DiskPressure;
+import io.rondo.protocol.host.StorageUsage;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.simulator.cluster.Cluster;
 import io.rondo.simulator.cluster.NodeProcess;
@@ -233,7 +235,12 @@ public final class CqlWorkload {
             List<NodeProcess> processes = cluster.getServingProcesses();
             if (!processes.isEmpty()) {
                 NodeProcess process = random.choose(processes);
-                process.schedule(0, sweepers.computeIfAbsent(process, this::createSweeper)::runStep);
+                Sweeper sweeper = sweepers.computeIfAbsent(process, this::createSweeper);
+                // Every step reports many new rows, so that the sweep also runs concurrently.
+                process.schedule(
+                        0,
+                        () -> sweeper.runStep(
+                                new StorageUsage(0, process.getClock().getMonotonicMicros(), DiskPressure.NONE)));
             }
             if (isSweeping) {
                 scheduleSweep(intervalMicros);
@@ -245,6 +252,7 @@ public final class CqlWorkload {
         return new Sweeper(
                 new CqlNode(process),
                 environment.parameters().ranges(),
+                1,
                 process.getClock(),
                 _ -> true,
                 () -> Schema.EMPTY);

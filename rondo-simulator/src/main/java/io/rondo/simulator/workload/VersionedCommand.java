@@ -33,6 +33,14 @@ public record VersionedCommand(TestCommand command, long schemaVersion, boolean 
     }
 
     @Override
+    public boolean addsData() {
+        return command.statements().stream().anyMatch(statement -> switch (statement.kind()) {
+            case APPEND, COMPARE_AND_SET, PUT -> true;
+            case DELETE, DELETE_INTERVAL, GET, SCAN -> false;
+        });
+    }
+
+    @Override
     public byte[] encode() {
         return command.encode();
     }

@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.api.DiskPressure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -7,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Spreads compactions over time. They sleep after each slice of output, so they take neither a loop's core nor the journal's disk
- * for long. Their rate follows that at which files are ingested, and rises with their backlog. Except for {@link #pauseAfterWrite}, one
+ * for long. Their rate follows that at which files are ingested, and rises with their backlog. Except for {@link #pauseAfterWrite} and {@link #setDiskSpace}, one
  * thread at a time may call.
  *
  * <p>The backlog is counted in flushes: all of level 0, and whatever the other levels hold beyond their targets.
@@ -39,6 +40,8 @@ final class CompactionPacer {
     private final AtomicLong resumeNanos;
 
     private volatile long bytesPerSecond;
+    private volatile long pressureBytesPerSecond;
+    private volatile long maxBytesPerSecond = Long.MAX_VALUE;
     private long windowStartNanos;
     private long windowBytes;
     private long ingestedBytesPerSecond;
@@ -52,7 +55,18 @@ final class CompactionPacer {
     }
 
     long getBytesPerSecond() {
-        return bytesPerSecond;
+        return Math.min(Math.max(bytesPerSecond, pressureBytesPerSecond), maxBytesPerSecond);
+    }
+
+    /** Pressure raises the rate. Compactions still need a second to take {@code freeBytes}, so they can be aborted in time. */
+    void setDiskSpace(DiskPressure pressure, long freeBytes) {
+        pressureBytesPerSecond = minBytesPerSecond
+                * switch (pressure) {
+                    case NONE -> 1;
+                    case MODERATE -> 4;
+                    case HIGH, CRITICAL -> 32;
+                };
+        maxBytesPerSecond = Math.max(freeBytes, MIN_BYTES_PER_SECOND_AND_LOOP);
     }
 
     /**
@@ -61,7 +75,7 @@ final class CompactionPacer {
      */
     void pauseAfterWrite(long byteCount) {
         long nowNanos = System.nanoTime();
-        long costNanos = TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+        long costNanos = TimeUnit.SECONDS.toNanos(byteCount) / getBytesPerSecond();
         LockSupport.parkNanos(
                 resumeNanos.updateAndGet(nanos -> Math.max(nanos, nowNanos - MAX_CREDIT_NANOS) + costNanos) - nowNanos);
     }

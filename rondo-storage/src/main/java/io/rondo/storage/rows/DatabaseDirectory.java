@@ -80,6 +80,12 @@ final class DatabaseDirectory {
         return path.resolve(description.fileName().substring(1));
     }
 
+    List<Path> listTableFiles() throws IOException {
+        try (Stream<Path> files = Files.list(path)) {
+            return files.filter(file -> file.toString().endsWith(".sst")).toList();
+        }
+    }
+
     /** Whether a table file exists with its full length. */
     boolean isComplete(SstFileMetaData description) throws IOException {
         Path file = getTableFile(description);

@@ -35,6 +35,9 @@ final class DatabaseOptions implements AutoCloseable {
     /** A lower ratio writes less, and keeps more overwritten rows. */
     static final int LEVEL_SIZE_RATIO = 7;
 
+    /** The input of one compaction below level 0, in files of the first level. It is RocksDB's default. */
+    private static final int MAX_COMPACTION_FILES = 25;
+
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int INDEX_RESTART_INTERVAL = 8;
 
@@ -150,12 +153,14 @@ final class DatabaseOptions implements AutoCloseable {
     }
 
     private void configureCompaction(int loopCount, long flushBytes) {
+        long fileBytes = Math.clamp(flushBytes / 8, 4L << 20, 16L << 20);
         options.setMaxBackgroundJobs(Math.max(2, loopCount))
                 .setLevel0FileNumCompactionTrigger(LEVEL0_FILES)
                 .setMaxBytesForLevelBase(BASE_LEVEL_FLUSHES * flushBytes)
                 .setMaxBytesForLevelMultiplier(LEVEL_SIZE_RATIO)
                 // Small files at the top, where each copied range costs the rewrite of one.
-                .setTargetFileSizeBase(Math.clamp(flushBytes / 8, 4L << 20, 16L << 20))
+                .setTargetFileSizeBase(fileBytes)
+                .setMaxCompactionBytes(MAX_COMPACTION_FILES * fileBytes)
                 .setTargetFileSizeMultiplier(2)
                 // GuardedDatabase enables them once it has examined the files.
                 .setDisableAutoCompactions(true)

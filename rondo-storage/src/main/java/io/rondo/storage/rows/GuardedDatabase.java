@@ -127,7 +127,7 @@ final class GuardedDatabase implements AutoCloseable {
                 RocksDB.open(options.getDatabaseOptions(), directory.getPath().toString());
     }
 
-    private static void enableCompactions(RocksDB database) throws RocksDBException {
+    static void enableCompactions(RocksDB database) throws RocksDBException {
         database.enableAutoCompaction(List.of(database.getDefaultColumnFamily()));
     }
 
@@ -413,9 +413,17 @@ final class GuardedDatabase implements AutoCloseable {
         removalCount.incrementAndGet();
     }
 
+    /** A {@link FullCompaction} holds the read lock until it is aborted. */
     private void executeAlone(BlockingTask task) throws IOException {
+        RocksDB openDatabase = database;
+        if (openDatabase != null) {
+            openDatabase.abortAllCompactions();
+        }
         lock.writeLock().lock();
         try {
+            if (openDatabase != null) {
+                openDatabase.resumeAllCompactions();
+            }
             task.run();
         } catch (RocksDBException e) {
             throw translateException(e);

@@ -1,5 +1,6 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.host.RowStore;
@@ -30,6 +31,7 @@ public final class LoopRowStore implements RowStore {
 
     private final RowDatabase database;
     private final RowWriter writer;
+    private final DiskSpaceMonitor diskSpace;
     private final RowStoreHost host;
     private final int loopIndex;
     private final long fullBytes;
@@ -49,10 +51,17 @@ public final class LoopRowStore implements RowStore {
     /** The generation of the store in which the records that are being replayed were journaled, or an earlier one. */
     private long replayedGeneration;
 
-    LoopRowStore(RowStoreOptions options, RowDatabase database, RowWriter writer, RowStoreHost host, int loopIndex)
+    LoopRowStore(
+            RowStoreOptions options,
+            RowDatabase database,
+            RowWriter writer,
+            DiskSpaceMonitor diskSpace,
+            RowStoreHost host,
+            int loopIndex)
             throws IOException {
         this.database = database;
         this.writer = writer;
+        this.diskSpace = diskSpace;
         this.host = host;
         this.loopIndex = loopIndex;
         fullBytes = options.writeBufferBytes();
@@ -261,6 +270,11 @@ public final class LoopRowStore implements RowStore {
     @Override
     public boolean isBacklogged() {
         return buffers.getActiveBytes() > backlogBytes;
+    }
+
+    @Override
+    public DiskPressure getDiskPressure() {
+        return diskSpace.getPressure();
     }
 
     /** The journal position of the last write that the database held when it was opened. */

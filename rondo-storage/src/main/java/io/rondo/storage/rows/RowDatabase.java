@@ -33,6 +33,7 @@ final class RowDatabase implements AutoCloseable {
     private final DatabaseDirectory directory;
     private final GuardedDatabase guarded;
     private final TableFileScrubber fileScrubber;
+    private final FullCompaction fullCompaction;
     private final RowStoreHost host;
     private final boolean wasEmpty;
 
@@ -42,11 +43,24 @@ final class RowDatabase implements AutoCloseable {
         directory = new DatabaseDirectory(options.directory());
         guarded = GuardedDatabase.open(directory, options, host, isNew);
         fileScrubber = new TableFileScrubber(guarded);
+        fullCompaction = new FullCompaction(guarded, directory);
         wasEmpty = guarded.execute(GuardedDatabase::findHighestFileNumber) == 0;
     }
 
     TableFileScrubber getFileScrubber() {
         return fileScrubber;
+    }
+
+    FullCompaction getFullCompaction() {
+        return fullCompaction;
+    }
+
+    CompactionPacer getPacer() {
+        return guarded.getOptions().getPacer();
+    }
+
+    long getTableBytes() throws IOException {
+        return getProperty("rocksdb.live-sst-files-size");
     }
 
     StoreMetadata getMetadata() {
@@ -203,7 +217,7 @@ final class RowDatabase implements AutoCloseable {
     private void ingestFiles(RocksDB database, List<Path> files) throws RocksDBException {
         long byteCount =
                 files.stream().mapToLong(file -> file.toFile().length()).sum();
-        guarded.getOptions().getPacer().countIngestion(byteCount, System.nanoTime());
+        getPacer().countIngestion(byteCount, System.nanoTime());
         try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
             database.ingestExternalFile(
                     files.stream().map(Path::toString).toList(),
@@ -226,7 +240,7 @@ final class RowDatabase implements AutoCloseable {
     long paceCompactions() throws IOException {
         int fileCount =
                 Integer.parseInt(guarded.execute(database -> database.getProperty("rocksdb.num-files-at-level0")));
-        CompactionPacer pacer = guarded.getOptions().getPacer();
+        CompactionPacer pacer = getPacer();
         long backlog = getPendingCompactionBytes() > 0
                 ? pacer.computeBacklog(fileCount, getTables().getLevelBytes())
                 : 0;

@@ -41,6 +41,7 @@ public final class RowWriter {
     record Import(int loopIndex, long journalPosition, Path file, Row indexInvalidation, LongConsumer onIngested) {}
 
     private final RowDatabase database;
+    private final DiskSpaceMonitor diskSpace;
     private final RowStoreHost host;
     private final List<LoopRowStore> loops;
     private final Queue<Import> imports = new ConcurrentLinkedQueue<>();
@@ -52,8 +53,9 @@ public final class RowWriter {
     private boolean hasFailed;
 
     /** {@code loops} must be complete before the first call. */
-    RowWriter(RowDatabase database, RowStoreHost host, List<LoopRowStore> loops) {
+    RowWriter(RowDatabase database, DiskSpaceMonitor diskSpace, RowStoreHost host, List<LoopRowStore> loops) {
         this.database = database;
+        this.diskSpace = diskSpace;
         this.host = host;
         this.loops = loops;
     }
@@ -137,6 +139,12 @@ public final class RowWriter {
                         isSynced(frozen.loopIndex(), frozen.watermark().journalPosition()))
                 .toList();
         if (syncedBuffers.isEmpty() || (canWait && (isCompactionBehind || syncedBuffers.size() < buffers.size()))) {
+            return Progress.BLOCKED;
+        }
+        long frozenBytes = loops.stream()
+                .mapToLong(loop -> loop.getBuffers().getFrozenBytes())
+                .sum();
+        if (canWait && !diskSpace.hasSpaceForFlush(frozenBytes)) {
             return Progress.BLOCKED;
         }
         flush = new Flush(database, syncedBuffers);

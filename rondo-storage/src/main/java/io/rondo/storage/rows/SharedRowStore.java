@@ -1,9 +1,12 @@
 package io.rondo.storage.rows;
 
+import io.rondo.protocol.api.DiskPressure;
+import io.rondo.protocol.host.StorageUsage;
 import io.rondo.storage.journal.FlushTracker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** The rows of a node. It has no threads of its own. */
 public final class SharedRowStore implements FlushTracker, AutoCloseable {
@@ -13,6 +16,7 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
     private final RowDatabase database;
     private final List<LoopRowStore> loops = new ArrayList<>();
     private final RowWriter writer;
+    private final DiskSpaceMonitor diskSpace;
     private final RowStoreHost host;
 
     /** The caches change in steps of this size, so that their ends are not cut off again and again. */
@@ -26,10 +30,12 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
         cacheStepBytes = options.rowCacheBytes() / 64 + 1;
         largeDataBytes = LARGE_DATA_RATIO * options.rowCacheBytes() * options.loopCount();
         database = new RowDatabase(options, host, isNew);
-        writer = new RowWriter(database, host, loops);
+        diskSpace = new DiskSpaceMonitor(options, database);
+        writer = new RowWriter(database, diskSpace, host, loops);
         for (int loopIndex = 0; loopIndex < options.loopCount(); loopIndex++) {
-            loops.add(new LoopRowStore(options, database, writer, host, loopIndex));
+            loops.add(new LoopRowStore(options, database, writer, diskSpace, host, loopIndex));
         }
+        measureSpace();
     }
 
     public LoopRowStore getRowStore(int loopIndex) {
@@ -40,9 +46,29 @@ public final class SharedRowStore implements FlushTracker, AutoCloseable {
         return writer;
     }
 
-    /** Starts a flush if a write buffer deletes a range of tokens, because only then can compaction free its space. */
+    public DiskSpaceMonitor getDiskSpaceMonitor() {
+        return diskSpace;
+    }
+
+    /** Updates the disk pressure. It may block on the disk. */
+    public void measureSpace() throws IOException {
+        diskSpace.measureSpace(sumBuffers(buffers -> buffers.getActiveBytes() + buffers.getFrozenBytes()));
+    }
+
+    /** Never blocks. */
+    public StorageUsage getUsage() {
+        return new StorageUsage(
+                diskSpace.getTableBytes(), sumBuffers(WriteBuffers::getPutCount), diskSpace.getPressure());
+    }
+
+    private long sumBuffers(ToLongFunction<WriteBuffers> getValue) {
+        return loops.stream().map(LoopRowStore::getBuffers).mapToLong(getValue).sum();
+    }
+
+    /** Starts a flush if a write buffer deletes a range of tokens or space is short, because only then can compaction free space. */
     public void reclaimSpace() {
-        if (loops.stream().anyMatch(loop -> loop.getBuffers().hasDroppedTokens())) {
+        if (diskSpace.getPressure().isAtLeast(DiskPressure.HIGH)
+                || loops.stream().anyMatch(loop -> loop.getBuffers().hasDroppedTokens())) {
             requestFlush();
         }
     }

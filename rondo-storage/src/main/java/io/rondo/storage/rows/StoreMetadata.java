@@ -33,6 +33,9 @@ record StoreMetadata(long generation, KeyIntervals damage, List<Watermark> water
     private static final int FORMAT_VERSION_INDEX = -1;
     private static final int GENERATION_SHIFT = 48;
 
+    /** The only part that never changes. */
+    static final Row VERSION_ROW = new Row(createKey(FORMAT_VERSION_INDEX), FORMAT_VERSION);
+
     static StoreMetadata createEmpty(int loopCount) {
         return new StoreMetadata(0, KeyIntervals.EMPTY, Collections.nCopies(loopCount, Watermark.decode(null)));
     }
@@ -72,7 +75,7 @@ record StoreMetadata(long generation, KeyIntervals damage, List<Watermark> water
             Wire.writeBytes(buffer, interval.end());
         }
         rows.add(new Row(createKey(DAMAGE_INDEX), ByteBufUtil.getBytes(buffer)));
-        rows.add(new Row(createKey(FORMAT_VERSION_INDEX), FORMAT_VERSION));
+        rows.add(VERSION_ROW);
         return rows;
     }
 

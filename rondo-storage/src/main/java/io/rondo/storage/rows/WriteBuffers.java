@@ -18,6 +18,7 @@ final class WriteBuffers implements AutoCloseable {
     private final long fullBytes;
     private final AtomicLong lastSequence;
     private final AtomicLong activeBytes = new AtomicLong();
+    private final AtomicLong putCount = new AtomicLong();
 
     private WriteBuffer active;
     private WriteBuffer other;
@@ -33,6 +34,7 @@ final class WriteBuffers implements AutoCloseable {
     private List<WriteBuffer> both;
 
     private volatile @Nullable FrozenBuffer frozen;
+    private volatile long frozenBytes;
     private volatile boolean isOtherFree = true;
     private volatile boolean isFlushNeeded;
     private volatile boolean hasDroppedTokens;
@@ -54,7 +56,9 @@ final class WriteBuffers implements AutoCloseable {
         for (int index = 0; index < writes.size(); index++) {
             Write write = writes.get(index);
             active.apply(write);
-            if (write instanceof Write.DeleteInterval interval
+            if (write instanceof Write.Put) {
+                putCount.setRelease(putCount.getPlain() + 1);
+            } else if (write instanceof Write.DeleteInterval interval
                     && Keys.getToken(interval.key()) != Keys.getToken(interval.end())) {
                 hasDroppedTokens = true;
             }
@@ -91,6 +95,7 @@ final class WriteBuffers implements AutoCloseable {
         isOtherFree = false;
         isFlushNeeded = false;
         hasDroppedTokens = false;
+        frozenBytes = activeBytes.getPlain();
         activeBytes.set(0);
         frozen = new FrozenBuffer(
                 loopIndex,
@@ -110,6 +115,7 @@ final class WriteBuffers implements AutoCloseable {
             return false;
         }
         frozen = null;
+        frozenBytes = 0;
         flushCount++;
         return true;
     }
@@ -157,6 +163,16 @@ final class WriteBuffers implements AutoCloseable {
     /** The size of the active buffer, or 0 if it has no change. Any thread may call. */
     long getActiveBytes() {
         return activeBytes.get();
+    }
+
+    /** The size of the frozen buffer, or 0 if there is none. Any thread may call. */
+    long getFrozenBytes() {
+        return frozenBytes;
+    }
+
+    /** The number of rows that were ever put. Any thread may call. */
+    long getPutCount() {
+        return putCount.get();
     }
 
     /** The size of the active buffer, where 1 means full. Any thread may call. */

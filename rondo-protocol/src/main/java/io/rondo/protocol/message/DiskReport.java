@@ -1,0 +1,17 @@
+package io.rondo.protocol.message;
+
+import io.rondo.protocol.api.DiskPressure;
+import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
+
+/** Precedes each {@link Pong} of a node whose disk is under pressure. Requires message version 6. */
+public record DiskReport(DiskPressure pressure) implements Message.Reply {
+    @Override
+    public void writeTo(ByteWriter buffer) {
+        buffer.writeByte(pressure.ordinal());
+    }
+
+    static DiskReport readFrom(ByteReader buffer) {
+        return new DiskReport(DiskPressure.values()[buffer.readByte()]);
+    }
+}

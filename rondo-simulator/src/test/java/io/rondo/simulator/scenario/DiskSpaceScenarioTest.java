@@ -1,0 +1,105 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.protocol.api.DiskPressure.CRITICAL;
+import static io.rondo.protocol.api.DiskPressure.HIGH;
+import static io.rondo.protocol.api.DiskPressure.NONE;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.DiskPressure;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Event;
+import io.rondo.simulator.workload.Operation;
+import io.rondo.simulator.workload.Statement;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The nodes 1 to 3 are replicas, and node 4 only coordinates. */
+class DiskSpaceScenarioTest {
+    private static final Statement DELETION = new Statement(Statement.Kind.DELETE, TOKEN_A, 1, 0);
+
+    private final Scenario scenario = Scenario.withThreeReplicas(4);
+
+    @ParameterizedTest
+    @CsvSource({"1, HIGH", "4, HIGH", "1, MODERATE", "2, MODERATE", "4, MODERATE"})
+    void fullReplicasServeOnlyDeletionsAndReads(int coordinatorId, DiskPressure peerPressure) {
+        setPressures(HIGH, peerPressure, peerPressure);
+        scenario.awaitSuccess(scenario.submit(coordinatorId, DELETION));
+        scenario.runFor(10 * SECOND);
+
+        assertRefused(scenario.append(coordinatorId, TOKEN_A));
+        scenario.awaitSuccess(scenario.submit(coordinatorId, DELETION));
+        scenario.awaitSuccess(scenario.read(coordinatorId, TOKEN_A));
+
+        setPressures(NONE, NONE, NONE);
+        scenario.awaitSuccess(scenario.append(coordinatorId, TOKEN_A));
+        scenario.finish();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HIGH", "CRITICAL"})
+    void oneFullReplicaStoresNothingAndCatchesUpLater(DiskPressure pressure) {
+        setPressures(pressure, NONE, NONE);
+        for (int index = 0; index < 100; index++) {
+            scenario.awaitSuccess(scenario.append(2 + index % 3, TOKEN_A));
+            scenario.runFor(20 * MILLISECOND);
+            scenario.awaitSuccess(scenario.read(1 + index % 4, TOKEN_A));
+            assertThat(scenario.getEngine(1).getTransactionCount()).isZero();
+        }
+        assertRefused(scenario.append(1, TOKEN_A));
+        assertThat(countCatchUps()).isZero();
+
+        setPressures(NONE, NONE, NONE);
+        scenario.finish();
+        assertThat(countCatchUps()).isPositive();
+    }
+
+    @Test
+    void fullReplicaServesDeletionsOnceAnotherIsDown() {
+        setPressures(HIGH, NONE, NONE);
+        scenario.awaitSuccess(scenario.append(2, TOKEN_A));
+        scenario.runFor(SECOND);
+        scenario.crash(3);
+        scenario.runFor(5 * SECOND);
+        scenario.awaitSuccess(scenario.submit(2, DELETION));
+        scenario.runFor(5 * SECOND);
+
+        assertRefused(scenario.append(2, TOKEN_A));
+        scenario.awaitSuccess(scenario.submit(2, DELETION));
+        setPressures(NONE, NONE, NONE);
+        scenario.finish();
+    }
+
+    @Test
+    void criticalReplicasServeOnlyReads() {
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        setPressures(CRITICAL, CRITICAL, HIGH);
+
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            assertRefused(scenario.submit(nodeId, DELETION));
+            scenario.awaitSuccess(scenario.read(nodeId, TOKEN_A));
+        }
+        setPressures(NONE, NONE, NONE);
+        scenario.finish();
+    }
+
+    /** Also runs for longer than the request timeout, in which a suspended replica finishes its transactions. */
+    private void setPressures(DiskPressure... pressures) {
+        for (int index = 0; index < pressures.length; index++) {
+            scenario.getMachine(index + 1).setDiskPressure(pressures[index]);
+        }
+        scenario.runFor(4 * SECOND);
+    }
+
+    private long countCatchUps() {
+        return scenario.getEventCount(Event.CATCH_UP_FROM_JOURNAL)
+                + scenario.getEventCount(Event.CATCH_UP_FROM_SNAPSHOT);
+    }
+
+    private void assertRefused(Operation operation) {
+        assertThat(scenario.awaitAnswer(operation)).isEqualTo(new Operation.Answer.Failed(Failure.DISK_FULL));
+    }
+}
