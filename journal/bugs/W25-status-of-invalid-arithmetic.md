@@ -9,4 +9,5 @@
 - **Cost.** Such an error takes a commit, and uses up its request ID. So does a null or unset value that a condition refuses. No format changed.
 
 **Found later** by a tester (a model). `SET coins = :old - :price` with a null price deleted the balance, as in Cassandra. It is now an error: `OperandTest.nullOperandDeletesNoBalance`.
-Still open, not tried: an overflow in a TTL, a list index or date arithmetic has the status `ABORTED`, because a later check throws first.
+So is a null operand of date arithmetic or concatenation. An overflow in a TTL, a list index or date arithmetic had the status `ABORTED`, because a later check threw first.
+The first reported error now stands, and the tokens then come from the partition keys alone: `OperandTest.invalidArithmeticHasTheStatusNotAppliedOnEveryPartition`.

@@ -3,6 +3,5 @@
 - **Found by** a tester (a model), on release 0.5.0.
 - **Symptom.** The resend of a transaction that filters on `current_timestamp()` returned other rows than its first answer.
 - **Cause.** The outcome stores the rows before the filter, and `EmbeddedSelect` formats them for each attempt.
-- **Fix.** Not tried. Storing what the formatter needs would fix it together with W18.
-- **Test.** `RequestIdentityTest.resendOfAFilterOnTheTimeGetsTheFirstRows`, expected to fail.
-- **Cost.** None.
+- **Fix.** The outcome stores the values of such calls. [W18](W18-resend-after-schema-change.md) has the design and the cost.
+- **Test.** `RequestIdentityTest.resendOfAFilterOnTheTimeGetsTheFirstRows`.

@@ -3,5 +3,5 @@
 - **Found by** a tester (a model). Release 0.5.0 has it too.
 - **Symptom.** An `UPDATE` of 52 rows with a request ID was applied, and the rows then grew to 208 MB. Its resend got `Invalid`, while its status was `APPLIED`.
 - **Cause.** The limit of 192 MiB is checked before the stored outcome is read, both by `InputSizeCheck` and by the execution.
-- **Fix.** Not tried. After such a refusal, the coordinator could read the stored outcome alone.
-- **Test.** `InputSizeCheckTest.resendAfterItsRowsExceedTheLimitGetsTheFirstAnswer`, expected to fail.
+- **Fix.** After either refusal, the coordinator looks up the stored outcome alone. [W18](W18-resend-after-schema-change.md) has the design and the cost.
+- **Test.** `FirstAnswerTest.resendAfterItsRowsExceedTheLimitGetsTheFirstAnswer`.

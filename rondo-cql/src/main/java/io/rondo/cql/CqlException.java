@@ -19,6 +19,17 @@ public class CqlException extends RuntimeException {
         return code;
     }
 
+    /** Whether the statement or its values are the cause, rather than the state of the cluster or the role. */
+    public boolean isValidationError() {
+        return code == ErrorCode.INVALID || code == ErrorCode.FUNCTION_FAILURE;
+    }
+
+    public void throwUnlessValidationError() {
+        if (!isValidationError()) {
+            throw this;
+        }
+    }
+
     @Override
     public String getMessage() {
         return requireNonNull(super.getMessage());

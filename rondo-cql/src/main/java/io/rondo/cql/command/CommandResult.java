@@ -21,12 +21,17 @@ import org.jspecify.annotations.Nullable;
  * @param failedStatement the index of the statement whose condition failed first
  * @param rows for each {@link RowTarget#isReturned returned} row, its state before the command, or null if it is absent
  * @param selection the answer to {@link WriteProgram#selection}
+ * @param context that of the command which read the rows, or null; see {@link WriteProgram#resultContext}
  */
 public record CommandResult(
         Status status,
         int failedStatement,
         List<byte @Nullable []> rows,
-        @Nullable ReadResult selection) {
+        @Nullable ReadResult selection,
+        byte @Nullable [] context) {
+    /** Precedes the context, and the rest of the result. */
+    private static final int WITH_CONTEXT = 0x70;
+
     private static final int UNPROVEN = 0x7E;
     private static final int ERROR = 0x7F;
 
@@ -38,12 +43,13 @@ public record CommandResult(
             .map(status -> new byte[] {(byte) status.ordinal()})
             .toList();
     private static final List<CommandResult> PLAIN_RESULTS = Arrays.stream(STATUSES)
-            .map(status -> new CommandResult(status, 0, List.of(), null))
+            .map(status -> new CommandResult(status, 0, List.of(), null, null))
             .toList();
 
     /** Decodes a result, or throws the {@link CqlException} with which the command ended without changing a table. */
     public static CommandResult decode(byte[] encoded) {
         ByteReader reader = new ByteReader(encoded);
+        byte[] context = readContext(encoded, reader);
         int tag = reader.readByte();
         if (tag == ERROR) {
             throw invalid(
@@ -61,7 +67,8 @@ public record CommandResult(
                 STATUSES[tag],
                 failedStatement,
                 rows,
-                reader.getRemaining() == 0 ? null : ReadCommand.readResult(reader));
+                reader.getRemaining() == 0 ? null : ReadCommand.readResult(reader),
+                context);
     }
 
     static byte[] encodeStatus(Status status) {
@@ -95,6 +102,35 @@ public record CommandResult(
     }
 
     static boolean isApplied(byte[] encoded) {
-        return encoded[0] == Status.APPLIED.ordinal();
+        if (encoded[0] != WITH_CONTEXT) {
+            return encoded[0] == Status.APPLIED.ordinal();
+        }
+        ByteReader reader = new ByteReader(encoded);
+        readContext(encoded, reader);
+        return reader.readByte() == Status.APPLIED.ordinal();
+    }
+
+    /** Adds {@code context} to a result that has rows. */
+    static byte[] addContext(byte[] encoded, byte @Nullable [] context) {
+        return context == null || encoded.length == 1 || encoded[0] == ERROR
+                ? encoded
+                : Writers.create(Long.BYTES + context.length + encoded.length)
+                        .writeByte(WITH_CONTEXT)
+                        .writeBytes(context)
+                        .writeRaw(encoded)
+                        .toArray();
+    }
+
+    /** Whether {@code encoded} has a context, and it is not {@code expected}. */
+    static boolean hasOtherContext(byte[] encoded, byte @Nullable [] expected) {
+        return encoded[0] == WITH_CONTEXT && !Arrays.equals(readContext(encoded, new ByteReader(encoded)), expected);
+    }
+
+    private static byte @Nullable [] readContext(byte[] encoded, ByteReader reader) {
+        if (encoded[0] != WITH_CONTEXT) {
+            return null;
+        }
+        reader.skip(1);
+        return reader.readBytes();
     }
 }

@@ -61,7 +61,7 @@ final class ProgramEvaluator {
         }
         evaluator.clear();
         CACHE.release(evaluator);
-        return result;
+        return CommandResult.addContext(result, program.resultContext());
     }
 
     private byte[] evaluateOrEncodeError(WriteProgram program, Workspace workspace, long timestampMicros) {

@@ -306,8 +306,7 @@ public record RequestGuard(
             throw invalid("Request " + id + " was ABORTED by a status query and is never applied");
         }
         if (!outcome.fingerprint().matches(fingerprint)) {
-            // Clients match this text.
-            throw invalid("Request ID " + id + " was already used for a different statement or different values");
+            throw id.createReuseError();
         }
         if (outcome.result().length == 0) {
             throw invalid("Request " + id + " has the status " + outcome.status()

@@ -84,6 +84,11 @@ public record RequestId(byte[] uuid) {
                 "Request ID " + this + " is older than the retention period of 24 hours, so its outcome is unknown");
     }
 
+    CqlException createReuseError() {
+        // Clients match this text.
+        return invalid("Request ID " + this + " was already used for a different statement or different values");
+    }
+
     CqlException createFutureError() {
         return invalid("Request ID " + this + " is more than 24 hours ahead of the cluster's clock");
     }

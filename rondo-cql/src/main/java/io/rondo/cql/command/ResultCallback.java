@@ -20,6 +20,7 @@ public final class ResultCallback implements Callback<byte[]> {
     private long storedRowNanos;
 
     private @Nullable CqlException bindError;
+    private byte @Nullable [] resultContext;
 
     public ResultCallback(
             Execution execution,
@@ -35,6 +36,11 @@ public final class ResultCallback implements Callback<byte[]> {
         bindError = error;
     }
 
+    /** A result with another {@link WriteProgram#resultContext} is formatted at low priority, since its request is planned again. */
+    public void setResultContext(byte @Nullable [] context) {
+        resultContext = context;
+    }
+
     void setStoredRowNanos(long costNanos) {
         storedRowNanos = costNanos;
     }
@@ -43,7 +49,11 @@ public final class ResultCallback implements Callback<byte[]> {
     public void onSuccess(byte[] encoded) {
         execution.addCost(storedRowNanos + Costs.estimateWrite(0, 0, encoded.length));
         execution.recordRowReservation(encoded.length);
-        formatResult(encoded);
+        if (CommandResult.hasOtherContext(encoded, resultContext)) {
+            deferResult(encoded, execution::runAtLowPriority);
+        } else {
+            formatResult(encoded);
+        }
     }
 
     private void formatResult(byte[] encoded) {

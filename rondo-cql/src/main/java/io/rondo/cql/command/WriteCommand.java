@@ -89,7 +89,10 @@ public final class WriteCommand implements Command {
             fingerprint.write(writer);
         }
         program.write(writer);
-        Limits.check("size in bytes of the request", writer.getLength(), Limits.MAX_REQUEST_BYTES);
+        Limits.check(
+                "size in bytes of the request",
+                writer.getLength() - program.countContextBytes(),
+                Limits.MAX_REQUEST_BYTES);
         return new WriteCommand(tokens, guard, fingerprint, program, schemaVersion, Writers.releaseToArray(writer));
     }
 

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param selection further rows for the result, as they were before the mutations
  * @param bindError if not null, the request fails with it, and the other components only describe the result of an earlier
  *     attempt. It is not encoded.
+ * @param resultContext what a resend needs to format the returned rows as the first attempt did. Replicas only store it. Null
+ *     without a request ID, and until every node runs release 0.6.0.
  */
 public record WriteProgram(
         List<RowTarget> rows,
@@ -25,7 +27,15 @@ public record WriteProgram(
         int[] returnedColumnIds,
         boolean alwaysReturnsRows,
         ReadCommand selection,
-        @Nullable CqlException bindError) {
+        @Nullable CqlException bindError,
+        byte @Nullable [] resultContext) {
+    private static final int ALWAYS_RETURNS_ROWS = 1;
+    private static final int HAS_RESULT_CONTEXT = 2;
+
+    /** A program that only fails with {@code error}. */
+    public static WriteProgram ofBindError(CqlException error) {
+        return new WriteProgram(List.of(), List.of(), List.of(), new int[0], false, ReadCommand.EMPTY, error, null);
+    }
 
     /** A program on {@code token} that writes nothing, and ends in {@link Operation#NULL_OPERAND_ERROR} in every release. */
     static WriteProgram createFailing(long token) {
@@ -38,7 +48,18 @@ public record WriteProgram(
                 noColumnIds,
                 false,
                 ReadCommand.EMPTY,
+                null,
                 null);
+    }
+
+    public WriteProgram withResultContext(byte[] context) {
+        return new WriteProgram(
+                rows, checks, mutations, returnedColumnIds, alwaysReturnsRows, selection, bindError, context);
+    }
+
+    /** The most bytes that {@link #resultContext} adds to the encoding. The client does not choose them, so no limit counts them. */
+    int countContextBytes() {
+        return resultContext == null ? 0 : Integer.BYTES + resultContext.length;
     }
 
     /** About the number of rows and slices that the program names. */
@@ -51,17 +72,27 @@ public record WriteProgram(
                 .writeList(checks, (output, check) -> check.write(output))
                 .writeList(mutations, (output, mutation) -> mutation.write(output));
         Commands.writeIds(returnedColumnIds, writer);
-        selection.write(writer.writeBoolean(alwaysReturnsRows));
+        selection.write(writer.writeByte(
+                (alwaysReturnsRows ? ALWAYS_RETURNS_ROWS : 0) | (resultContext == null ? 0 : HAS_RESULT_CONTEXT)));
+        if (resultContext != null) {
+            writer.writeBytes(resultContext);
+        }
     }
 
     static WriteProgram read(ByteReader reader) {
+        List<RowTarget> rows = reader.readList(RowTarget::read);
+        List<Check> checks = reader.readList(Check::read);
+        List<Mutation> mutations = reader.readList(Mutation::read);
+        int[] returnedColumnIds = Commands.readIds(reader);
+        int flags = reader.readByte();
         return new WriteProgram(
-                reader.readList(RowTarget::read),
-                reader.readList(Check::read),
-                reader.readList(Mutation::read),
-                Commands.readIds(reader),
-                reader.readBoolean(),
+                rows,
+                checks,
+                mutations,
+                returnedColumnIds,
+                (flags & ALWAYS_RETURNS_ROWS) != 0,
                 ReadCommand.read(reader),
-                null);
+                null,
+                (flags & HAS_RESULT_CONTEXT) == 0 ? null : reader.readBytes());
     }
 }

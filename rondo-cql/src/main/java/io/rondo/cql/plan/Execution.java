@@ -20,6 +20,11 @@ public interface Execution {
     /** The maximum number of rows in the result; {@code Integer.MAX_VALUE} if the client does not page. */
     int getPageSize();
 
+    /** Whether the client decodes rows by {@link Plan#getResultColumns}, whatever columns the result describes. */
+    default boolean ignoresResultMetadata() {
+        return false;
+    }
+
     /** Untrusted bytes that claim to be the {@link Result.Rows#pagingState} of the previous page. */
     byte @Nullable [] getPagingState();
 

@@ -1,6 +1,7 @@
 package io.rondo.cql.plan;
 
 import io.rondo.cql.type.ColumnSpec;
+import io.rondo.protocol.bytes.ByteView;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,28 @@ public sealed interface Result {
         /** A result that stays valid. */
         public Rows copy() {
             return new Rows(columns, rows.copy(), pagingState);
+        }
+
+        /** These rows with {@code newColumns}. A column is null unless this result has one of its name and type. */
+        public Rows projectColumns(List<ColumnSpec> newColumns) {
+            List<String> labels = columns.stream().map(Rows::formatLabel).toList();
+            List<String> newLabels = newColumns.stream().map(Rows::formatLabel).toList();
+            if (labels.equals(newLabels)) {
+                return this;
+            }
+            int[] indexes = newLabels.stream().mapToInt(labels::indexOf).toArray();
+            ResultRows projected = new ResultRows();
+            for (byte[] @Nullable [] row : rows.decode(columns.size())) {
+                for (int index : indexes) {
+                    projected.addValue(index < 0 ? null : ByteView.ofNullable(row[index]));
+                }
+                projected.finishRow();
+            }
+            return new Rows(newColumns, projected, pagingState);
+        }
+
+        private static String formatLabel(ColumnSpec column) {
+            return column.type() + " " + column.name();
         }
 
         public static Rows ofRow(List<ColumnSpec> columns, byte[] @Nullable ... values) {

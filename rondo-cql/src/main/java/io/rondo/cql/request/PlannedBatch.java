@@ -15,7 +15,12 @@ import java.util.Set;
 
 /** The statements of a BATCH message, combined into one plan. Immutable. */
 record PlannedBatch(Plan plan, long schemaVersion, List<Grant> requiredGrants, ResultMetadata.Cache metadataCache) {
-    static PlannedBatch combine(DataStatement.Batch.Kind kind, List<PlannedStatement> statements) {
+    static PlannedBatch combine(BatchMessage batch, List<PlannedStatement> statements) {
+        for (int index = 0; index < statements.size(); index++) {
+            BoundValues.checkCount(
+                    statements.get(index).getVariables(),
+                    batch.entries.get(index).values().length);
+        }
         List<Plan> plans = new ArrayList<>(statements.size());
         Set<Grant> grants = new LinkedHashSet<>();
         for (PlannedStatement statement : statements) {
@@ -30,6 +35,6 @@ record PlannedBatch(Plan plan, long schemaVersion, List<Grant> requiredGrants, R
                 ? Command.ANY_SCHEMA_VERSION
                 : statements.getFirst().getSchemaVersion();
         return new PlannedBatch(
-                Planner.combine(kind, plans), schemaVersion, List.copyOf(grants), new ResultMetadata.Cache());
+                Planner.combine(batch.kind, plans), schemaVersion, List.copyOf(grants), new ResultMetadata.Cache());
     }
 }

@@ -27,8 +27,7 @@ final class PlannedStatement {
     private static final long HEAP_BYTES_PER_STATEMENT = 1024;
     private static final long HEAP_BYTES_PER_CHARACTER = 6;
 
-    private final ParsedStatement parsed;
-    private final @Nullable String keyspace;
+    private final StatementSource source;
     private final long schemaVersion;
     private final @Nullable Plan plan;
     private final @Nullable Table generatedTable;
@@ -43,18 +42,17 @@ final class PlannedStatement {
     private final CostPredictor costPredictor = new CostPredictor();
 
     PlannedStatement(ParsedStatement parsed, @Nullable String sessionKeyspace, StoredValue.Snapshot<Schema> schema) {
-        this.parsed = parsed;
         schemaVersion = schema.version();
         SchemaScope scope = SystemSchema.createScope(schema.value(), sessionKeyspace);
         if (parsed.statement() instanceof DataStatement statement) {
             plan = Planner.plan(statement, parsed.markerCount(), scope);
-            keyspace = scope.usesSessionKeyspace() ? sessionKeyspace : null;
+            source = new StatementSource(parsed, scope.usesSessionKeyspace() ? sessionKeyspace : null);
             resultColumns = plan.getResultColumns();
         } else if (parsed.markerCount() > 0) {
             throw CqlException.invalid("Only statements that read or write rows can have bind markers");
         } else {
             plan = null;
-            keyspace = sessionKeyspace;
+            source = new StatementSource(parsed, sessionKeyspace);
             resultColumns = List.of();
         }
         Responses.checkMetadataSize(resultColumns);
@@ -75,18 +73,22 @@ final class PlannedStatement {
         hasKnownResultColumns = !mayBeRedefined && hasFixedResultColumns();
     }
 
+    StatementSource getSource() {
+        return source;
+    }
+
     PlannedStatement replan(StoredValue.Snapshot<Schema> schema) {
-        return new PlannedStatement(parsed, keyspace, schema);
+        return new PlannedStatement(source.parsed(), source.keyspace(), schema);
     }
 
     Statement getStatement() {
-        return parsed.statement();
+        return source.parsed().statement();
     }
 
     /** The keyspace of the session that planned the statement, or null if the meaning does not depend on it. */
     @Nullable
     String getKeyspace() {
-        return keyspace;
+        return source.keyspace();
     }
 
     /** The heap that the plan takes beyond {@link ParsedStatement#estimateHeapBytes}. */
@@ -98,7 +100,7 @@ final class PlannedStatement {
     int estimateCachedBytes(int textLength) {
         return Math.toIntExact(HEAP_BYTES_PER_STATEMENT
                 + HEAP_BYTES_PER_CHARACTER * textLength
-                + parsed.estimateHeapBytes()
+                + source.parsed().estimateHeapBytes()
                 + derivedBytes
                 + sharedBytes);
     }
@@ -128,7 +130,7 @@ final class PlannedStatement {
     }
 
     boolean hasMarkers() {
-        return parsed.markerCount() > 0;
+        return source.parsed().markerCount() > 0;
     }
 
     /** Whether an earlier preparation of the statement may have had other result columns. */
@@ -137,7 +139,7 @@ final class PlannedStatement {
     }
 
     boolean isWrite() {
-        return !(parsed.statement() instanceof DataStatement.Select);
+        return !(source.parsed().statement() instanceof DataStatement.Select);
     }
 
     List<ColumnSpec> getVariables() {
@@ -166,7 +168,7 @@ final class PlannedStatement {
      * ID if the statement has markers and names a column whose type has changed.
      */
     private boolean hasFixedResultColumns() {
-        return parsed.statement() instanceof DataStatement.Select select
+        return source.parsed().statement() instanceof DataStatement.Select select
                 && !select.selectors().isEmpty()
                 && hasMarkers()
                 && resultColumns.stream().noneMatch(column -> containsUserType(column.type()));

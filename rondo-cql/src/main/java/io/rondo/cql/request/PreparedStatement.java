@@ -47,6 +47,7 @@ final class PreparedStatement {
     }
 
     private static final int SUFFIX_BYTE_COUNT = 8;
+    static final int MAX_ID_BYTE_COUNT = Key.BYTE_COUNT + 2 * SUFFIX_BYTE_COUNT;
 
     private final String text;
     private final PlannedStatement planned;
@@ -61,6 +62,7 @@ final class PreparedStatement {
     private final Set<RenamedField> renamedFields;
 
     private final long metadataVersion;
+    private final boolean mayNameRequestId;
 
     /** Whether an earlier preparation may have had variables of a user-defined type with other fields. */
     private final boolean mayHaveChangedFields;
@@ -73,6 +75,7 @@ final class PreparedStatement {
             Function<Key, @Nullable PreparedStatement> findPrevious) {
         this.text = text;
         this.planned = planned;
+        mayNameRequestId = ResendLookup.mayNameRequestId(text);
         mayHaveChangedFields =
                 planned.getVariables().stream().map(ColumnSpec::type).anyMatch(PlannedStatement::containsUserType)
                         && planned.getTables().stream()
@@ -104,6 +107,15 @@ final class PreparedStatement {
 
     byte[] getId(Driver driver) {
         return usesMetadataId(driver) ? metadataId : bindsFieldsByName(driver) ? fieldNameId : id;
+    }
+
+    /** Whether {@code requestedId} is an earlier ID that {@code driver} does not replace after UNPREPARED. */
+    boolean isObsoleteId(byte[] requestedId, Driver driver) {
+        return !driver.isGocql() && !Arrays.equals(requestedId, getId(driver));
+    }
+
+    boolean mayNameRequestId() {
+        return mayNameRequestId;
     }
 
     /** Whether an earlier preparation of the statement may have had other variables or result columns. */

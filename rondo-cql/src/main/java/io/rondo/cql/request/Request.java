@@ -12,6 +12,7 @@ import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.auth.Identity;
+import io.rondo.cql.command.OutcomeLookup;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,7 @@ final class Request extends BoundedExecution {
     private final RequestFrame frame;
     private final Session.Snapshot arrival;
     private final Consumer<Request> dispatcher;
+    private final BiConsumer<Request, CqlException> refusalHandler;
     private Database database;
     private Ranges ranges;
     private byte[] @Nullable [] values = StatementMessage.NO_VALUES;
@@ -63,19 +66,25 @@ final class Request extends BoundedExecution {
     private int restartCount;
     private boolean mayHaveWritten;
     private boolean isWriteSubmitted;
+    private boolean isRefused;
     private boolean isAnswered;
 
-    /** @param dispatcher plans and runs the request, again each time its schema turns out to be stale */
+    /**
+     * @param dispatcher plans and runs the request, again each time its schema turns out to be stale
+     * @param refusalHandler answers a request that was refused before its stored outcome, if it has one, was read
+     */
     Request(
             Environment environment,
             Session session,
             Session.Snapshot arrival,
             RequestFrame frame,
-            Consumer<Request> dispatcher) {
+            Consumer<Request> dispatcher,
+            BiConsumer<Request, CqlException> refusalHandler) {
         super(environment.lowPriority(), session, frame.byteCount());
         this.environment = environment;
         this.frame = frame;
         this.dispatcher = dispatcher;
+        this.refusalHandler = refusalHandler;
         this.arrival = arrival;
 
         database = environment.database();
@@ -168,6 +177,14 @@ final class Request extends BoundedExecution {
         setPredictor(getSession().getCostPredictor());
         mayHaveWritten = true;
         batch.plan().execute(this);
+    }
+
+    /** Sets the inputs of a {@link ResendLookup}. */
+    void startLookup(long currentSchemaVersion, byte[] @Nullable [] boundValues) {
+        schemaVersion = currentSchemaVersion;
+        values = boundValues;
+        metadataCache = null;
+        mayHaveWritten = true;
     }
 
     private void checkNodeHealth() {
@@ -297,6 +314,19 @@ final class Request extends BoundedExecution {
         } else if (mayLackSchemaChange(error)) {
             retryIfSchemaAdvances(error);
         } else {
+            finishWithError(error);
+        }
+    }
+
+    private void finishWithError(CqlException error) {
+        boolean precedesOutcome = isWriteSubmitted
+                ? OutcomeLookup.precedesOutcome(error)
+                : error.isValidationError() || error instanceof UnpreparedException;
+        if (precedesOutcome && !isRefused) {
+            resetAttempt();
+            isRefused = true;
+            refusalHandler.accept(this, error);
+        } else {
             respondWithError(error);
         }
     }
@@ -315,7 +345,7 @@ final class Request extends BoundedExecution {
             if (schema.version() > plannedVersion && ++restartCount <= MAX_RESTART_COUNT) {
                 dispatcher.accept(this);
             } else {
-                respondWithError(error);
+                finishWithError(error);
             }
         });
     }
@@ -341,6 +371,7 @@ final class Request extends BoundedExecution {
         schemaVersion = Command.ANY_SCHEMA_VERSION;
         mayHaveWritten = false;
         isWriteSubmitted = false;
+        isRefused = false;
         values = StatementMessage.NO_VALUES;
         releaseWorkingBytes();
         if (readReservation != null) {
@@ -348,7 +379,7 @@ final class Request extends BoundedExecution {
         }
     }
 
-    private void respondWithError(CqlException error) {
+    void respondWithError(CqlException error) {
         int consistency = switch (frame.message()) {
             case StatementMessage statement -> statement.consistency;
             case BatchMessage batch -> batch.consistency;
@@ -362,6 +393,11 @@ final class Request extends BoundedExecution {
     @Override
     public byte[] @Nullable [] getValues() {
         return values;
+    }
+
+    @Override
+    public boolean ignoresResultMetadata() {
+        return skipsMetadata() && getSession().getDriver().isGocql();
     }
 
     @Override

@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class RequestProcessor {
     private final PreparedStatements preparedStatements = new PreparedStatements();
     private final TextStatements textStatements = new TextStatements();
     private final Consumer<Request> dispatcher = this::dispatch;
+    private final BiConsumer<Request, CqlException> refusalHandler = this::answerRefusal;
 
     /**
      * Creates the processor of a node.
@@ -130,7 +132,7 @@ public final class RequestProcessor {
 
     /** Starts the request in {@code frame}. The session's responder gets exactly one response. */
     public void process(Session session, Session.Snapshot arrival, RequestFrame frame) {
-        Request request = new Request(environment, session, arrival, frame, dispatcher);
+        Request request = new Request(environment, session, arrival, frame, dispatcher, refusalHandler);
         try {
             if (roleCommands != null && !session.isLoggedIn()) {
                 roleCommands.logIn(request, frame.message());
@@ -167,9 +169,37 @@ public final class RequestProcessor {
         }
     }
 
-    private PreparedStatement getPreparedStatement(byte[] id) {
+    private void answerRefusal(Request request, CqlException refusal) {
+        if (request.getMessage() instanceof Prepare prepare
+                && request.getSession().hasUnknownIds()) {
+            request.runAtLowPriority(JobKind.METADATA, () -> prepareForLookup(request, prepare.cqlQuery, refusal));
+        } else {
+            ResendLookup.answerRefusal(request, refusal, preparedStatements, environment.schema());
+        }
+    }
+
+    /** A driver resends an execution only if its PREPARE succeeds, and only that execution has the request ID. */
+    private void prepareForLookup(Request request, String text, CqlException refusal) {
+        PreparedStatement statement = text.length() > PreparedStatements.MAX_TEXT_LENGTH
+                ? null
+                : preparedStatements.addObsolete(
+                        text,
+                        new StatementSource(request.parseStatement(text), request.getKeyspace()),
+                        getSchema(),
+                        request.getSession()::awaitsPreparation);
+        if (statement == null) {
+            request.respondWithError(refusal);
+        } else {
+            request.respond(statement
+                    .getPlanned()
+                    .toPrepared(statement.getId(request.getSession().getDriver())));
+        }
+    }
+
+    private PreparedStatement getPreparedStatement(Request request, byte[] id) {
         PreparedStatement statement = preparedStatements.find(id);
         if (statement == null) {
+            request.getSession().recordUnknownId(id);
             throw new UnpreparedException(id);
         }
         return statement;
@@ -177,7 +207,7 @@ public final class RequestProcessor {
 
     private void executePrepared(Request request, byte[] id) {
         byte[] @Nullable [] values = ((StatementMessage) request.getMessage()).values;
-        PreparedStatement statement = getPreparedStatement(id);
+        PreparedStatement statement = getPreparedStatement(request, id);
         long preparedVersion = request.getPreparedVersion(statement);
         request.setPredictor(statement.getPlanned().getCostPredictor());
         if (statement.getPlanned().getSchemaVersion() == environment.schema().getVersion()) {
@@ -316,7 +346,7 @@ public final class RequestProcessor {
             LowPriorityThread.pauseIfDue();
             byte[] id = entry.id();
             if (id != null) {
-                PreparedStatement statement = getPreparedStatement(id);
+                PreparedStatement statement = getPreparedStatement(request, id);
                 long preparedVersion = request.getPreparedVersion(statement);
                 planners.add(schema -> replanned
                         .compute(
@@ -337,12 +367,7 @@ public final class RequestProcessor {
 
     private void executeBatch(Request request, BatchMessage batch, List<PlannedStatement> statements) {
 
-        for (int index = 0; index < statements.size(); index++) {
-            BoundValues.checkCount(
-                    statements.get(index).getVariables(),
-                    batch.entries.get(index).values().length);
-        }
-        PlannedBatch planned = PlannedBatch.combine(batch.kind, statements);
+        PlannedBatch planned = PlannedBatch.combine(batch, statements);
         request.setRequiredGrants(planned.requiredGrants());
         if (request.findDenial() == null) {
             request.executeBatch(planned, batch.concatenateValues());

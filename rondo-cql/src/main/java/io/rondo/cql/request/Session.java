@@ -31,11 +31,13 @@ public final class Session {
     private record Preparation(long index, long schemaVersion) {}
 
     private static final int MAX_PREPARED_VERSION_COUNT = 4096;
+    private static final int MAX_UNKNOWN_ID_COUNT = 256;
 
     private final Responder responder;
     private final long connectionId = ThreadLocalRandom.current().nextLong();
     private final Map<PreparedStatement.Key, Preparation> preparations = new ConcurrentHashMap<>();
     private final Set<PreparedStatement.Key> executedStatements = new HashSet<>();
+    private final Map<PreparedStatement.Key, byte[]> unknownIds = new ConcurrentHashMap<>();
     private final LowPriorityScheduler.Flow dataFlow = new LowPriorityScheduler.Flow();
     private final LowPriorityScheduler.Flow metadataFlow = new LowPriorityScheduler.Flow();
     private final LowPriorityScheduler.Flow computationFlow = new LowPriorityScheduler.Flow();
@@ -87,7 +89,28 @@ public final class Session {
                 : -1;
     }
 
+    /** Records that this connection has executed {@code id}, which the node does not have, so the driver will prepare it again. */
+    void recordUnknownId(byte[] id) {
+        if (unknownIds.size() >= MAX_UNKNOWN_ID_COUNT) {
+            unknownIds.clear();
+        }
+        if (id.length >= PreparedStatement.Key.BYTE_COUNT && id.length <= PreparedStatement.MAX_ID_BYTE_COUNT) {
+            unknownIds.put(PreparedStatement.Key.of(id), id);
+        }
+    }
+
+    boolean hasUnknownIds() {
+        return !unknownIds.isEmpty();
+    }
+
+    /** Whether an execution of {@code statement} may be waiting for its preparation. */
+    boolean awaitsPreparation(PreparedStatement statement) {
+        byte[] id = unknownIds.get(statement.getKey());
+        return id != null && !statement.isObsoleteId(id, driver);
+    }
+
     synchronized void recordPreparation(PreparedStatement statement) {
+        unknownIds.remove(statement.getKey());
         long schemaVersion = statement.getPlanned().getSchemaVersion();
         if (statement.mayHaveChangedMetadata() && getPreparedVersion(statement, snapshot) != schemaVersion) {
             if (preparations.size() >= MAX_PREPARED_VERSION_COUNT) {

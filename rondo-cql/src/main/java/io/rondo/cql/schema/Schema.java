@@ -2,6 +2,8 @@ package io.rondo.cql.schema;
 
 import io.rondo.cql.horizon.Horizon;
 import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.type.UserType;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,6 +34,23 @@ public record Schema(
 
     public Schema {
         keyspaces = Collections.unmodifiableMap(new TreeMap<>(keyspaces));
+    }
+
+    /** A schema for planning only, with nothing but {@code tables} and {@code types}. */
+    public static Schema ofDefinitions(Collection<Table> tables, Collection<UserType> types) {
+        Map<String, Map<String, Table>> tablesByKeyspace = new HashMap<>();
+        Map<String, Map<String, UserType>> typesByKeyspace = new HashMap<>();
+        tables.forEach(table -> tablesByKeyspace
+                .computeIfAbsent(table.keyspace(), _ -> new HashMap<>())
+                .put(table.name(), table.withoutComment()));
+        types.forEach(type -> typesByKeyspace
+                .computeIfAbsent(type.keyspace(), _ -> new HashMap<>())
+                .put(type.name(), type));
+        Map<String, Keyspace> keyspaces = new HashMap<>();
+        tablesByKeyspace.forEach((name, keyspaceTables) ->
+                keyspaces.put(name, new Keyspace(name, typesByKeyspace.getOrDefault(name, Map.of()), keyspaceTables)));
+        return new Schema(
+                keyspaces, EMPTY.nextTableId, EMPTY.history, EMPTY.fenceVersion, EMPTY.inheritedHorizon, false);
     }
 
     public Stream<Table> getTables() {

@@ -4,6 +4,7 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.syntax.QualifiedName;
 import io.rondo.cql.syntax.TypeName;
 import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.UserType;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -22,6 +23,7 @@ public final class SchemaScope {
     private final Function<String, @Nullable Keyspace> findKeyspace;
     private final @Nullable String sessionKeyspace;
     private final Set<Table> usedTables = new HashSet<>();
+    private final Set<UserType> usedTypes = new HashSet<>();
     private final Set<Table> revealedTables = new LinkedHashSet<>();
     private final Set<Integer> expandedTableIds = new HashSet<>();
     private final Map<Integer, Integer> sharedColumnCounts = new HashMap<>();
@@ -69,7 +71,17 @@ public final class SchemaScope {
     }
 
     public DataType resolveType(TypeName type, String keyspace) {
-        return TypeResolver.resolve(type, getKeyspace(keyspace));
+        DataType resolved = TypeResolver.resolve(type, getKeyspace(keyspace));
+        addUsedTypes(resolved, getKeyspace(keyspace));
+        return resolved;
+    }
+
+    private void addUsedTypes(DataType type, Keyspace keyspace) {
+        if (type instanceof UserType userType) {
+            usedTypes.add(keyspace.getType(userType.name()));
+        } else {
+            type.getSubtypes().forEach(subtype -> addUsedTypes(subtype, keyspace));
+        }
     }
 
     /** Records that the result or the error of a write can show what {@code table} holds. */
@@ -123,5 +135,14 @@ public final class SchemaScope {
 
     public boolean usesSessionKeyspace() {
         return usesSessionKeyspace;
+    }
+
+    /** The user-defined types that the statement names. */
+    public Set<UserType> getUsedTypes() {
+        return usedTypes;
+    }
+
+    public @Nullable String getSessionKeyspace() {
+        return sessionKeyspace;
     }
 }

@@ -63,6 +63,10 @@ public record Table(
         return new Table(keyspace, name, newId, columns, nextColumnId, defaultTtlSeconds, comment);
     }
 
+    Table withoutComment() {
+        return comment.isEmpty() ? this : new Table(keyspace, name, id, columns, nextColumnId, defaultTtlSeconds, "");
+    }
+
     public Table withColumns(List<Column> newColumns) {
         int highestId = newColumns.stream().mapToInt(Column::id).max().orElseThrow();
         return new Table(

@@ -10,6 +10,8 @@ import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.RowView;
 import io.rondo.cql.type.JsonWriter;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The inputs of the {@link Term}s of one statement during one execution. */
@@ -28,6 +30,7 @@ public final class Bindings {
     private final Execution execution;
     private final int markerOffset;
     private final @Nullable ErrorCollector errorCollector;
+    private final @Nullable VolatileValues volatileValues;
     private @Nullable RowView row;
     private long rowTimeMicros;
     private List<byte @Nullable []> computedValues = List.of();
@@ -40,11 +43,19 @@ public final class Bindings {
 
     /** The statement's first marker is at {@code markerOffset} in the values of {@code execution}. */
     public Bindings(Execution execution, int markerOffset) {
-        this(execution, markerOffset, null);
+        this(execution, markerOffset, null, null);
     }
 
-    /** @param errorCollector that of a write, or null in a query */
-    public Bindings(Execution execution, int markerOffset, @Nullable ErrorCollector errorCollector) {
+    /**
+     * @param errorCollector that of a write, or null in a query
+     * @param volatileValues those of a write or a transaction, or null
+     */
+    public Bindings(
+            Execution execution,
+            int markerOffset,
+            @Nullable ErrorCollector errorCollector,
+            @Nullable VolatileValues volatileValues) {
+        this.volatileValues = volatileValues;
         this.errorCollector = errorCollector;
         this.execution = execution;
         this.markerOffset = markerOffset;
@@ -142,7 +153,9 @@ public final class Bindings {
         return rowTimeMicros;
     }
 
-    long getCalendarMicros() {
-        return execution.getClock().getCalendarMicros();
+    byte[] evaluateVolatile(LongFunction<byte[]> ofCalendarMicros) {
+        Supplier<byte[]> generator =
+                () -> ofCalendarMicros.apply(execution.getClock().getCalendarMicros());
+        return volatileValues == null ? generator.get() : volatileValues.takeNext(generator);
     }
 }

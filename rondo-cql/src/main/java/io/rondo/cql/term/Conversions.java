@@ -58,7 +58,7 @@ public final class Conversions {
             if (isInstant(source)
                     ? target == DATE || target == TIMESTAMP || (source == TIMESTAMP && target == BIGINT)
                     : source == BIGINT && (target == DATE || target == TIMESTAMP)) {
-                return operand.map(target, value -> fromUnixMillis(target, toUnixMillis(source, value)));
+                return operand.convert(target, value -> fromUnixMillis(target, toUnixMillis(source, value)));
             }
         }
         throw invalid("A value of type %s cannot be cast to %s".formatted(operand.type(), type));

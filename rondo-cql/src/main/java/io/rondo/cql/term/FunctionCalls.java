@@ -93,7 +93,7 @@ final class FunctionCalls {
     private Term compileVolatile(NativeType type, LongFunction<byte[]> ofCalendarMicros) {
         checkArgumentCount(0);
         compiler.recordVolatileCall();
-        return new Term(type, bindings -> ofCalendarMicros.apply(bindings.getCalendarMicros()));
+        return new Term(type, bindings -> bindings.evaluateVolatile(ofCalendarMicros));
     }
 
     private Term compileInstantFunction(NativeType type, LongFunction<byte[]> ofUnixMillis) {

@@ -6,7 +6,6 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Numbers;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Operators and casts on numbers. After {@link Bindings#reportError}, a term still has a value, so that the rest of the write
@@ -18,8 +17,8 @@ final class NumericTerms {
     static Term compileOperator(Term left, NativeType leftType, char operator, Term right, NativeType rightType) {
         NativeType type = Numbers.promote(leftType, rightType);
         return new Term(type, bindings -> {
-            byte[] leftValue = evaluateOperand(left, bindings, false);
-            byte[] rightValue = evaluateOperand(right, bindings, false);
+            byte[] leftValue = left.evaluateOperand(bindings, false);
+            byte[] rightValue = right.evaluateOperand(bindings, false);
             if (leftValue == null || rightValue == null) {
                 return null;
             }
@@ -36,7 +35,7 @@ final class NumericTerms {
 
     static Term compileCast(Term operand, NativeType source, NativeType target) {
         return new Term(target, bindings -> {
-            byte[] value = evaluateOperand(operand, bindings, true);
+            byte[] value = operand.evaluateOperand(bindings, true);
             if (value == null) {
                 return null;
             }
@@ -58,17 +57,5 @@ final class NumericTerms {
             }
         }
         return result;
-    }
-
-    private static byte @Nullable [] evaluateOperand(Term operand, Bindings bindings, boolean allowsNull) {
-        byte[] value = operand.evaluateOrUnset(bindings);
-        if (Term.isUnset(value)) {
-            bindings.reportError(invalid("Invalid unset value of type " + operand.type() + " in arithmetic"));
-            return null;
-        }
-        if (value == null && !allowsNull && bindings.isOverflowChecked()) {
-            bindings.reportError(invalid("Invalid null value of type " + operand.type() + " in arithmetic"));
-        }
-        return value;
     }
 }

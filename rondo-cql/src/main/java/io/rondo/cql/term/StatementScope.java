@@ -36,7 +36,11 @@ public final class StatementScope {
         return list;
     }
 
-    SchemaScope getSchema() {
+    public int getMarkerCount() {
+        return variables.length;
+    }
+
+    public SchemaScope getSchema() {
         return schema;
     }
 

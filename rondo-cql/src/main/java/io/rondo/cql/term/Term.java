@@ -2,6 +2,7 @@ package io.rondo.cql.term;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.type.DataType;
@@ -9,6 +10,7 @@ import io.rondo.cql.type.Values;
 import io.rondo.protocol.bytes.ByteView;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,16 +99,46 @@ public record Term(DataType type, int markerIndex, Evaluator evaluator) {
         });
     }
 
-    /** As {@link #map}, for two operands. */
-    Term combine(Term other, DataType resultType, BiFunction<byte[], byte[], byte @Nullable []> function) {
+    /** As {@link #map}, for a cast. An error of {@code function} passes through {@link Bindings#reportError}. */
+    Term convert(DataType resultType, Function<byte[], byte[]> function) {
         return new Term(resultType, bindings -> {
-            byte[] left = evaluate(bindings);
-            byte[] right = other.evaluate(bindings);
+            byte[] value = evaluateOperand(bindings, true);
+            return value == null ? null : computeOrReport(bindings, () -> function.apply(value));
+        });
+    }
+
+    /** As {@link #convert}, for an operator. */
+    Term combine(Term other, DataType resultType, BiFunction<byte[], byte[], byte[]> function) {
+        return new Term(resultType, bindings -> {
+            byte[] left = evaluateOperand(bindings, false);
+            byte[] right = other.evaluateOperand(bindings, false);
             if (left == null || right == null) {
                 return null;
             }
             Values.checkComputedLength((long) left.length + right.length);
-            return function.apply(left, right);
+            return computeOrReport(bindings, () -> function.apply(left, right));
         });
+    }
+
+    /** Evaluates the operand of an operator or a cast. In a write, null is an error unless {@code allowsNull}. */
+    byte @Nullable [] evaluateOperand(Bindings bindings, boolean allowsNull) {
+        byte[] value = evaluateOrUnset(bindings);
+        if (isUnset(value)) {
+            bindings.reportError(invalid("Invalid unset value of type " + type + " in arithmetic"));
+            return null;
+        }
+        if (value == null && !allowsNull && bindings.isOverflowChecked()) {
+            bindings.reportError(invalid("Invalid null value of type " + type + " in arithmetic"));
+        }
+        return value;
+    }
+
+    private static byte @Nullable [] computeOrReport(Bindings bindings, Supplier<byte[]> computation) {
+        try {
+            return computation.get();
+        } catch (CqlException e) {
+            bindings.reportError(e);
+            return null;
+        }
     }
 }

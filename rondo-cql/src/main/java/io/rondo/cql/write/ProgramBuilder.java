@@ -64,6 +64,11 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
         }
     }
 
+    @Nullable
+    CqlException getFirstError() {
+        return firstError;
+    }
+
     /** Adds a row to read, and returns its index. */
     int addRow(TableLayout layout, byte[] key, boolean isReturned) {
         addToken(Keys.getToken(key));
@@ -147,7 +152,8 @@ final class ProgramBuilder implements Bindings.ErrorCollector {
                 returnedColumnIds,
                 alwaysReturnsRows,
                 selection,
-                firstError);
+                firstError,
+                null);
         firstError = null;
         execution = null;
         encodedBytes = 0;

@@ -18,12 +18,16 @@ import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.priority.Costs;
+import io.rondo.cql.row.Partition;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.where.WhereClause;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,17 +36,25 @@ final class Submitter {
     /** A term of a request that is planned as several statements, each with markers from 0. */
     record OffsetTerm(Term term, int markerOffset) {}
 
+    private final List<WriteStatement> statements;
+    private final IntUnaryOperator markerOffsets;
+    private final List<WhereClause> readClauses;
     private final List<OffsetTerm> requestIds;
     private final boolean hasArithmetic;
     private final boolean canOverwrite;
     private final boolean hasVolatilePartitionKey;
     private final RequestHasher hasher;
 
+    /** @param markerOffsets from an index into {@code statements} to the index of that statement's first value */
     Submitter(
             List<WriteStatement> statements,
+            IntUnaryOperator markerOffsets,
             List<WhereClause> readClauses,
             List<OffsetTerm> requestIds,
             RequestHasher hasher) {
+        this.statements = statements;
+        this.markerOffsets = markerOffsets;
+        this.readClauses = readClauses;
         this.requestIds = requestIds;
         this.hasher = hasher;
         hasArithmetic = statements.stream().anyMatch(WriteStatement::hasArithmetic);
@@ -52,8 +64,12 @@ final class Submitter {
                 .anyMatch(WhereClause::hasVolatilePartitionKey);
     }
 
-    void submit(Execution execution, long[] tokens, WriteProgram program, Function<CommandResult, Result> formatter) {
-        RequestId requestId = bindRequestId(execution);
+    void submit(
+            Execution execution,
+            @Nullable RequestId requestId,
+            long[] tokens,
+            WriteProgram program,
+            Function<CommandResult, Result> formatter) {
         execution.checkStatusToken(tokens);
         if (requestId == null && hasArithmetic) {
             throw invalid(
@@ -72,12 +88,41 @@ final class Submitter {
         }
         long knownNanos = Costs.estimateWrite(tokens.length, program.countRows(), countBytes(execution.getValues()));
         ResultCallback callback = new ResultCallback(execution, CqlException::ofWriteFailure, formatter);
+        callback.setResultContext(program.resultContext());
         if (execution.predictExpensive(tokens[0], knownNanos)) {
             execution.runAtLowPriority(
                     () -> submitCommand(execution, tokens, program, requestId, knownNanos, callback));
         } else {
             submitCommand(execution, tokens, program, requestId, knownNanos, callback);
         }
+    }
+
+    /**
+     * The tokens of the request in the order of its command, from the partition keys alone.
+     *
+     * @param errorHandler receives the error of each statement whose partitions are invalid, and therefore omitted
+     */
+    long[] bindTokens(Execution execution, Consumer<CqlException> errorHandler) {
+        ProgramBuilder builder = ProgramBuilder.take(execution);
+        ObjIntConsumer<Function<Bindings, List<Partition>>> addTokens = (binder, markerOffset) -> {
+            List<Partition> partitions = List.of();
+            try {
+                partitions = binder.apply(new Bindings(execution, markerOffset, builder, null));
+            } catch (CqlException e) {
+                e.throwUnlessValidationError();
+                errorHandler.accept(e);
+            }
+            partitions.forEach(partition -> builder.addToken(partition.token()));
+        };
+        readClauses.forEach(clause -> addTokens.accept(clause::bindPartitions, 0));
+        for (int index = 0; index < statements.size(); index++) {
+            addTokens.accept(statements.get(index)::bindPartitions, markerOffsets.applyAsInt(index));
+        }
+        return builder.getTokens();
+    }
+
+    Fingerprint createFingerprint(Execution execution) {
+        return hasher.createFingerprint(execution.getValues(), execution.supportsRelease06());
     }
 
     private static long countBytes(byte[] @Nullable [] values) {
@@ -127,7 +172,8 @@ final class Submitter {
                 .reportCostTo(callback);
     }
 
-    private @Nullable RequestId bindRequestId(Execution execution) {
+    @Nullable
+    RequestId bindRequestId(Execution execution) {
         byte[] uuid = execution.getRequestId();
         for (OffsetTerm source : requestIds) {
             byte[] value = source.term().evaluateNonNull(new Bindings(execution, source.markerOffset()), "REQUEST_ID");

@@ -10,10 +10,8 @@ import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.Comparison;
 import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.RowTarget;
-import io.rondo.cql.command.Status;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
-import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.plan.ResultRows;
 import io.rondo.cql.row.Cell;
@@ -30,6 +28,7 @@ import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.StatementScope;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.term.TermCompiler;
+import io.rondo.cql.term.VolatileValues;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.Elements;
 import io.rondo.cql.where.RightOperands;
@@ -48,7 +47,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A planned {@code BEGIN TRANSACTION}. Its SELECT and its conditions see the state before its writes. */
-public final class TransactionPlan implements Plan {
+public final class TransactionPlan extends CommandPlan {
     private final Lets lets = new Lets();
     private final @Nullable EmbeddedSelect select;
     private final List<Lets.Reference> references = new ArrayList<>();
@@ -58,6 +57,7 @@ public final class TransactionPlan implements Plan {
     private final int[] returnedColumnIds;
     private final List<ColumnSpec> variables;
     private final Submitter submitter;
+    private final PlanSource source;
 
     public TransactionPlan(DataStatement.Transaction transaction, StatementScope scope) {
         List<TermCompiler> compilers = new ArrayList<>();
@@ -93,8 +93,10 @@ public final class TransactionPlan implements Plan {
         List<Table> tables =
                 compilers.stream().map(each -> each.getLayout().table()).toList();
         variables = scope.getVariables();
+        source = PlanSource.capture(scope, otherScope -> new TransactionPlan(transaction, otherScope));
         submitter = new Submitter(
                 statements,
+                _ -> 0,
                 Stream.concat(
                                 lets.getAll().stream().map(Lets.Let::where),
                                 Stream.ofNullable(select).map(EmbeddedSelect::getWhereClause))
@@ -124,29 +126,43 @@ public final class TransactionPlan implements Plan {
     }
 
     @Override
-    public void execute(Execution execution) {
-        ProgramBuilder program = ProgramBuilder.take(execution);
-        Bindings bindings = new Bindings(execution, 0, program);
+    Submitter getSubmitter() {
+        return submitter;
+    }
+
+    @Override
+    PlanSource getSource() {
+        return source;
+    }
+
+    @Override
+    boolean returnsRows() {
+        return !resultColumns.isEmpty();
+    }
+
+    @Override
+    @Nullable
+    Result formatWithoutRows(CommandResult result) {
+        return returnsRows() ? null : Result.EMPTY;
+    }
+
+    @Override
+    BoundWrite bind(Execution execution, ProgramBuilder program, VolatileValues volatileValues) {
+        Bindings bindings = new Bindings(execution, 0, program, volatileValues);
         lets.bind(bindings, program, !references.isEmpty());
-        Formatter formatter = bindFormatter(execution, program);
+        Formatter formatter = bindFormatter(new Bindings(execution, 0, null, volatileValues), program);
         conditions.forEach(condition -> condition.accept(bindings, program));
         statements.forEach(statement -> statement.bind(bindings, program, 0, false));
         long[] tokens = program.getTokens();
         WriteProgram built = program.build(returnedColumnIds, !resultColumns.isEmpty());
-        if (tokens.length == 0) {
-            execution.checkStatusToken(tokens);
-            execution.complete(formatter.format(new CommandResult(Status.APPLIED, 0, List.of(), null), built.rows()));
-        } else {
-            submitter.submit(execution, tokens, built, result -> formatter.format(result, built.rows()));
-        }
+        return new BoundWrite(tokens, built, result -> formatter.format(result, built.rows()));
     }
 
     private interface Formatter {
         Result format(CommandResult result, List<RowTarget> targets);
     }
 
-    private Formatter bindFormatter(Execution execution, ProgramBuilder program) {
-        Bindings bindings = new Bindings(execution, 0);
+    private Formatter bindFormatter(Bindings bindings, ProgramBuilder program) {
         if (select != null) {
             List<Span> spans = select.bindSpans(bindings);
             program.setSelection(spans);

@@ -2,24 +2,29 @@ package io.rondo.cql.write;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.command.CommandResult;
+import io.rondo.cql.command.RowTarget;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
-import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
 import io.rondo.cql.priority.LowPriorityThread;
 import io.rondo.cql.syntax.DataStatement;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.StatementScope;
 import io.rondo.cql.term.TermCompiler;
+import io.rondo.cql.term.VolatileValues;
 import io.rondo.cql.type.ColumnSpec;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A planned INSERT, UPDATE, DELETE or batch. Its statements apply atomically and in order. */
-public final class WritePlan implements Plan {
+public final class WritePlan extends CommandPlan {
     private record Entry(WriteStatement statement, int markerOffset, StatementHash hash) {}
 
     private static final int[] NO_COLUMNS = new int[0];
@@ -28,13 +33,16 @@ public final class WritePlan implements Plan {
     private final List<ColumnSpec> variables;
     private final List<Submitter.OffsetTerm> requestIds;
     private final Submitter submitter;
+    private final Supplier<PlanSource> source;
     private final @Nullable ConditionalResults conditionalResults;
 
     private WritePlan(
             List<Entry> entries,
             List<ColumnSpec> variables,
             List<Submitter.OffsetTerm> requestIds,
-            DataStatement.Batch.@Nullable Kind batchKind) {
+            DataStatement.Batch.@Nullable Kind batchKind,
+            Supplier<PlanSource> source) {
+        this.source = source;
         this.entries = entries;
         this.variables = variables;
         this.requestIds = requestIds;
@@ -44,6 +52,7 @@ public final class WritePlan implements Plan {
         }
         submitter = new Submitter(
                 statements,
+                index -> entries.get(index).markerOffset(),
                 List.of(),
                 requestIds,
                 new RequestHasher(entries.stream().map(Entry::hash).toList(), variables));
@@ -74,7 +83,24 @@ public final class WritePlan implements Plan {
             plan.requestIds.forEach(id -> requestIds.add(new Submitter.OffsetTerm(id.term(), offset)));
             variables.addAll(plan.variables);
         }
-        return new WritePlan(entries, variables, requestIds, kind);
+        return new WritePlan(entries, variables, requestIds, kind, () -> combineSources(kind, plans));
+    }
+
+    private static PlanSource combineSources(DataStatement.Batch.Kind kind, List<WritePlan> plans) {
+        List<PlanSource> sources =
+                plans.stream().distinct().map(WritePlan::getSource).toList();
+        return new PlanSource(
+                sources.stream().flatMap(source -> source.tables().stream()).toList(),
+                sources.stream().flatMap(source -> source.types().stream()).toList(),
+                schema -> {
+                    Map<WritePlan, WritePlan> replanned = new HashMap<>();
+                    return combine(
+                            kind,
+                            plans.stream()
+                                    .map(plan -> replanned.computeIfAbsent(plan, _ -> (WritePlan)
+                                            plan.getSource().planner().apply(schema)))
+                                    .toList());
+                });
     }
 
     @Override
@@ -95,29 +121,46 @@ public final class WritePlan implements Plan {
     }
 
     @Override
-    public void execute(Execution execution) {
+    Submitter getSubmitter() {
+        return submitter;
+    }
+
+    @Override
+    PlanSource getSource() {
+        return source.get();
+    }
+
+    @Override
+    boolean returnsRows() {
+        return conditionalResults != null && conditionalResults.returnsRows();
+    }
+
+    @Override
+    @Nullable
+    Result formatWithoutRows(CommandResult result) {
+        return result.rows().isEmpty() ? formatResult(result, List.of()) : null;
+    }
+
+    @Override
+    BoundWrite bind(Execution execution, ProgramBuilder builder, VolatileValues volatileValues) {
         ConditionalResults results = conditionalResults;
-        ProgramBuilder builder = ProgramBuilder.take(execution);
         for (int index = 0; index < entries.size(); index++) {
             LowPriorityThread.pauseIfDue();
             Entry entry = entries.get(index);
             entry.statement()
                     .bind(
-                            new Bindings(execution, entry.markerOffset(), builder),
+                            new Bindings(execution, entry.markerOffset(), builder, volatileValues),
                             builder,
                             index,
-                            results != null && results.returnsRows());
+                            returnsRows());
         }
         long[] tokens = builder.getTokens();
         WriteProgram program = builder.build(results == null ? NO_COLUMNS : results.getColumnIds(), false);
-        if (tokens.length == 0) {
-            execution.checkStatusToken(tokens);
-            execution.complete(Result.EMPTY);
-        } else if (results == null) {
-            submitter.submit(execution, tokens, program, result -> Result.EMPTY);
-        } else {
-            submitter.submit(execution, tokens, program, result -> results.format(result, program.rows()));
-        }
+        return new BoundWrite(tokens, program, result -> formatResult(result, program.rows()));
+    }
+
+    private Result formatResult(CommandResult result, List<RowTarget> targets) {
+        return conditionalResults == null ? Result.EMPTY : conditionalResults.format(result, targets);
     }
 
     private static WritePlan plan(
@@ -139,7 +182,8 @@ public final class WritePlan implements Plan {
             entries.add(new Entry(
                     statement, 0, new StatementHash(List.of(statement.layout().table()), syntax)));
         }
-        return new WritePlan(entries, scope.getVariables(), requestIds, batchKind);
+        PlanSource source = PlanSource.capture(scope, otherScope -> plan(statements, using, batchKind, otherScope));
+        return new WritePlan(entries, scope.getVariables(), requestIds, batchKind, () -> source);
     }
 
     private static void checkCounters(List<WriteStatement> statements, DataStatement.Batch.Kind kind) {

@@ -66,9 +66,7 @@ record WriteStatement(
 
     /** Adds this statement to {@code program}. With {@code returnsRows}, a failed condition reports what it read. */
     void bind(Bindings bindings, ProgramBuilder program, int statementIndex, boolean returnsRows) {
-        if (jsonParser != null) {
-            bindings.setComputedValues(jsonParser.apply(bindings));
-        }
+        bindJson(bindings);
         int earlierMutationCount = program.getMutationCount();
         int ttlSeconds = bindTtlSeconds(bindings);
         List<Operation> staticOperations = bindOperations(bindings, staticUpdates, false);
@@ -98,6 +96,18 @@ record WriteStatement(
                 rowIndex = addSpan(partition.getSpan(slice), operationsOfRow, ttlSeconds, returnsRows, program);
             }
             addChecks(bindings, program, statementIndex, staticIndex, rowIndex, earlierMutationCount);
+        }
+    }
+
+    /** The partitions that this statement names, without its other terms. */
+    List<Partition> bindPartitions(Bindings bindings) {
+        bindJson(bindings);
+        return where.bindPartitions(bindings);
+    }
+
+    private void bindJson(Bindings bindings) {
+        if (jsonParser != null) {
+            bindings.setComputedValues(jsonParser.apply(bindings));
         }
     }
 

@@ -9,7 +9,6 @@ import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Failure;
 import io.rondo.testing.KnownBug;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -77,19 +76,6 @@ final class InputSizeCheckTest {
         KnownBug.expectFailure(
                 "U22 paged IN of 17 to 64 large rows is refused",
                 () -> assertThatCode(() -> session.run(select)).doesNotThrowAnyException());
-    }
-
-    @Test
-    void resendAfterItsRowsExceedTheLimitGetsTheFirstAnswer() {
-        String update = "UPDATE documents SET flag = 1 WHERE id IN " + formatKeys(LARGE_ROW_COUNT);
-        UUID requestId = session.createRequestId();
-        session.runWithPayload(update, requestId);
-        writeRowsAboveTheInputLimit();
-
-        KnownBug.expectFailure(
-                "W47 resend gets Invalid after its rows exceed the input limit",
-                () -> assertThatCode(() -> session.runWithPayload(update, requestId))
-                        .doesNotThrowAnyException());
     }
 
     @Test

@@ -73,7 +73,14 @@ final class ProgramGenerator {
         List<Check> checks = generateList(Math.max(0, random.nextInt(6) - 2), () -> generateCheck(mutations.size()));
         List<Span> spans = generateList(random.nextInt(8) / 7, () -> Span.ofKey(createKey(random.nextInt(keyCount))));
         return new WriteProgram(
-                rows, checks, mutations, generateColumnIds(0.7), random.nextInt(5) == 0, new ReadCommand(spans), null);
+                rows,
+                checks,
+                mutations,
+                generateColumnIds(0.7),
+                random.nextInt(5) == 0,
+                new ReadCommand(spans),
+                null,
+                null);
     }
 
     private Mutation generateMutation() {

@@ -1,12 +1,10 @@
 package io.rondo.cql.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.testing.TestSession;
-import io.rondo.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
@@ -109,17 +107,6 @@ final class RequestIdentityTest {
     }
 
     @Test
-    void resendAfterItsColumnIsDroppedGetsTheFirstAnswer() {
-        String update = "UPDATE t SET v = 1 WHERE k = 1";
-        session.runWithPayload(update, id);
-        session.define("ALTER TABLE t DROP v");
-
-        KnownBug.expectFailure(
-                "W18",
-                () -> assertThatCode(() -> session.runWithPayload(update, id)).doesNotThrowAnyException());
-    }
-
-    @Test
     void resendOfAFilterOnTheTimeGetsTheFirstRows() {
         session.run("INSERT INTO wide (k, c, expiry) VALUES (1, 1, '2027-01-01T00:01:00Z')");
         String transaction =
@@ -130,7 +117,7 @@ final class RequestIdentityTest {
 
         List<String> rows = session.runWithPayload(transaction, id);
 
-        KnownBug.expectFailure("W35", () -> assertThat(rows).containsExactly("1"));
+        assertThat(rows).containsExactly("1");
     }
 
     private String getStatus(int key) {

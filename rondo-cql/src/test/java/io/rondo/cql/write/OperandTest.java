@@ -6,11 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
-import io.rondo.testing.KnownBug;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class OperandTest {
     private final TestSession session =
@@ -34,17 +35,30 @@ final class OperandTest {
         assertThat(session.run("SELECT collection_count(items) FROM t")).containsExactly("9900");
     }
 
-    @Test
-    void overflowOfATtlHasTheStatusNotApplied() {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            USING TTL 30000 * 86400 SET coins = 1 | overflow
+            SET items[50000 * 50000] = ('a', 1) | overflow
+            SET expiry = (timestamp) 9223372036854775807 + 1d | overflow
+            SET day = CAST((timestamp) 9223372036854775807 AS date) | out of range
+            SET expiry = current_timestamp() + (duration) null | null value
+            SET name = 'sir ' + (text) null | null value
+            SET names = ['sir ' + (text) null] | null value
+            """)
+    void invalidArithmeticHasTheStatusNotAppliedOnEveryPartition(String clauses, String message) {
+        session.define("ALTER TABLE t ADD (name text, names list<text>, expiry timestamp, day date)");
         UUID id = session.createRequestId();
-        assertThatThrownBy(
-                        () -> session.runWithPayload("UPDATE t USING TTL 30000 * 86400 SET coins = 1 WHERE k = 1", id))
-                .isInstanceOf(CqlException.class);
+        String batch =
+                "BEGIN BATCH UPDATE t " + clauses + " WHERE k = 1; UPDATE t SET coins = 1 WHERE k = 2; APPLY BATCH";
 
-        String status = session.run("SELECT transaction_status(" + id + ") FROM t WHERE k = 1")
-                .getFirst();
-
-        KnownBug.expectFailure("W25", () -> assertThat(status).isEqualTo("'NOT_APPLIED'"));
+        for (int key = 1; key <= 2; key++) {
+            assertThatThrownBy(() -> session.runWithPayload(batch, id))
+                    .isInstanceOf(CqlException.class)
+                    .hasMessageContaining(message);
+            assertThat(session.run("SELECT transaction_status(" + id + ") FROM t WHERE k = " + key))
+                    .containsExactly("'NOT_APPLIED'");
+        }
+        assertThat(session.run("SELECT k FROM t")).isEmpty();
     }
 
     @Test
@@ -53,7 +67,9 @@ final class OperandTest {
         String update = "UPDATE t SET name = (text) ? + (text) ? WHERE k = 1";
         session.run(update, Values.ofText("a"), Values.ofText("b"));
 
-        KnownBug.expectFailure("W25", () -> session.assertInvalid(update, "null", Values.ofText("a"), null));
+        session.assertInvalid(update, "null", Values.ofText("a"), null);
+
+        assertThat(session.run("SELECT name, name + (text) null FROM t")).containsExactly("'ab', null");
     }
 
     private static String formatItems(int count) {

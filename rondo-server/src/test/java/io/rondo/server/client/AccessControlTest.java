@@ -85,6 +85,19 @@ class AccessControlTest {
     }
 
     @Test
+    void resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt() throws IOException {
+        String update = "UPDATE ks.t USING REQUEST_ID " + Uuids.timeBased() + " SET v = 1 WHERE k = 77 IF secret = 0";
+        run(admin, "ALTER TABLE ks.t ADD secret int", "UPDATE ks.t SET secret = 5 WHERE k = 77", update);
+        run(admin, "ALTER TABLE ks.t DROP secret", "GRANT MODIFY ON ks.t TO app");
+
+        assertError(user.query(update), ErrorCode.INVALID, "Undefined column name secret");
+
+        run(admin, "GRANT SELECT ON ks.t TO app");
+        assertThat(((Rows) user.query(update)).getData().element().getLast().getInt())
+                .isEqualTo(5);
+    }
+
+    @Test
     void servesNothingBeforeLogin() throws IOException {
         byte[] id = ((Prepared) admin.call(new Prepare(SELECT))).preparedQueryId;
         try (RawClient anonymous = RawClient.start(cluster.nodes.getFirst().address)) {

@@ -1,0 +1,15 @@
+# W18: a resend got another answer after a schema change
+
+- **Found by** a model that tested real clusters.
+- **Symptom.** After a static column was added or dropped, a resend with a request ID got `WriteTimeout` or other rows. After its column or table was dropped, it got `Invalid`.
+- **Cause.** The outcome held only raw rows, which each attempt formatted by its own plan. An attempt that could not be planned never reached the outcome.
+- **Fix.** One for W18, [W35](W35-resend-repeats-filter.md) and [W47](W47-resend-above-input-limit.md).
+  - A result with rows also stores its table definitions and the values of calls such as `now()`. If those differ from the resend's, `CommandPlan` plans and binds the request again with them.
+  - Before a request with an ID gets `Invalid`, `ResendLookup` plans it under the current definitions and under those of the schema's history, which gives its token, fingerprint and grants.
+    If the role holds those grants, a command that can only repeat an outcome looks it up. That command carries the schema version, so a revocation fences it.
+  - A node that lacks such a prepared statement accepts the `PREPARE` that follows its `UNPREPARED`. Each execution is planned again, so it can only end in a lookup.
+- **Limits.** An outcome from before the upgrade never recorded its definitions or time, so the resend's plan formats it. Release 0.4.0 has no command for a lookup. The lookup tries about 32 definitions, and none that was evicted.
+  A statement that is valid on a recreated table with another partition key has another token, and is a new request.
+- **Tests.** `FirstAnswerTest`; `AccessControlTest.resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt`.
+- **Cost.** With an ID, a conditional write on one table and a transaction with `SELECT` carry their table definitions: about 40 bytes, and 9 plus the name for each column. An outcome stores them only if it has rows.
+  An invalid write with an ID takes a commit, and gets `Unavailable` if its first partition has no majority.

@@ -1,0 +1,118 @@
+package io.rondo.cql.schema;
+
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.UserType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Reconstructs from the {@link SchemaHistory} the definitions that some tables may have had. The history lacks added columns and the
+ * boundaries of changes, so these are only candidates, for which a stored fingerprint is the test.
+ */
+public final class FormerSchemas {
+    private static final int MAX_CANDIDATE_COUNT = 32;
+
+    private final Map<List<String>, UserType> types = new HashMap<>();
+    private final Map<List<String>, List<Column>> columnsByTable = new HashMap<>();
+    private final Set<Schema> candidates = new LinkedHashSet<>();
+
+    private FormerSchemas(Schema current, Set<List<String>> tableNames) {
+        current.keyspaces()
+                .values()
+                .forEach(keyspace -> keyspace.types().values().forEach(this::addTypes));
+        current.getTables()
+                .filter(table -> tableNames.contains(List.of(table.keyspace(), table.name())))
+                .forEach(table ->
+                        columnsByTable.put(List.of(table.keyspace(), table.name()), new ArrayList<>(table.columns())));
+    }
+
+    /** The candidates for {@code tableNames}, each a keyspace and a table, from the definitions of {@code current} backwards. */
+    public static List<Schema> findCandidates(Schema current, Set<List<String>> tableNames) {
+        FormerSchemas schemas = new FormerSchemas(current, tableNames);
+        List<FormerColumn> history = current.history().formerColumns().stream()
+                .filter(former -> tableNames.contains(getTableName(former)))
+                .toList();
+        schemas.addCandidate(schemas.columnsByTable);
+        for (int index = history.size() - 1; index >= 0; index--) {
+            schemas.restoreColumn(history.get(index));
+            if (isFirstColumn(history.get(index)) && schemas.candidates.size() < MAX_CANDIDATE_COUNT) {
+                schemas.addDroppedTable(history.subList(index, history.size()));
+            }
+        }
+        schemas.addCandidate(schemas.columnsByTable);
+        return List.copyOf(schemas.candidates);
+    }
+
+    private void restoreColumn(FormerColumn former) {
+        Column restored = former.column();
+        List<Column> columns = columnsByTable.computeIfAbsent(getTableName(former), _ -> new ArrayList<>());
+        List<Column> replaced = columns.stream()
+                .filter(column -> column.name().equals(restored.name())
+                        || (column.isPrimaryKey()
+                                && column.kind() == restored.kind()
+                                && column.position() == restored.position()))
+                .toList();
+        if (candidates.size() < MAX_CANDIDATE_COUNT / 2
+                && replaced.stream()
+                        .anyMatch(column -> !column.name().equals(restored.name())
+                                || !column.type().equals(restored.type()))) {
+            addCandidate(columnsByTable);
+        }
+        columns.removeAll(replaced);
+        columns.add(restored);
+        addTypes(restored.type());
+    }
+
+    private void addTypes(DataType type) {
+        if (type instanceof UserType userType) {
+            types.put(List.of(userType.keyspace(), userType.name()), userType);
+        }
+        type.getSubtypes().forEach(this::addTypes);
+    }
+
+    /** Adds a candidate with the table whose columns start {@code history}. {@code DROP TABLE} records them in their order. */
+    private void addDroppedTable(List<FormerColumn> history) {
+        List<String> tableName = getTableName(history.getFirst());
+        List<Column> columns = new ArrayList<>(List.of(history.getFirst().column()));
+        history.stream()
+                .skip(1)
+                .takeWhile(former -> getTableName(former).equals(tableName) && !isFirstColumn(former))
+                .forEach(former -> columns.add(former.column()));
+        Map<List<String>, List<Column>> definitions = new HashMap<>(columnsByTable);
+        definitions.put(tableName, columns);
+        addCandidate(definitions);
+    }
+
+    private void addCandidate(Map<List<String>, List<Column>> definitions) {
+        List<Table> tables = new ArrayList<>();
+        definitions.forEach((name, columns) ->
+                tables.add(new Table(name.getFirst(), name.getLast(), tables.size() + 1, columns, 0, 0, "")));
+        if (tables.stream().allMatch(FormerSchemas::hasCompleteKey)) {
+            candidates.add(Schema.ofDefinitions(tables, types.values()));
+        }
+    }
+
+    private static boolean hasCompleteKey(Table table) {
+        return !table.getPartitionKey().isEmpty()
+                && isContiguous(table.getPartitionKey())
+                && isContiguous(table.getClusteringKey());
+    }
+
+    private static boolean isContiguous(List<Column> key) {
+        return IntStream.range(0, key.size()).allMatch(index -> key.get(index).position() == index);
+    }
+
+    private static boolean isFirstColumn(FormerColumn former) {
+        return former.column().kind() == Column.Kind.PARTITION_KEY
+                && former.column().position() == 0;
+    }
+
+    private static List<String> getTableName(FormerColumn former) {
+        return List.of(former.keyspace(), former.table());
+    }
+}

@@ -1,0 +1,155 @@
+package io.rondo.cql.write;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.command.CommandResult;
+import io.rondo.cql.command.Fingerprint;
+import io.rondo.cql.command.OutcomeLookup;
+import io.rondo.cql.command.RequestId;
+import io.rondo.cql.command.ResultCallback;
+import io.rondo.cql.command.Status;
+import io.rondo.cql.command.WriteProgram;
+import io.rondo.cql.plan.Execution;
+import io.rondo.cql.plan.Plan;
+import io.rondo.cql.plan.Result;
+import io.rondo.cql.schema.Schema;
+import io.rondo.cql.schema.SchemaCodec;
+import io.rondo.cql.term.VolatileValues;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A write, batch or transaction: a plan that commits one command, whose result a resend gets again. */
+public abstract sealed class CommandPlan implements Plan permits WritePlan, TransactionPlan {
+    record BoundWrite(long[] tokens, WriteProgram program, Function<CommandResult, Result> formatter) {}
+
+    /** Equal for two lookups of one request that find the same outcome. */
+    public record LookupKey(long token, @Nullable ByteBuffer digest) {}
+
+    private volatile byte @Nullable [] encodedDefinitions;
+
+    abstract Submitter getSubmitter();
+
+    abstract PlanSource getSource();
+
+    abstract BoundWrite bind(Execution execution, ProgramBuilder builder, VolatileValues volatileValues);
+
+    /** Whether any answer can show stored rows. */
+    abstract boolean returnsRows();
+
+    /** The answer for {@code result} if it shows no stored rows, otherwise null. */
+    abstract @Nullable Result formatWithoutRows(CommandResult result);
+
+    @Override
+    public final void execute(Execution execution) {
+        VolatileValues volatileValues = new VolatileValues(List.of());
+        BoundWrite bound = bindOrReport(execution, volatileValues);
+        if (bound.tokens().length == 0) {
+            execution.checkStatusToken(bound.tokens());
+            execution.complete(bound.formatter().apply(new CommandResult(Status.APPLIED, 0, List.of(), null, null)));
+            return;
+        }
+        RequestId requestId = getSubmitter().bindRequestId(execution);
+        byte[] context = requestId != null && returnsRows() && execution.supportsRelease06()
+                ? new ResultContext(getEncodedDefinitions(), volatileValues.getValues()).encode()
+                : null;
+        getSubmitter()
+                .submit(
+                        execution,
+                        requestId,
+                        bound.tokens(),
+                        context == null ? bound.program() : bound.program().withResultContext(context),
+                        result -> result.context() == null || Arrays.equals(result.context(), context)
+                                ? bound.formatter().apply(result)
+                                : formatFirstAnswer(execution, result));
+    }
+
+    /**
+     * Answers {@code execution} from the stored outcome of its request ID, or else runs {@code onAbsent}. The request is never applied.
+     *
+     * @param triedKeys those of the earlier lookups for {@code execution}, to which this one is added
+     * @return false if there is nothing new to look up; {@code onAbsent} then does not run
+     */
+    public final boolean lookUpOutcome(Execution execution, Set<LookupKey> triedKeys, Runnable onAbsent) {
+        RequestId requestId = getSubmitter().bindRequestId(execution);
+        if (requestId == null) {
+            return false;
+        }
+        long[] tokens = getSubmitter().bindTokens(execution, error -> {
+            throw error;
+        });
+        Fingerprint fingerprint = getSubmitter().createFingerprint(execution);
+        byte[] digest = fingerprint.digest();
+        if (tokens.length == 0
+                || !triedKeys.add(new LookupKey(tokens[0], digest == null ? null : ByteBuffer.wrap(digest)))) {
+            return false;
+        }
+        ResultCallback callback = new ResultCallback(
+                execution, CqlException::ofWriteFailure, result -> formatFirstAnswer(execution, result));
+        new OutcomeLookup(requestId, callback, onAbsent)
+                .submit(execution, tokens[0], fingerprint, findBindError(execution));
+        return true;
+    }
+
+    /** After a reported error, a term has a placeholder value, which a later check may refuse. The reported error then stands. */
+    private BoundWrite bindOrReport(Execution execution, VolatileValues volatileValues) {
+        ProgramBuilder builder = ProgramBuilder.take(execution);
+        try {
+            return bind(execution, builder, volatileValues);
+        } catch (CqlException e) {
+            CqlException reported = builder.getFirstError();
+            if (reported == null || !e.isValidationError()) {
+                throw e;
+            }
+            long[] tokens = getSubmitter().bindTokens(execution, _ -> {});
+            if (tokens.length == 0) {
+                throw reported;
+            }
+            return new BoundWrite(
+                    tokens, WriteProgram.ofBindError(reported), result -> formatFirstAnswer(execution, result));
+        }
+    }
+
+    private @Nullable CqlException findBindError(Execution execution) {
+        try {
+            return bindOrReport(execution, new VolatileValues(List.of()))
+                    .program()
+                    .bindError();
+        } catch (CqlException e) {
+            e.throwUnlessValidationError();
+            return null;
+        }
+    }
+
+    /** Binds the request as its first attempt did. An outcome from before release 0.6.0 has no context, so this plan formats it. */
+    private Result formatFirstAnswer(Execution execution, CommandResult result) {
+        Result plain = formatWithoutRows(result);
+        if (plain != null) {
+            return plain;
+        }
+        ResultContext context = result.context() == null ? null : ResultContext.decode(result.context());
+        CommandPlan plan = context == null ? this : getSource().planner().apply(context.decodeSchema());
+        VolatileValues volatileValues = new VolatileValues(context == null ? List.of() : context.volatileValues());
+        Result answer = plan.bind(execution, ProgramBuilder.take(execution), volatileValues)
+                .formatter()
+                .apply(result);
+        return answer instanceof Result.Rows rows
+                        && execution.ignoresResultMetadata()
+                        && !getResultColumns().isEmpty()
+                ? rows.projectColumns(getResultColumns())
+                : answer;
+    }
+
+    private byte[] getEncodedDefinitions() {
+        byte[] encoded = encodedDefinitions;
+        if (encoded == null) {
+            encoded = new SchemaCodec()
+                    .encode(Schema.ofDefinitions(
+                            getSource().tables(), getSource().types()));
+            encodedDefinitions = encoded;
+        }
+        return encoded;
+    }
+}

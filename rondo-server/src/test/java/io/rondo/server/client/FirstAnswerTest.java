@@ -1,0 +1,221 @@
+package io.rondo.server.client;
+
+import static io.rondo.server.client.NativeProtocolTest.assertError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.BatchStatement;
+import com.datastax.oss.driver.api.core.cql.BatchType;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Statement;
+import com.datastax.oss.driver.api.core.uuid.Uuids;
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import com.datastax.oss.protocol.internal.request.Execute;
+import com.datastax.oss.protocol.internal.request.Prepare;
+import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.request.query.QueryOptions;
+import com.datastax.oss.protocol.internal.response.Result;
+import com.datastax.oss.protocol.internal.response.result.Prepared;
+import com.datastax.oss.protocol.internal.response.result.Rows;
+import io.rondo.cql.type.Values;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A resend with a request ID gets its first answer, whatever has changed since. */
+class FirstAnswerTest {
+    private static final List<String> REQUESTS = List.of(
+            "UPDATE ks.w SET v = v + 1 WHERE k = 1 AND c = 1",
+            "UPDATE ks.w SET v = 7 WHERE k = 1 AND c = 1 IF v > 0",
+            "UPDATE ks.w SET v = 8 WHERE k = 1 AND c = 1 IF v = 0 AND item = (frozen<item>) {kind: 1}",
+            "INSERT INTO ks.w JSON '{\"k\": 1, \"c\": 1, \"v\": 9}' IF NOT EXISTS",
+            "BEGIN BATCH DELETE FROM ks.t WHERE k = 2; DELETE FROM ks.w WHERE k = 1 AND c = 1 IF v = 0; APPLY BATCH",
+            "BEGIN TRANSACTION LET r = (SELECT * FROM ks.w WHERE k = 1 AND c = 1); SELECT r.v, r.item.kind; COMMIT TRANSACTION",
+            "BEGIN TRANSACTION SELECT * FROM ks.w WHERE k = 1; DELETE FROM ks.w WHERE k = 1; COMMIT TRANSACTION");
+
+    private TestCluster cluster;
+    private RawClient client;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new TestCluster(2, TestCluster.DEFAULT_LIMITS);
+        client = RawClient.start(cluster.nodes.getFirst().address);
+        client.createTestTable();
+        runStatements("CREATE TYPE ks.item (kind int);"
+                + "CREATE TABLE ks.w (k int, c int, v int, item frozen<item>, PRIMARY KEY (k, c));"
+                + "INSERT INTO ks.w (k, c, v, item) VALUES (1, 1, 5, {kind: 3})");
+    }
+
+    @AfterEach
+    void stopCluster() throws Exception {
+        client.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE ks.w ADD note int STATIC",
+                "ALTER TABLE ks.w DROP v",
+                "ALTER TABLE ks.w DROP v; ALTER TABLE ks.w ADD v int",
+                "ALTER TABLE ks.w RENAME k TO id AND c TO number",
+                "ALTER TYPE ks.item ADD gems int; ALTER TYPE ks.item RENAME kind TO category",
+                "TRUNCATE ks.w",
+                "DROP TABLE ks.w; CREATE TABLE ks.w (name text, a int, b int, PRIMARY KEY (name, a, b))",
+                "ALTER TABLE ks.w DROP v; DROP KEYSPACE ks"
+            })
+    void resendAfterASchemaChangeGetsTheFirstAnswer(String changes) throws IOException {
+        UUID[] ids = REQUESTS.stream().map(_ -> Uuids.timeBased()).toArray(UUID[]::new);
+        Object[] answers = new Object[ids.length];
+        for (int index = 0; index < ids.length; index++) {
+            answers[index] = describeResult(client.query(REQUESTS.get(index), ids[index]));
+        }
+
+        runStatements(changes);
+
+        try (RawClient other = RawClient.start(cluster.nodes.getLast().address)) {
+            for (int index = 0; index < ids.length; index++) {
+                assertThat(describeResult(other.query(REQUESTS.get(index), ids[index])))
+                        .as(REQUESTS.get(index))
+                        .isEqualTo(answers[index]);
+            }
+        }
+    }
+
+    @Test
+    void requestFromBeforeTheUpgradeGetsItsAnswerAfterItsColumnIsDropped() throws IOException {
+        UUID id = Uuids.timeBased();
+        cluster.supportsRelease06 = false;
+        Object answer = describeResult(client.query(REQUESTS.get(2), id));
+        cluster.supportsRelease06 = true;
+        assertThat(describeResult(client.query(REQUESTS.get(2), id))).isEqualTo(answer);
+
+        runStatements("ALTER TABLE ks.w DROP v");
+
+        assertThat(describeResult(client.query(REQUESTS.get(2), id))).isEqualTo(answer);
+    }
+
+    @Test
+    void invalidRequestWithoutAnOutcomeKeepsItsErrorAndItsId() throws IOException {
+        UUID id = Uuids.timeBased();
+        runStatements("ALTER TABLE ks.w DROP v");
+
+        assertError(client.query(REQUESTS.getFirst(), id), ErrorCode.INVALID, "Undefined column name v");
+        assertThat(client.query("DELETE FROM ks.w WHERE k = 1", id)).isInstanceOf(Result.class);
+        assertError(client.query(REQUESTS.getFirst(), id), ErrorCode.INVALID, "Undefined column name v");
+    }
+
+    @Test
+    void preparedResendAfterAChangeOfTypeGetsTheFirstAnswer() throws IOException {
+        try (CqlSession session = cluster.createSessionBuilder().build()) {
+            PreparedStatement update =
+                    session.prepare("UPDATE ks.w USING REQUEST_ID ? SET v = 1 WHERE k = 1 AND c = 1 IF v = ?");
+            List<Statement<?>> requests = List.of(
+                    update.bind(Uuids.timeBased(), 0),
+                    BatchStatement.newInstance(BatchType.LOGGED, update.bind(Uuids.timeBased(), 0)));
+            requests.forEach(session::execute);
+
+            runStatements("DROP TABLE ks.w; CREATE TABLE ks.w (k int, c int, v float, PRIMARY KEY (k, c))");
+
+            assertThat(requests)
+                    .allMatch(request -> session.execute(request).one().getInt("v") == 5);
+        }
+    }
+
+    @Test
+    void nodeThatLacksAnInvalidStatementPreparesItOnlyForAnExecution() throws IOException {
+        Prepare update = new Prepare("UPDATE ks.w USING REQUEST_ID ? SET v = 1 WHERE k = 1 AND c = 1 IF v = 0");
+        byte[] id = ((Prepared) client.call(update)).preparedQueryId;
+        Execute execute = createExecute(id, Values.ofUuid(Uuids.timeBased()));
+        Object answer = describeResult(client.call(execute));
+
+        try (RawClient other = RawClient.start(cluster.nodes.getLast().address)) {
+            other.query("DROP TABLE ks.w");
+            assertError(other.call(update), ErrorCode.INVALID, "does not exist");
+            assertError(other.call(execute), ErrorCode.UNPREPARED, "prepare");
+            assertThat(((Prepared) other.call(update)).preparedQueryId).isEqualTo(id);
+
+            assertThat(describeResult(other.call(execute))).isEqualTo(answer);
+            assertError(
+                    other.call(createExecute(id, Values.ofUuid(Uuids.timeBased()))),
+                    ErrorCode.INVALID,
+                    "does not exist");
+        }
+    }
+
+    @Test
+    void gocqlGetsTheFirstRowsInTheColumnsThatItHasPrepared() throws IOException {
+        Prepare select = new Prepare("BEGIN TRANSACTION USING REQUEST_ID " + Uuids.timeBased()
+                + " SELECT * FROM ks.t WHERE k = 1; COMMIT TRANSACTION");
+        runStatements("INSERT INTO ks.t (k, v) VALUES (1, 'a')");
+        try (RawClient gocql = new RawClient(cluster.nodes.getFirst().address)) {
+            gocql.call(new Startup(Map.of("DRIVER_NAME", "gocql")));
+            gocql.call(createExecute(((Prepared) gocql.call(select)).preparedQueryId));
+            runStatements("ALTER TABLE ks.t ADD added int; TRUNCATE ks.t");
+
+            Rows rows = (Rows) gocql.call(createExecute(((Prepared) gocql.call(select)).preparedQueryId));
+
+            assertThat(rows.getData())
+                    .containsExactly(
+                            Arrays.asList(ByteBuffer.wrap(Values.ofInt(1)), null, ByteBuffer.wrap(Values.ofText("a"))));
+        }
+    }
+
+    @Test
+    void resendAfterItsRowsExceedTheLimitGetsTheFirstAnswer() throws IOException {
+        int rowCount = 50;
+        String update = "UPDATE ks.t SET flag = 1 WHERE k IN "
+                + IntStream.range(0, rowCount).mapToObj(String::valueOf).collect(Collectors.joining(",", "(", ")"));
+        UUID id = Uuids.timeBased();
+        runStatements("ALTER TABLE ks.t ADD flag int");
+        assertThat(client.query(update, id)).isInstanceOf(Result.class);
+        Prepared insert = (Prepared) client.call(new Prepare("INSERT INTO ks.t (k, v) VALUES (?, ?)"));
+        for (int key = 0; key < rowCount; key++) {
+            client.call(createExecute(insert.preparedQueryId, Values.ofInt(key), new byte[4 << 20]));
+        }
+
+        assertError(client.query(update, Uuids.timeBased()), ErrorCode.INVALID, "that the request names");
+        assertThat(client.query(update, id)).isInstanceOf(Result.class);
+    }
+
+    private void runStatements(String script) throws IOException {
+        for (String statement : script.split(";", -1)) {
+            assertThat(client.query(statement)).isInstanceOf(Result.class);
+        }
+    }
+
+    private static Object describeResult(Message response) {
+        assertThat(response).isInstanceOf(Result.class);
+        return response instanceof Rows rows
+                ? List.of(rows.getMetadata().columnSpecs, List.copyOf(rows.getData()))
+                : response;
+    }
+
+    private static Execute createExecute(byte[] id, byte[]... values) {
+        List<ByteBuffer> buffers = Arrays.stream(values).map(ByteBuffer::wrap).toList();
+        return new Execute(
+                id,
+                new QueryOptions(
+                        1,
+                        buffers,
+                        Map.of(),
+                        true,
+                        -1,
+                        null,
+                        8,
+                        QueryOptions.NO_DEFAULT_TIMESTAMP,
+                        null,
+                        Integer.MIN_VALUE));
+    }
+}
