@@ -16,6 +16,7 @@ import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.TokenDependencies;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The second phase of the slow path and of recovery: has one value accepted in one ballot. */
@@ -59,6 +60,11 @@ public final class AcceptRound {
             return accepted.hasMajorityOnAnyToken() ? new Invalidate(request.id(), request.tokens()) : null;
         }
         return accepted.hasMajorityOnEveryToken() ? createCommit(requireNonNull(request.definition())) : null;
+    }
+
+    /** Whether every voter that has not accepted matches {@code filter}. */
+    boolean lacksOnly(IntPredicate filter) {
+        return accepted.getMissingNodes().intStream().allMatch(filter);
     }
 
     /** The round leaves out the tokens of ranges that were forced after the transaction's epoch. */

@@ -5,6 +5,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Promise;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One ballot of recovery: collects promises, chooses the only safe value, and has it accepted. */
 final class Recovery {
     private final Settings settings;
+    private final Ring ring;
     private final Scheduler scheduler;
     private final FlowControl flowControl;
     private final Outbox outbox;
@@ -55,6 +57,7 @@ final class Recovery {
             boolean isAbandoned) {
         this.isAbandoned = isAbandoned;
         this.settings = settings;
+        this.ring = ring;
         this.scheduler = scheduler;
         this.flowControl = flowControl;
         this.outbox = outbox;
@@ -126,7 +129,13 @@ final class Recovery {
     }
 
     Message.@Nullable ForTransaction countAcceptance(int nodeId, Accepted accepted) {
-        return acceptRound == null ? null : acceptRound.countAcceptance(nodeId, accepted);
+        if (acceptRound == null) {
+            return null;
+        }
+        Message.ForTransaction decision = acceptRound.countAcceptance(nodeId, accepted);
+        // A forced range may have decided an invalidation, which any one replica of the other tokens may have learned.
+        boolean needsEveryVoter = decision instanceof Commit commit && commit.tokens().length > shards.length;
+        return needsEveryVoter && !acceptRound.lacksOnly(ring::isLost) ? null : decision;
     }
 
     /** A commit in an earlier recovery was accepted by a majority of every token, so one token's majority shows it. */

@@ -5,6 +5,7 @@ import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
+import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Promise;
@@ -111,7 +112,7 @@ public final class Acceptor {
             acceptBelowWatermark(sender, request);
         }
         List<TokenEntry> entries = witnessAdmitted(sender, request, value.ballot(), true);
-        if (entries.isEmpty()) {
+        if (entries.isEmpty() || !mayAcceptAfterLoss(sender, request, entries)) {
             return;
         }
         state.saveAcceptance(
@@ -153,6 +154,31 @@ public final class Acceptor {
         }
         Definition definition = request.definition() == null ? txn.getDefinition() : null;
         outbox.send(sender, new Promise(id, request.ballot(), txn.getAccepted(), definition, tokens));
+    }
+
+    /**
+     * Checks a timestamp that a recovery proposes without the tokens of forced ranges, which may have invalidated the transaction. This
+     * engine must know of the loss, so that its {@link Learner} ignores that invalidation from now on.
+     */
+    private boolean mayAcceptAfterLoss(Address sender, Accept request, List<TokenEntry> entries) {
+        Definition definition = request.definition();
+        if (definition == null
+                || definition.tokens().length == request.tokens().length
+                || request.value().isInvalidation()) {
+            return true;
+        }
+        if (ring.getRetainedTokens(request.id(), definition.tokens()).length > request.tokens().length) {
+            outbox.requestEpoch(sender.nodeId(), ring.getEpoch() + 1);
+            return false;
+        }
+        // No other timestamp can have been committed, so a later outcome that skips this one rests on an invalidation.
+        if (entries.stream()
+                .anyMatch(entry -> entry.getTokenState()
+                        .hasSkipped(request.id(), request.value().micros()))) {
+            outbox.deliverDecision(new Invalidate(request.id(), request.tokens()));
+            return false;
+        }
+        return true;
     }
 
     /** Recovery needs a definition only from the replicas that have voted or accepted a timestamp. */

@@ -18,6 +18,7 @@ import io.rondo.protocol.state.ReplicaState;
 import io.rondo.protocol.state.TokenEntry;
 import io.rondo.protocol.state.TokenState;
 import io.rondo.protocol.state.TxnState;
+import io.rondo.protocol.txn.Acceptance;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Effect;
@@ -68,10 +69,20 @@ public final class Learner {
 
     public void onInvalidate(Invalidate invalidate) {
         TxnState txn = state.witnessHeld(invalidate.id(), invalidate.tokens());
-        if (txn != null) {
+        if (txn != null && !isSuperseded(invalidate, txn)) {
             state.learnInvalidation(txn);
             advanceTokens(txn);
         }
+    }
+
+    /** Whether a range that has since been forced may have decided {@code invalidate}, and a recovery without it may commit. */
+    private boolean isSuperseded(Invalidate invalidate, TxnState txn) {
+        Acceptance accepted = txn.getAccepted();
+        return ring.predatesLoss(invalidate.id(), invalidate.tokens())
+                && (txn.isCommitted()
+                        || (accepted != null
+                                && !accepted.isInvalidation()
+                                && !accepted.ballot().isZero()));
     }
 
     public void onOutcome(Address sender, Outcome outcome) {

@@ -3,6 +3,7 @@ package io.rondo.protocol.state;
 import io.rondo.protocol.txn.Bound;
 import io.rondo.protocol.txn.Dependencies;
 import io.rondo.protocol.txn.Timestamp;
+import io.rondo.protocol.txn.TokenOutcome;
 import io.rondo.protocol.txn.TxnId;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +95,21 @@ public final class TokenState {
             }
         }
         return lowest;
+    }
+
+    /** Whether an applied or stored outcome leaves no position for the unapplied {@code id} at {@code micros}. */
+    public boolean hasSkipped(TxnId id, long micros) {
+        Timestamp timestamp = new Timestamp(micros, id.origin(), id.sequence());
+        for (TokenEntry entry = firstPending; entry != null; entry = entry.nextPending) {
+            TokenOutcome part = entry.getOutcome();
+            if (part != null
+                    && part.getTimestamp().isAfter(timestamp)
+                    && timestamp.isAfter(part.effect().predecessor())) {
+                return true;
+            }
+        }
+        // Below the watermark, copied rows may contain the transaction.
+        return id.micros() >= range.getWatermarkMicros(token) && range.isCurrent() && lastApplied.isAfter(timestamp);
     }
 
     /** The number of pending transactions that a barrier has passed, and that are therefore long overdue. */

@@ -74,7 +74,8 @@ public final class ProtocolChecker {
     }
 
     public void checkCommit(TxnId id, Timestamp timestamp, long[] tokens, List<Dependencies> dependencies) {
-        if (invalidatedIds.contains(id)) {
+        // Only a forced range may have stored the invalidation. The commit then drops the transaction's commands.
+        if (invalidatedIds.remove(id) && LongStream.of(tokens).noneMatch(token -> predatesLoss(id, token))) {
             throw trace.createViolation(Invariant.AGREEMENT, id, "was invalidated, and commits at", timestamp);
         }
         CommittedTransaction transaction = commits.get(id);

@@ -12,21 +12,24 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rondo.membership.state.Move;
+import io.rondo.protocol.message.Barrier;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.Fetch;
+import io.rondo.protocol.message.Invalidate;
+import io.rondo.protocol.message.NoOutcome;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.RangeStatus;
+import io.rondo.simulator.cluster.Packet;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.TestRows;
-import io.rondo.testing.KnownBug;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Range 0 is on the nodes 1, 2 and 3, and loses the first two for good. Range 1 keeps its majority. */
@@ -146,20 +149,81 @@ class LossScenarioTest {
     }
 
     @Test
-    void invalidationThatHasNotReachedTheHealthyRangeStaysFinal() {
-        Interception replies =
-                scenario.block(sentBy(4).or(sentBy(5)).or(sentBy(6)).and(sentTo(1, 2, 3)));
-        Operation write = scenario.append(3, TOKEN_A, TOKEN_B);
-        scenario.runUntil(replies::hasPackets);
-        scenario.runFor(MILLISECOND);
-        scenario.block(sentBy(1).or(sentBy(2)).or(sentBy(3)).and(sentTo(4, 5, 6)));
-        assertThat(scenario.awaitAnswer(write)).isInstanceOf(Operation.Answer.Failed.class);
-        scenario.loseNodes(1, 2);
-        scenario.runFor(5 * SECOND);
-        scenario.forceRange(3, REMAINING_NODE_IDS);
+    void invalidationThatHasNotReachedTheHealthyRangeWritesNothing() {
+        invalidateOnRangeA(scenario);
+        forceRangeA(scenario);
 
-        Throwable violation = catchThrowable(() -> scenario.runFor(10 * SECOND));
-        KnownBug.expectFailure("K4", () -> assertThat(violation).isNull());
+        scenario.healNetwork();
+        assertThat(scenario.readVersion(4, TOKEN_B)).isEqualTo(TestRows.NO_WRITER);
+        scenario.finishAfterLoss();
+    }
+
+    @Test
+    void invalidationThatOneReplicaOfTheHealthyRangeKnowsStaysFinal() {
+        Interception invalidation = invalidateOnRangeA(scenario);
+        scenario.block(sentBy(6));
+        invalidation.release();
+        forceRangeA(scenario);
+
+        scenario.healNetwork();
+        scenario.runFor(5 * SECOND);
+        assertThat(scenario.readWriter(4, TOKEN_B, TestRows.LOSS_ROW)).isEqualTo(TestRows.NO_WRITER);
+        scenario.finishAfterLoss();
+    }
+
+    @Test
+    void invalidationThatArrivesAfterTheRecoveryIsIgnored() {
+        Interception invalidation = invalidateOnRangeA(scenario);
+        scenario.block(ofType(NoOutcome.class));
+        forceRangeA(scenario);
+
+        invalidation.release();
+        scenario.runFor(SECOND);
+
+        scenario.healNetwork();
+        assertThat(scenario.readVersion(6, TOKEN_B)).isEqualTo(TestRows.NO_WRITER);
+        scenario.finishAfterLoss();
+    }
+
+    @Test
+    void invalidationThatASuccessorHasReliedOnStaysFinal() {
+        Scenario run = new Scenario(6, REPLICAS_OF_A, NodeSet.of(2, 4, 5));
+        // A barrier would make the replicas refuse the successor.
+        run.block(ofType(Barrier.class));
+        invalidateOnRangeA(run);
+        run.healNetwork();
+        run.block(ofType(Barrier.class));
+        Interception partition =
+                run.block(involving(3).or(sentBy(1)).or(sentBy(2).and(ofType(Invalidate.class))));
+        run.runFor(SECOND / 2);
+        Operation successor = run.awaitSuccess(run.append(2, TOKEN_B));
+        run.runFor(MILLISECOND);
+        forceRangeA(run);
+
+        partition.remove();
+        assertThat(run.readVersion(4, TOKEN_B)).isEqualTo(successor.getId());
+        assertThat(run.readWriter(4, TOKEN_B, TestRows.LOSS_ROW)).isEqualTo(TestRows.NO_WRITER);
+    }
+
+    /** The nodes 4 to 6 vote for a transaction on both ranges, and miss its invalidation. Returns its copies for node 6. */
+    private static Interception invalidateOnRangeA(Scenario run) {
+        Interception replies = run.block(sentBy(4, 5, 6).and(sentTo(1, 2, 3)));
+        Operation write = run.append(3, TOKEN_A, TOKEN_B);
+        run.runUntil(replies::hasPackets);
+        run.runFor(MILLISECOND);
+        Predicate<Packet> isInvalidation =
+                ofType(Invalidate.class).and(sentBy(1, 2, 3)).and(sentTo(6));
+        run.block(sentBy(1, 2, 3).and(sentTo(4, 5, 6)).and(isInvalidation.negate()));
+        Interception invalidation = run.block(isInvalidation);
+        assertThat(run.awaitAnswer(write)).isInstanceOf(Operation.Answer.Failed.class);
+        return invalidation;
+    }
+
+    private static void forceRangeA(Scenario run) {
+        run.loseNodes(1, 2);
+        run.runFor(5 * SECOND);
+        run.forceRange(3, REMAINING_NODE_IDS);
+        run.runFor(10 * SECOND);
     }
 
     @Test
