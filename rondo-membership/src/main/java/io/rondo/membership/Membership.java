@@ -99,8 +99,10 @@ public final class Membership {
      * @throws IllegalArgumentException if a file has an unknown format version, or the zone has changed
      */
     public Membership(MembershipHost host, MembershipConfig config) {
-        context = new Context(
-                host, config.descriptor(), Identity.startIncarnation(new Files(host.files()), host.random()));
+        Files files = new Files(host.files());
+        Identity identity = Identity.startIncarnation(
+                files, host.random(), config.descriptor().address(), Registers.hasClusterState(files));
+        context = new Context(host, config.descriptor(), identity);
         registers = new Registers(context);
         estimator = new ClockEstimator(context, this::startEngines);
         gossiper = new Gossiper(context, registers, estimator, config.seeds(), this::scheduleAddressUpdate);
@@ -128,7 +130,7 @@ public final class Membership {
             context.setRegisteredState(state);
             context.setState(state);
         }
-        cloneFilter = new CloneFilter(context, registers, gossiper.getTable());
+        cloneFilter = new CloneFilter(context, registers, gossiper.getTable(), this::stop);
         ClusterState cached = context.findState();
         Node owner = cached == null ? null : cached.findNode(config.descriptor().address());
         hasTakenAddress = owner != null && !owner.hostId().equals(getHostId());
@@ -217,6 +219,11 @@ public final class Membership {
     /** Thread-safe. */
     public UUID getHostId() {
         return context.identity.hostId();
+    }
+
+    /** Whether this node runs at {@code address}, or its cluster state registers it there. Thread-safe. */
+    public boolean isOwnAddress(Address address) {
+        return address.equals(context.descriptor.address()) || address.equals(context.findRegisteredAddress());
     }
 
     /** Whether this node has started at the address that another member had when it stopped. Thread-safe. */
@@ -348,8 +355,10 @@ public final class Membership {
     }
 
     private void stop() {
-        isRemoved = true;
-        context.host.listener().onRemoved();
+        if (!isRemoved) {
+            isRemoved = true;
+            context.host.listener().onRemoved();
+        }
     }
 
     private void startEngines() {

@@ -11,6 +11,7 @@ import io.rondo.membership.state.NodeState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,7 +45,7 @@ class AddressChangeTest {
                                                 .equals(peer.getAddress()))));
 
         cluster.isolatedNodes.clear();
-        waitUntilRegistered(cluster);
+        cluster.waitUntilRegistered();
         assertThat(cluster.getNewestState().nextNodeId()).isEqualTo(nodeCount + 1);
     }
 
@@ -57,12 +58,12 @@ class AddressChangeTest {
         cluster.moveNode(displaced, new Address("elsewhere", 7000));
         cluster.moveNode(cluster.getNode(4), address);
         cluster.getNode(4).start();
-        waitUntilRegistered(cluster);
+        cluster.waitUntilRegistered();
         assertThat(cluster.getNewestState().findNode(address).id()).isEqualTo(cluster.getNode(4).nodeId);
 
         displaced.start();
 
-        waitUntilRegistered(cluster);
+        cluster.waitUntilRegistered();
         assertThat(cluster.getNewestState().nextNodeId()).isEqualTo(7);
     }
 
@@ -101,7 +102,7 @@ class AddressChangeTest {
         FakeNode moved = cluster.getNode(3);
         cluster.moveNode(moved, new Address("first", 7000));
         moved.start();
-        waitUntilRegistered(cluster);
+        cluster.waitUntilRegistered();
         cluster.isLinkCut = (sender, receiver) -> (sender == moved) != (receiver == moved);
         cluster.moveNode(moved, new Address("second", 7000));
         moved.start();
@@ -119,14 +120,61 @@ class AddressChangeTest {
         }
     }
 
-    private static void waitUntilRegistered(FakeCluster cluster) {
-        cluster.waitUntil(
-                60 * SECOND,
-                () -> cluster.getRunningNodes().stream()
-                        .allMatch(node -> cluster.getNewestState()
-                                .getNode(node.nodeId)
-                                .descriptor()
-                                .equals(node.descriptor)));
+    @ParameterizedTest
+    @CsvSource({"3, false", "3, true", "9, false", "9, true"})
+    void nodeReturnsAfterAllOthersHaveMoved(int nodeCount, boolean hasMovedToo) {
+        FakeCluster cluster = FakeCluster.start(nodeCount);
+        FakeNode absent = cluster.nodes.getLast();
+        absent.kill();
+        moveRunningNodes(cluster);
+        if (hasMovedToo) {
+            cluster.moveNode(absent, new Address("elsewhere", 7000));
+        }
+
+        absent.start();
+
+        cluster.waitUntil(10 * SECOND, () -> absent.membership.getHealth(1).isUp());
+        cluster.waitUntilRegistered();
+    }
+
+    @Test
+    void removedNodeStopsAfterAllOthersHaveMoved() {
+        FakeCluster cluster = FakeCluster.start(4);
+        FakeNode removed = cluster.getNode(4);
+        removed.kill();
+        cluster.events.runFor(10 * SECOND);
+        cluster.request(cluster.getNode(1), (membership, callback) -> membership.remove(4, callback));
         cluster.waitUntilStable();
+        moveRunningNodes(cluster);
+
+        removed.start();
+
+        cluster.waitUntil(20 * SECOND, () -> removed.isRemoved);
+    }
+
+    @Test
+    void diskFromBeforeAnAddressChangeLearnsTheCurrentState() {
+        FakeCluster cluster = FakeCluster.start(3);
+        FakeNode node = cluster.getNode(3);
+        Map<String, byte[]> oldFiles = Map.copyOf(node.files);
+        cluster.moveNode(node, new Address("second", 7000));
+        node.start();
+        cluster.waitUntilRegistered();
+        node.wipe();
+        node.files.putAll(oldFiles);
+        cluster.moveNode(node, new Address("third", 7000));
+        cluster.database.isAvailable = false;
+
+        node.start();
+
+        cluster.waitUntil(SECOND / 2, () -> node.membership.isOwnAddress(new Address("second", 7000)));
+    }
+
+    private static void moveRunningNodes(FakeCluster cluster) {
+        for (FakeNode node : cluster.getRunningNodes()) {
+            cluster.moveNode(node, new Address("new" + node.nodeId, 7000));
+        }
+        cluster.getRunningNodes().forEach(FakeNode::start);
+        cluster.waitUntilRegistered();
     }
 }

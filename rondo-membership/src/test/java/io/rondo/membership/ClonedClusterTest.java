@@ -8,126 +8,215 @@ import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.state.Address;
-import io.rondo.membership.state.Node;
-import io.rondo.testing.KnownBug;
+import io.rondo.protocol.api.Register;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClonedClusterTest {
+    private static final byte[] ORIGINAL_SCHEMA = {1};
+    private static final byte[] CLONE_SCHEMA = {2};
+
+    private FakeCluster original;
+    private FakeCluster clone;
+
     @ParameterizedTest
     @CsvSource({"3, true", "3, false", "9, true", "9, false"})
     void clusterAndItsCloneStaySeparateDespiteWrongSeeds(int nodeCount, boolean isCloneMisconfigured) {
-        FakeCluster cluster = startClusterAndClone(nodeCount);
-        List<FakeNode> originals = cluster.nodes.subList(0, nodeCount);
-        List<FakeNode> clones = cluster.nodes.subList(nodeCount, 2 * nodeCount);
+        startClusterAndClone(nodeCount);
+        FakeCluster caller = isCloneMisconfigured ? clone : original;
 
-        List<FakeNode> callers = isCloneMisconfigured ? clones : originals;
-        callers.getFirst().seeds = listAddresses(isCloneMisconfigured ? originals : clones);
-        callers.getFirst().start();
-        callers.getLast().kill();
-        cluster.events.runFor(120 * SECOND);
+        startWithWrongSeeds(caller.getNode(1));
+        caller.nodes.getLast().kill();
+        original.events.runFor(120 * SECOND);
 
-        for (FakeNode node : cluster.getRunningNodes()) {
-            boolean isClone = clones.contains(node);
-            assertThat(node.membership.getState().nodes())
-                    .map(Node::getAddress)
-                    .isEqualTo(listAddresses(isClone ? clones : originals));
-            assertThat(node.membership
-                            .getRegister(RegisterName.SCHEMA)
-                            .getCached()
-                            .version())
-                    .isEqualTo(isClone ? 1 : 0);
-        }
-        assertThat(originals.stream()
-                        .flatMap(node -> node.warnings.stream())
-                        .anyMatch(warning -> warning.contains("a copy of this node")))
-                .isEqualTo(isCloneMisconfigured);
+        assertSeparate();
+        assertThat(original.nodes.stream().flatMap(node -> node.warnings.stream()))
+                .anyMatch(warning -> warning.contains("a copy of this node"));
     }
 
     @ParameterizedTest
     @CsvSource({"2, false", "3, true"})
     void nodeThatJoinedAfterTheCopyIgnoresTheClone(int nodeId, boolean isOriginalRemoved) {
-        FakeCluster cluster = FakeCluster.start(3);
-        FakeCluster cloneCluster = startClusterAndClone(3);
-        FakeNode joiner = cluster.addNodes(1, 3).getFirst();
-        cluster.waitUntilStable();
-        cluster.getNode(nodeId).kill();
-        cluster.events.runFor(30 * SECOND);
+        startClusterAndClone(3);
+        FakeNode joiner = original.addNodes(1, 3).getFirst();
+        original.waitUntilStable();
+        original.getNode(nodeId).kill();
+        original.events.runFor(30 * SECOND);
         if (isOriginalRemoved) {
-            cluster.request(joiner, (membership, callback) -> membership.remove(nodeId, callback));
-            cluster.waitUntil(600 * SECOND, () -> joiner.membership.getState().findNode(nodeId) == null);
+            removeNode(original, nodeId);
         }
-        List<FakeNode> originals = cluster.getRunningNodes();
 
-        FakeNode source = cloneCluster.getNode(3 + nodeId);
-        FakeNode clone = cluster.getNode(nodeId);
-        clone.wipe();
-        clone.files.putAll(source.files);
-        clone.hasDatabase = false;
-        clone.seeds = List.of(joiner.getAddress());
-        cluster.moveNode(clone, source.getAddress());
-        clone.start();
-        cluster.events.runFor(SECOND);
-        // Once it is ready, the TransitionChecker would reject its diverged state.
-        clone.kill();
-        cluster.events.runFor(10 * SECOND);
+        clone.getNode(1).kill();
+        clone.getNode(nodeId).seeds = List.of(joiner.getAddress());
+        clone.getNode(nodeId).start();
+        original.events.runFor(60 * SECOND);
 
-        assertThat(originals)
-                .allMatch(node -> node.membership
-                                .getRegister(RegisterName.SCHEMA)
-                                .getCached()
-                                .version()
-                        == 0);
-        assertThat(joiner.warnings).anyMatch(warning -> warning.contains("before this node joined"));
+        assertSeparate();
+        assertThat(clone.getNode(nodeId).isRunning()).isTrue();
+        assertThat(clone.getNode(nodeId).warnings).anyMatch(warning -> warning.contains("ignoring node 4"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void cloneIgnoresAnOriginalWhoseCopyIsDown(int joinerCount) {
+        startClusterAndClone(3);
+        original.addNodes(joinerCount, 3);
+        original.waitUntilStable();
+        writeSchema(original);
+        writeSchema(original);
+        clone.getNode(1).kill();
+        original.getNode(3).kill();
+
+        startWithWrongSeeds(original.getNode(1));
+        original.events.runFor(120 * SECOND);
+
+        assertSeparate();
     }
 
     @Test
-    void cloneIgnoresAnOriginalWhoseCopyIsDown() {
-        FakeCluster cluster = startClusterAndClone(3);
-        FakeNode original = cluster.getNode(1);
-        List<FakeNode> runningClones = cluster.nodes.subList(4, 6);
-        runningClones.forEach(node -> node.hasDatabase = false);
-        cluster.getNode(4).kill();
-        original.hasDatabase = true;
-        original.membership.getRegister(RegisterName.ROLES).compareAndSet(0, new byte[] {1}, new Answer<>());
-        cluster.waitUntil(SECOND, () -> getRolesVersion(original) == 1);
-        original.hasDatabase = false;
+    void clusterIgnoresCopyThatRunsAtTheAddressOfItsOriginal() {
+        startClusterAndClone(3);
+        original.getNode(1).kill();
+        clone.moveNode(clone.getNode(1), original.getNode(1).getAddress());
+        clone.getNode(2).kill();
 
-        original.seeds = listAddresses(runningClones);
-        original.start();
-        cluster.getNode(3).kill();
-        cluster.events.runFor(120 * SECOND);
+        startWithWrongSeeds(clone.getNode(1));
+        original.events.runFor(60 * SECOND);
 
-        KnownBug.expectFailure("W12", () -> assertThat(runningClones).allMatch(node -> getRolesVersion(node) == 0));
+        assertSeparate();
     }
 
-    /** The first {@code nodeCount} nodes are the originals. Only the clone has a schema. */
-    private static FakeCluster startClusterAndClone(int nodeCount) {
-        FakeCluster cluster = FakeCluster.start(nodeCount);
-        List<FakeNode> originals = List.copyOf(cluster.nodes);
-        originals.forEach(FakeNode::kill);
-        List<FakeNode> clones = cluster.addNodes(nodeCount, 3);
-        for (int index = 0; index < nodeCount; index++) {
-            clones.get(index).wipe();
-            clones.get(index).files.putAll(originals.get(index).files);
-            clones.get(index).seeds = listAddresses(clones);
-            originals.get(index).hasDatabase = false;
+    @Test
+    void nodeWhoseCopyWasRemovedKeepsItsStateAndReturns() {
+        startClusterAndClone(4);
+        clone.getNode(4).kill();
+        clone.events.runFor(10 * SECOND);
+        removeNode(clone, 4);
+        original.nodes.forEach(FakeNode::kill);
+
+        startWithWrongSeeds(original.getNode(4));
+        original.events.runFor(30 * SECOND);
+        original.nodes.forEach(FakeNode::start);
+        original.events.runFor(30 * SECOND);
+
+        assertThat(original.nodes).allMatch(FakeNode::isReady);
+        assertSeparate();
+    }
+
+    @Test
+    void joinerWithSeedsInBothClustersStaysInTheFirst() {
+        startClusterAndClone(3);
+        original.minDelayMicros = original.maxDelayMicros = 200_000;
+        FakeNode joiner = original.addStoppedNode("z1");
+        joiner.seeds =
+                List.of(original.getNode(1).getAddress(), clone.getNode(1).getAddress());
+
+        joiner.start();
+        original.events.runFor(30 * SECOND);
+
+        assertThat(clone.getNewestState().findNode(joiner.membership.getHostId()))
+                .isNotNull();
+        assertThat(original.nodes)
+                .allSatisfy(node -> assertThat(getSchema(node).bytes()).isEqualTo(ORIGINAL_SCHEMA));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void clustersStaySeparateUnderRandomRestartsMovesAndJoins(int seed) {
+        startClusterAndClone(3 + seed % 3);
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int step = 0; step < 60; step++) {
+            FakeCluster cluster = random.nextBoolean() ? original : clone;
+            FakeNode node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
+            switch (random.nextInt(6)) {
+                case 0, 1 -> node.kill();
+                case 2 -> startWithAllSeeds(node);
+                case 3 -> {
+                    cluster.moveNode(node, new Address("moved" + step, 7000));
+                    startWithAllSeeds(node);
+                }
+                case 4 -> writeSchema(cluster);
+                default -> {
+                    if (step % 4 == 0) {
+                        restartAllNodes(cluster);
+                        cluster.addNodes(1, 3);
+                        cluster.waitUntilStable();
+                    }
+                }
+            }
+            cluster.events.runFor(random.nextLong(8 * SECOND));
         }
-        clones.forEach(FakeNode::start);
-        cluster.events.runFor(30 * SECOND);
-        clones.getFirst().membership.getRegister(RegisterName.SCHEMA).compareAndSet(0, new byte[] {1}, new Answer<>());
-        originals.forEach(FakeNode::start);
-        cluster.events.runFor(10 * SECOND);
-        return cluster;
+
+        restartAllNodes(original);
+        restartAllNodes(clone);
+
+        assertSeparate();
     }
 
-    private static long getRolesVersion(FakeNode node) {
-        return node.membership.getRegister(RegisterName.ROLES).getCached().version();
+    /** The clone's schema has the higher version. */
+    private void startClusterAndClone(int nodeCount) {
+        original = FakeCluster.start(nodeCount);
+        original.nodes.forEach(FakeNode::kill);
+        clone = original.createClone();
+        clone.nodes.forEach(FakeNode::start);
+        clone.waitUntilRegistered();
+        original.nodes.forEach(FakeNode::start);
+        original.waitUntilStable();
+        Stream.of(original, clone, clone).forEach(this::writeSchema);
     }
 
-    private static List<Address> listAddresses(List<FakeNode> nodes) {
-        return nodes.stream().map(FakeNode::getAddress).toList();
+    private void writeSchema(FakeCluster cluster) {
+        cluster.nodes.stream()
+                .filter(FakeNode::isReady)
+                .findFirst()
+                .ifPresent(node -> node.membership
+                        .getRegister(RegisterName.SCHEMA)
+                        .compareAndSet(
+                                getSchema(node).version(),
+                                cluster == clone ? CLONE_SCHEMA : ORIGINAL_SCHEMA,
+                                new Answer<>()));
+        cluster.events.runFor(SECOND);
+    }
+
+    private void startWithWrongSeeds(FakeNode node) {
+        node.seeds = (original.nodes.contains(node) ? clone : original).getAddresses();
+        node.start();
+    }
+
+    private void startWithAllSeeds(FakeNode node) {
+        node.seeds = Stream.concat(original.getAddresses().stream(), clone.getAddresses().stream())
+                .toList();
+        node.start();
+    }
+
+    private void restartAllNodes(FakeCluster cluster) {
+        cluster.nodes.forEach(this::startWithAllSeeds);
+        cluster.waitUntilRegistered();
+        assertThat(cluster.nodes).allMatch(FakeNode::isReady);
+    }
+
+    private static void removeNode(FakeCluster cluster, int nodeId) {
+        cluster.request(cluster.getNode(1), (membership, callback) -> membership.remove(nodeId, callback));
+        cluster.waitUntilStable();
+    }
+
+    private void assertSeparate() {
+        for (FakeCluster cluster : List.of(original, clone)) {
+            for (FakeNode node : cluster.getRunningNodes()) {
+                assertThat(node.membership.getState().nodes())
+                        .allSatisfy(member -> assertThat(member.getAddress())
+                                .isEqualTo(cluster.getNode(member.id()).getAddress()));
+                assertThat(getSchema(node).bytes()).isEqualTo(cluster == clone ? CLONE_SCHEMA : ORIGINAL_SCHEMA);
+            }
+        }
+    }
+
+    private static Register.Value getSchema(FakeNode node) {
+        return node.membership.getRegister(RegisterName.SCHEMA).getCached();
     }
 }

@@ -165,6 +165,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         handshaker = new Handshaker(
                 peerDirectory::findState,
                 () -> membership.getRegister(RegisterName.SCHEMA).getCached().version(),
+                membership::isOwnAddress,
                 observations,
                 termination::completeExceptionally);
         acceptor = new Acceptor(tls == null ? null : tls.peerServer(), handshaker, controlTransport);

@@ -3,6 +3,7 @@ package io.rondo.membership.gossip;
 import io.rondo.membership.message.ControlMessage.RevisionReply;
 import io.rondo.membership.message.ControlMessage.RevisionRequest;
 import io.rondo.membership.message.Envelope;
+import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.register.Registers;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.Address;
@@ -10,11 +11,13 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.Node;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Separates a cluster from one that runs on copies of its disks at other addresses. Both have the same cluster and node IDs, so a node
- * of the other looks like a member that has moved. Its cluster state tells them apart, by the address at which it lists this node.
+ * of the other looks like a member that has moved. Of two nodes whose directories differ, the one with the lower epoch tells them apart.
  */
 public final class CloneFilter {
     private static final long REQUEST_INTERVAL_MICROS = 100_000;
@@ -26,81 +29,110 @@ public final class CloneFilter {
     private final Context context;
     private final Registers registers;
     private final Liveness liveness;
-    private final AddressHistory history;
+    private final SuccessionRules rules;
+    private final Runnable onRemoval;
     private final Set<Sender> askedSenders = new HashSet<>();
     private final Set<Sender> acceptedSenders = new HashSet<>();
     private final Set<Sender> reportedSenders = new HashSet<>();
 
-    public CloneFilter(Context context, Registers registers, Liveness liveness) {
+    /** @param onRemoval stops the node */
+    public CloneFilter(Context context, Registers registers, Liveness liveness, Runnable onRemoval) {
         this.registers = registers;
         this.context = context;
         this.liveness = liveness;
-        this.history = AddressHistory.recordAddress(context);
+        this.onRemoval = onRemoval;
+        this.rules = new SuccessionRules(context, liveness, AddressHistory.recordAddress(context));
     }
 
     /** Returns whether {@code envelope} may be handled. Asks a sender that the directory lacks at its address for its cluster state. */
     public boolean admitMessage(Envelope envelope) {
         ClusterState state = context.findState();
-        if (state == null
-                || !state.clusterId().equals(envelope.clusterId())
-                || envelope.message() instanceof RevisionRequest) {
+        if (state == null || !state.clusterId().equals(envelope.clusterId())) {
             return true;
         }
         Sender sender = new Sender(envelope.nodeId(), envelope.address());
-        Node listed = state.findNode(sender.nodeId());
-        if ((listed != null && listed.getAddress().equals(sender.address()))
-                || sender.address().equals(context.descriptor.address())
-                || acceptedSenders.contains(sender)) {
+        if (envelope.message() instanceof RevisionReply reply) {
+            ClusterState senderState = Registers.findWholeState(reply);
+            if (senderState != null) {
+                boolean isAccepted = checkSender(sender, senderState, reply.versions());
+                if (isAccepted) {
+                    addTemporarily(acceptedSenders, sender, ACCEPTANCE_MICROS);
+                }
+                return isAccepted;
+            }
+        }
+        // Patches go only to a sender that is admitted, so each side has checked the other. A whole state is checked
+        // above.
+        if (isListed(sender)
+                || acceptedSenders.contains(sender)
+                || state.topology().isLost(sender.nodeId())
+                || (envelope.message() instanceof RevisionRequest request
+                        && request.versions().equals(clearClusterVersion(request.versions())))) {
             return true;
         }
-        RevisionReply reply = envelope.message() instanceof RevisionReply message ? message : null;
-        ClusterState senderState = reply == null ? null : Registers.findWholeState(reply);
-        if (reply != null && senderState != null) {
-            if (hasDivergedBeforeJoin(sender, senderState, reply)) {
-                reportSender(sender, "its cluster diverged from this one before this node joined");
-                return false;
-            }
-            return checkSender(sender, senderState) && addTemporarily(acceptedSenders, sender, ACCEPTANCE_MICROS);
-        }
         if (addTemporarily(askedSenders, sender, REQUEST_INTERVAL_MICROS)) {
-            context.send(sender.address(), registers.createWholeStateRequest());
+            context.send(sender.address(), new RevisionRequest(clearClusterVersion(registers.getVersions())));
         }
         return false;
     }
 
-    private boolean checkSender(Sender sender, ClusterState senderState) {
-        Node self = senderState.findNode(context.identity.hostId());
-        if (self != null && history.isAddressOfCopy(self.getAddress(), senderState.getEpoch())) {
-            reportSender(sender, "in its cluster, a copy of this node's data directory runs at " + self.getAddress());
-            return false;
-        }
-        // A state that lacks this node's address is outdated, or has diverged. A member has not moved while it is up
-        // elsewhere.
-        return (self != null && self.getAddress().equals(context.descriptor.address()))
-                || !liveness.isUp(sender.nodeId());
+    /** A peer with the result lacks the whole cluster state. */
+    private static List<Long> clearClusterVersion(List<Long> versions) {
+        return IntStream.range(0, versions.size())
+                .mapToObj(index -> index == RegisterName.CLUSTER.ordinal() ? 0 : versions.get(index))
+                .toList();
     }
 
-    /** A {@code senderState} that has never listed this node is either an earlier state of this cluster, or that of a clone. */
-    private boolean hasDivergedBeforeJoin(Sender sender, ClusterState senderState, RevisionReply reply) {
+    private boolean isListed(Sender sender) {
+        Node listed = context.getState().findNode(sender.nodeId());
+        return (listed != null && listed.getAddress().equals(sender.address()))
+                || sender.address().equals(context.descriptor.address());
+    }
+
+    /** {@code senderVersions} is empty if the sender runs a release that checks no state. */
+    private boolean checkSender(Sender sender, ClusterState senderState, List<Long> senderVersions) {
         ClusterState state = context.getRegisteredState();
-        if (senderState.findNode(context.identity.hostId()) != null
-                || senderState.departedHostIds().contains(context.identity.hostId())
-                || state.topology().isLost(sender.nodeId())) {
-            return false;
-        }
-        if (senderState.getEpoch() >= state.getEpoch()) {
+        if (SuccessionRules.hasSameDirectory(state, senderState)) {
             return true;
         }
-        Node current = state.findNode(sender.nodeId());
-        if (current == null) {
-            return Registers.hasOtherRegisters(reply);
+        if (senderState.getEpoch() > state.getEpoch()) {
+            return rules.keepsMostAddresses(senderState) || checkMovedCluster(sender, senderState, senderVersions);
         }
-        // A member that had registered its current address after senderState would have a later state.
-        Node earlier = senderState.findNode(sender.nodeId());
-        return earlier != null
-                && earlier.getAddress().equals(sender.address())
-                && !current.getAddress().equals(sender.address())
-                && !current.getAddress().equals(sender.address().toVacated());
+        // Only the sender can tell whether this state continues its own. It is admitted once it has taken it.
+        if (!senderVersions.isEmpty() || !liveness.isUp(sender.nodeId())) {
+            if (senderState.getEpoch() < state.getEpoch()) {
+                context.send(sender.address(), registers.createReply(clearClusterVersion(senderVersions)));
+            } else {
+                reportSender(sender, "its cluster has other members or addresses in epoch " + state.getEpoch());
+            }
+        }
+        return false;
+    }
+
+    private boolean checkMovedCluster(Sender sender, ClusterState newer, List<Long> senderVersions) {
+        boolean isExcluded = rules.excludesThisNode(newer);
+        String contradiction = isExcluded ? null : rules.findContradiction(newer);
+        if (contradiction != null) {
+            reportSender(sender, contradiction);
+            return false;
+        }
+        if ((isExcluded || !isListed(sender)) && rules.isDisputedByLiveNodes(newer)) {
+            if (isExcluded) {
+                reportSender(sender, "its cluster has removed this node, but other members may still run");
+            }
+            return false;
+        }
+        if (isExcluded) {
+            // A clone may have removed this node's copy. Nothing is stored, so a restart returns the node to its own
+            // cluster.
+            onRemoval.run();
+            return false;
+        }
+        if (Registers.hasNewer(registers.getVersions(), senderVersions)) {
+            reportSender(sender, "its cluster has moved without this node's schema or roles");
+            return false;
+        }
+        return true;
     }
 
     private void reportSender(Sender sender, String reason) {

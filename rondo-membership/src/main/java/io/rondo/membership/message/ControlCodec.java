@@ -95,8 +95,13 @@ public final class ControlCodec {
                     buffer -> new RevisionRequest(readVersions(buffer))),
             new Format<>(
                     RevisionReply.class,
-                    (buffer, reply) -> Wire.writeList(buffer, reply.revisions(), ControlCodec::writeRevisions),
-                    buffer -> new RevisionReply(Wire.readList(buffer, ControlCodec::readRevisions))),
+                    (buffer, reply) -> {
+                        Wire.writeList(buffer, reply.revisions(), ControlCodec::writeRevisions);
+                        writeVersions(buffer, reply.versions());
+                    },
+                    buffer -> new RevisionReply(
+                            Wire.readList(buffer, ControlCodec::readRevisions),
+                            buffer.isReadable() ? readVersions(buffer) : List.of())),
             new Format<>(
                     JoinRequest.class,
                     (buffer, request) -> {

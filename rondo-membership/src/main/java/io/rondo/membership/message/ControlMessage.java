@@ -49,8 +49,16 @@ public sealed interface ControlMessage {
     /** Asks for whatever is newer than {@code versions}. */
     record RevisionRequest(List<Long> versions) implements ControlMessage {}
 
-    /** Answers {@link RevisionRequest}, and admits a node that has asked to join. */
-    record RevisionReply(List<List<Revision>> revisions) implements ControlMessage {}
+    /**
+     * Answers {@link RevisionRequest}, and admits a node that has asked to join.
+     *
+     * @param versions the sender's; empty from release 0.5.0 and earlier
+     */
+    record RevisionReply(List<List<Revision>> revisions, List<Long> versions) implements ControlMessage {
+        public RevisionReply(List<List<Revision>> revisions) {
+            this(revisions, List.of());
+        }
+    }
 
     /** Asks for an entry in the directory, or for an update of it. */
     record JoinRequest(UUID hostId, NodeDescriptor descriptor, int replacedNodeId) implements ControlMessage {}

@@ -1,9 +1,9 @@
 package io.rondo.membership.register;
 
 import io.rondo.membership.message.ControlMessage.RevisionReply;
-import io.rondo.membership.message.ControlMessage.RevisionRequest;
 import io.rondo.membership.message.Revision;
 import io.rondo.membership.runtime.Context;
+import io.rondo.membership.runtime.Files;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.ClusterStateCodec;
 import io.rondo.protocol.api.Failure;
@@ -62,17 +62,16 @@ public final class Registers {
 
     /** What a peer at {@code versions} lacks. A missing version is 0. */
     public RevisionReply createReply(List<Long> versions) {
-        return new RevisionReply(IntStream.range(0, caches.size())
-                .mapToObj(
-                        index -> caches.get(index).getRevisionsAfter(index < versions.size() ? versions.get(index) : 0))
-                .toList());
+        return new RevisionReply(
+                IntStream.range(0, caches.size())
+                        .mapToObj(index ->
+                                caches.get(index).getRevisionsAfter(index < versions.size() ? versions.get(index) : 0))
+                        .toList(),
+                getVersions());
     }
 
-    /** Asks for the peer's whole cluster state, and for whatever is newer of the other registers. */
-    public RevisionRequest createWholeStateRequest() {
-        List<Long> versions = new ArrayList<>(getVersions());
-        versions.set(RegisterName.CLUSTER.ordinal(), 0L);
-        return new RevisionRequest(versions);
+    public static boolean hasClusterState(Files files) {
+        return new RegisterCache(files, RegisterName.CLUSTER).getValue().version() > 0;
     }
 
     /** The sender's cluster state, or null if {@code reply} has at most patches for it. */
@@ -81,13 +80,6 @@ public final class Registers {
                 reply.revisions().isEmpty() ? List.of() : reply.revisions().get(RegisterName.CLUSTER.ordinal());
         Register.Value value = RegisterCache.computeValueAfter(RegisterCache.EMPTY, revisions);
         return value.version() == 0 ? null : ClusterStateCodec.decode(value);
-    }
-
-    /** Whether {@code reply} has a revision of any register besides the cluster state. */
-    public static boolean hasOtherRegisters(RevisionReply reply) {
-        return IntStream.range(0, reply.revisions().size())
-                .anyMatch(index -> index != RegisterName.CLUSTER.ordinal()
-                        && !reply.revisions().get(index).isEmpty());
     }
 
     /** Applies {@code reply}. A node that has not joined accepts it only if it contains a state that lists the node. */

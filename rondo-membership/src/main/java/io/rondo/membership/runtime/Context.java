@@ -27,7 +27,7 @@ public final class Context {
     public final Scheduler scheduler;
 
     private volatile @Nullable ClusterState state;
-    private @Nullable ClusterState registeredState;
+    private volatile @Nullable ClusterState registeredState;
     private int nodeId;
     private boolean isReady;
 
@@ -55,8 +55,14 @@ public final class Context {
     }
 
     public boolean isAddressRegistered() {
-        Node self = registeredState == null ? null : registeredState.findNode(nodeId);
-        return self != null && self.getAddress().equals(descriptor.address());
+        return descriptor.address().equals(findRegisteredAddress());
+    }
+
+    /** This node's address in the cluster register, or null if that does not list it. Thread-safe. */
+    public @Nullable Address findRegisteredAddress() {
+        ClusterState registered = registeredState;
+        Node self = registered == null ? null : registered.findNode(nodeId);
+        return self == null ? null : self.getAddress();
     }
 
     public void setRegisteredState(ClusterState newState) {

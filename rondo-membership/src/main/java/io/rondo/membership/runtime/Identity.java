@@ -1,8 +1,12 @@
 package io.rondo.membership.runtime;
 
+import io.netty.buffer.ByteBuf;
+import io.rondo.membership.state.Address;
 import io.rondo.membership.state.Encoding;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names a data directory and one run of the node on it.
@@ -12,15 +16,22 @@ import java.util.random.RandomGenerator;
 public record Identity(UUID hostId, int incarnation) {
     public static final String FILE_NAME = "identity";
 
-    /** Loads or creates the identity, and makes its next incarnation durable. */
-    public static Identity startIncarnation(Files files, RandomGenerator random) {
-        Identity stored = files.read(FILE_NAME, buffer -> new Identity(Encoding.readUuid(buffer), buffer.readInt()));
-        Identity identity = stored == null
-                ? new Identity(createUuid(random), 1)
-                : new Identity(stored.hostId, stored.incarnation + 1);
+    /** @param address null in a file of release 0.5.0 or earlier */
+    private record Stored(
+            UUID hostId, int incarnation, @Nullable Address address) {}
+
+    /**
+     * Loads or creates the identity, and makes its next incarnation durable. A directory that has joined no cluster keeps its host ID
+     * only at the same address, because a machine image gives several nodes a copy of it.
+     */
+    public static Identity startIncarnation(Files files, RandomGenerator random, Address address, boolean hasJoined) {
+        Identity identity = Optional.ofNullable(files.read(FILE_NAME, Identity::readStored))
+                .filter(stored -> hasJoined || address.equals(stored.address))
+                .map(stored -> new Identity(stored.hostId, stored.incarnation + 1))
+                .orElseGet(() -> new Identity(createUuid(random), 1));
         files.write(FILE_NAME, buffer -> {
             Encoding.writeUuid(buffer, identity.hostId);
-            buffer.writeInt(identity.incarnation);
+            Encoding.writeAddress(buffer.writeInt(identity.incarnation), address);
         });
         return identity;
     }
@@ -30,5 +41,12 @@ public record Identity(UUID hostId, int incarnation) {
         byte[] name = new byte[16];
         random.nextBytes(name);
         return UUID.nameUUIDFromBytes(name);
+    }
+
+    private static Stored readStored(ByteBuf buffer) {
+        return new Stored(
+                Encoding.readUuid(buffer),
+                buffer.readInt(),
+                buffer.readableBytes() == Files.CHECKSUM_BYTES ? null : Encoding.readAddress(buffer));
     }
 }

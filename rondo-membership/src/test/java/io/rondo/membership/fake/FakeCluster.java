@@ -29,7 +29,7 @@ public final class FakeCluster {
     private static final long START_MICROS = 1_800_000_000L * SECOND;
     private static final long STEP_MICROS = 10_000;
 
-    public final EventQueue events = new EventQueue();
+    public final EventQueue events;
     public final SplittableRandom random;
     public final FakeDatabase database;
     public final TransitionChecker checker = new TransitionChecker();
@@ -44,9 +44,17 @@ public final class FakeCluster {
     public long messageCount;
     public long byteCount;
 
-    private final Map<Address, FakeNode> nodesByAddress = new HashMap<>();
+    private final Map<Address, FakeNode> nodesByAddress;
+    private final String hostPrefix;
 
     public FakeCluster(long seed) {
+        this(seed, new EventQueue(), new HashMap<>(), "host");
+    }
+
+    private FakeCluster(long seed, EventQueue events, Map<Address, FakeNode> nodesByAddress, String hostPrefix) {
+        this.events = events;
+        this.nodesByAddress = nodesByAddress;
+        this.hostPrefix = hostPrefix;
         random = new SplittableRandom(seed);
         database = new FakeDatabase(events, random.split());
     }
@@ -59,19 +67,32 @@ public final class FakeCluster {
         return cluster;
     }
 
+    /** A stopped cluster on copies of all disks, at other addresses of the same network. */
+    public FakeCluster createClone() {
+        FakeCluster clone = new FakeCluster(random.nextLong(), events, nodesByAddress, "clone");
+        clone.database.rows.putAll(database.rows);
+        for (FakeNode node : nodes) {
+            clone.addStoppedNode(node.descriptor.zone()).files.putAll(node.files);
+        }
+        return clone;
+    }
+
     /** Starts empty nodes, with zones in rotation. */
     public List<FakeNode> addNodes(int count, int zoneCount) {
         List<FakeNode> added = new ArrayList<>();
         for (int index = 0; index < count; index++) {
-            Address address = new Address("host" + (nodes.size() + 1), 7000);
-            FakeNode node =
-                    new FakeNode(this, new NodeDescriptor(address, 9042, 9180, "z" + (nodes.size() % zoneCount + 1)));
-            nodes.add(node);
-            added.add(node);
-            nodesByAddress.put(address, node);
+            added.add(addStoppedNode("z" + (nodes.size() % zoneCount + 1)));
         }
         added.forEach(FakeNode::start);
         return added;
+    }
+
+    public FakeNode addStoppedNode(String zone) {
+        Address address = new Address(hostPrefix + (nodes.size() + 1), 7000);
+        FakeNode node = new FakeNode(this, new NodeDescriptor(address, 9042, 9180, zone));
+        nodes.add(node);
+        nodesByAddress.put(address, node);
+        return node;
     }
 
     public void moveNode(FakeNode node, Address address) {
@@ -133,6 +154,19 @@ public final class FakeCluster {
                                             .getHealth(peer.nodeId)
                                             .isUp()));
         });
+    }
+
+    /** Waits until the directory describes every running node as it is configured, and the cluster is stable. */
+    public void waitUntilRegistered() {
+        waitUntil(
+                60 * SECOND,
+                () -> getRunningNodes().stream()
+                        .allMatch(node -> node.isReady()
+                                && getNewestState()
+                                        .getNode(node.nodeId)
+                                        .descriptor()
+                                        .equals(node.descriptor)));
+        waitUntilStable();
     }
 
     /** Returns the time that it took. */

@@ -3,8 +3,12 @@ package io.rondo.server.peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.DecoderException;
 import io.rondo.membership.rollback.Progress;
+import io.rondo.membership.state.Address;
+import io.rondo.membership.state.Encoding;
+import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.server.config.NodeConfig;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -17,6 +21,7 @@ import java.util.UUID;
  * @param observed what the sender has seen of that node, from which the node learns whether its disk was rolled back
  * @param epoch the newest topology epoch that the sender knows; 0 from release 0.4.0 and earlier, which omit and ignore it
  * @param schemaVersion the version of the schema that the sender stores; 0 from release 0.5.0 and earlier
+ * @param endpoints the addresses of the sender and of the destination in the sender's directory; empty from release 0.5.0 and earlier
  */
 record Handshake(
         int messageVersion,
@@ -30,7 +35,8 @@ record Handshake(
         int destinationNodeId,
         Progress observed,
         int epoch,
-        long schemaVersion) {
+        long schemaVersion,
+        List<Address> endpoints) {
     static final int CONTROL = -1;
 
     private static final int MAGIC = 0x524f4e44;
@@ -49,11 +55,12 @@ record Handshake(
 
     /** A handshake without an identity: that of a control connection, or a refusal. */
     static Handshake createAnonymous(Status status) {
-        return new Handshake(MessageCodec.VERSION, status, new UUID(0, 0), 0, 0, 0, CONTROL, 1, 0, Progress.NONE, 0, 0);
+        return new Handshake(
+                MessageCodec.VERSION, status, new UUID(0, 0), 0, 0, 0, CONTROL, 1, 0, Progress.NONE, 0, 0, List.of());
     }
 
     ByteBuf encodeFrame() {
-        return FrameCodec.finishFrame(FrameCodec.startFrame(128)
+        ByteBuf frame = FrameCodec.startFrame(128)
                 .writeInt(MAGIC)
                 .writeShort(TRANSPORT_VERSION)
                 .writeShort(messageVersion)
@@ -71,7 +78,9 @@ record Handshake(
                 .writeLong(observed.runId())
                 .writeLong(observed.journalOffset())
                 .writeInt(epoch)
-                .writeLong(schemaVersion));
+                .writeLong(schemaVersion);
+        Wire.writeList(frame, endpoints, Encoding::writeAddress);
+        return FrameCodec.finishFrame(frame);
     }
 
     static Handshake decode(ByteBuf payload) {
@@ -90,7 +99,8 @@ record Handshake(
                 payload.readInt(),
                 new Progress(payload.readInt(), payload.readLong(), payload.readLong()),
                 payload.isReadable() ? payload.readInt() : 0,
-                payload.isReadable() ? payload.readLong() : 0);
+                payload.isReadable() ? payload.readLong() : 0,
+                payload.isReadable() ? Wire.readList(payload, Encoding::readAddress) : List.of());
         if (handshake.loopCount < 1
                 || handshake.loopCount > NodeConfig.MAX_LOOP_COUNT
                 || handshake.loopIndex < CONTROL

@@ -3,23 +3,33 @@ package io.rondo.server.peer;
 import io.rondo.membership.rollback.Observations;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.rollback.RollbackCheck;
+import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.server.disk.InvalidDiskException;
 import io.rondo.server.loop.EventLoop;
 import io.rondo.server.peer.Handshake.Status;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and judges the handshakes of engine connections. Thread-safe. */
 public final class Handshaker {
+    /** Exceeds the round trips in which a node with an old disk learns the address at which its cluster lists it. */
+    private static final long STATE_FETCH_MILLIS = 500;
+
+    private static final Address UNLISTED_ADDRESS = new Address("", 0);
+
     private final Supplier<@Nullable ClusterState> states;
     private final LongSupplier schemaVersion;
+    private final Predicate<Address> isOwnAddress;
     private final Observations observations;
     private final Consumer<Throwable> failureHandler;
     private volatile @Nullable LocalMember member;
@@ -28,10 +38,12 @@ public final class Handshaker {
     public Handshaker(
             Supplier<@Nullable ClusterState> states,
             LongSupplier schemaVersion,
+            Predicate<Address> isOwnAddress,
             Observations observations,
             Consumer<Throwable> failureHandler) {
         this.states = states;
         this.schemaVersion = schemaVersion;
+        this.isOwnAddress = isOwnAddress;
         this.observations = observations;
         this.failureHandler = failureHandler;
     }
@@ -48,12 +60,20 @@ public final class Handshaker {
     public CompletableFuture<Optional<RollbackCheck.Answer>> askPeer(EventLoop loop, Connector connector, Node peer) {
         Handshake request = create(Status.NOT_READY, peer.id(), 0);
         Connection connection = connector.connect(loop, peer.getAddress(), request);
-        return connection.getPeerHandshake().handle((answer, failure) -> {
-            connection.close();
-            return failure == null && answer.clusterId().equals(request.clusterId()) && answer.nodeId() == peer.id()
-                    ? Optional.of(new RollbackCheck.Answer(answer.epoch(), answer.schemaVersion(), answer.observed()))
-                    : Optional.empty();
-        });
+        return connection
+                .getPeerHandshake()
+                .whenComplete((_, _) -> connection.close())
+                .thenCompose(answer -> hasSameEndpoints(answer)
+                        ? CompletableFuture.completedFuture(answer)
+                        : new CompletableFuture<Handshake>()
+                                .completeOnTimeout(answer, STATE_FETCH_MILLIS, TimeUnit.MILLISECONDS))
+                .handle((answer, failure) -> failure == null
+                                && answer.clusterId().equals(request.clusterId())
+                                && answer.nodeId() == peer.id()
+                                && hasSameEndpoints(answer)
+                        ? Optional.of(
+                                new RollbackCheck.Answer(answer.epoch(), answer.schemaVersion(), answer.observed()))
+                        : Optional.empty());
     }
 
     Handshake create(Status status, int destinationNodeId, int loopIndex) {
@@ -75,7 +95,8 @@ public final class Handshaker {
                 destinationNodeId,
                 observations.getProgress(destinationNodeId),
                 state.getEpoch(),
-                schemaVersion.getAsLong());
+                schemaVersion.getAsLong(),
+                List.of(getAddress(state, local == null ? 0 : local.nodeId()), getAddress(state, destinationNodeId)));
     }
 
     /** Returns {@code READY} if engine messages may flow on the connection that delivered {@code received}. */
@@ -93,6 +114,8 @@ public final class Handshaker {
         } else if (received.destinationNodeId() != local.nodeId() || received.nodeId() == local.nodeId()) {
             // A node reaches itself at the address of the node that it replaces.
             return Status.WRONG_NODE;
+        } else if (!hasSameEndpoints(received)) {
+            return Status.NOT_READY;
         } else if (!received.observed().isCoveredBy(local.identity().runs())) {
             failureHandler.accept(new InvalidDiskException(
                     "the disk was rolled back: a peer has seen this node at %s, but it starts at %s"
@@ -101,6 +124,22 @@ public final class Handshaker {
         }
         observations.rejectEarlierRuns(received.nodeId(), received.incarnation());
         return received.status() == Status.READY ? Status.READY : Status.NOT_READY;
+    }
+
+    /** False for a node of a clone, which has the same IDs, and for a member until gossip has carried a new address. */
+    private boolean hasSameEndpoints(Handshake received) {
+        ClusterState state = states.get();
+        Node sender = state == null ? null : state.findNode(received.nodeId());
+        List<Address> endpoints = received.endpoints();
+        return endpoints.isEmpty()
+                || (sender != null
+                        && sender.getAddress().equals(endpoints.getFirst())
+                        && isOwnAddress.test(endpoints.getLast()));
+    }
+
+    private static Address getAddress(ClusterState state, int nodeId) {
+        Node node = state.findNode(nodeId);
+        return node == null ? UNLISTED_ADDRESS : node.getAddress();
     }
 
     static boolean isRemoved(ClusterState state, int nodeId) {

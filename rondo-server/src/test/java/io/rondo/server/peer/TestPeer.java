@@ -60,7 +60,11 @@ final class TestPeer implements EngineTransport.Receiver {
                 .limit(loopCount)
                 .toList();
         handshaker = new Handshaker(
-                () -> state, storedFenceVersion::get, new Observations(List.of(), observations), failure::complete);
+                () -> state,
+                storedFenceVersion::get,
+                other -> other.equals(getAddress()),
+                new Observations(List.of(), observations),
+                failure::complete);
         acceptor = new Acceptor(null, handshaker, controlTransport);
         controlLoop.start();
         loops.forEach(EventLoop::start);

@@ -10,6 +10,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.rollback.RollbackCheck;
+import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
@@ -72,6 +73,22 @@ class TransportTest {
         Handshaker handshaker = first.getHandshaker();
         Handshake ownHandshake = handshaker.create(Handshake.Status.READY, 1, 0);
         assertThat(handshaker.validateHandshake(ownHandshake)).isEqualTo(Handshake.Status.WRONG_NODE);
+    }
+
+    @Test
+    void nodeOfCloneAtAddressOfMemberIsRefusedAndProvesNoRollback() {
+        Node copy = createNode(1, first);
+        copy = copy.withDescriptor(copy.descriptor().withAddress(new Address("clone", 7000)));
+        second.observations.put(1, new Progress(1, 99, 700));
+        second.join(createState(CLUSTER_ID, copy, createNode(2, second)), 2, FIRST_RUN);
+        first.observations.put(2, new Progress(1, 98, 700));
+        first.join(state, 1, FIRST_RUN);
+
+        assertRefused();
+
+        assertThat(first.askPeer(createNode(2, second))).isEmpty();
+        assertThat(first.failure).isNotDone();
+        assertThat(second.failure).isNotDone();
     }
 
     @Test
