@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
-import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,7 +68,58 @@ class CalendarTimeTest {
             cluster.events.runFor(15 * SECOND);
         }
 
-        KnownBug.expectFailure("W24", this::assertCalendarIsTrue);
+        assertCalendarIsTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 120", "0, -120", "3600, 120", "3600, -3000"})
+    void followsTwoZonesThatAreCorrectedDuringAPowerLoss(long lagSeconds, long skewSeconds) {
+        startWithLag(lagSeconds * SECOND);
+        skewAllClocks(skewSeconds * SECOND);
+
+        cluster.nodes.forEach(FakeNode::losePower);
+        cluster.nodes.subList(0, 2).forEach(node -> node.skewMicros = 0);
+        cluster.events.runFor(20 * SECOND);
+        cluster.nodes.forEach(FakeNode::start);
+        cluster.events.runFor(20 * SECOND);
+
+        assertCalendarIsTrue();
+    }
+
+    @Test
+    void nodeThatMissedTheJumpFollowsTwoCorrectedZones() {
+        startWithLag(0);
+        cluster.getNode(3).kill();
+        skewAllClocks(120 * SECOND);
+        cluster.getNode(3).start();
+        cluster.events.runFor(15 * SECOND);
+
+        cluster.nodes.subList(0, 2).forEach(node -> node.skewMicros = 0);
+        cluster.events.runFor(5 * SECOND);
+
+        assertCalendarIsTrue();
+    }
+
+    @Test
+    void nodeThatMissedTheCorrectionIgnoresTwoZonesThatJumpAgain() {
+        startWithLag(HOUR);
+        skewAllClocks(120 * SECOND);
+        cluster.getNode(3).kill();
+        skewAllClocks(0);
+        cluster.getNode(3).start();
+        cluster.events.runFor(15 * SECOND);
+
+        for (long skewMicros : new long[] {-120 * SECOND, 120 * SECOND, 240 * SECOND}) {
+            cluster.nodes.subList(0, 2).forEach(node -> node.skewMicros = skewMicros);
+            cluster.events.runFor(5 * SECOND);
+
+            assertCalendarIsTrue();
+        }
+    }
+
+    private void skewAllClocks(long skewMicros) {
+        cluster.nodes.forEach(node -> node.skewMicros = skewMicros);
+        cluster.events.runFor(130 * SECOND);
     }
 
     private void startWithLag(long lagMicros) {

@@ -3,7 +3,6 @@ package io.rondo.membership.clock;
 import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.runtime.ClusterClock;
 import io.rondo.membership.runtime.Context;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -14,13 +13,13 @@ final class CalendarEstimator {
     /** Twice as far as a day of wrong wall clocks slews cluster time. */
     private static final long MAX_SLEWED_MICROS = 2 * 86_400_000_000L / ClockEstimator.SLEW_DIVISOR;
 
-    private static final int MAX_FORMER_ORIGIN_COUNT = 16;
-
     private final Context context;
     private final ClusterClock clock;
     private final Samples samples;
-    /** The calendar times from which all zones have jumped away, oldest first. A majority can return to one. */
-    private final List<Long> formerOrigins = new ArrayList<>();
+    private final FormerCalendars formerCalendars;
+
+    /** Whether calendar time was taken from the peers, and so may follow a jump that this node has not seen. */
+    private boolean isFromPeers = true;
     /** Whether calendar time is more than a starting node's choice among zones that disagree. */
     private boolean isEstablished;
 
@@ -30,6 +29,7 @@ final class CalendarEstimator {
         this.context = context;
         this.clock = context.clock;
         this.samples = samples;
+        this.formerCalendars = new FormerCalendars(context);
     }
 
     /** Takes the median of the zones. A zone that has not jumped outweighs any number of zones that have. */
@@ -37,8 +37,8 @@ final class CalendarEstimator {
         if (samples.coversZones(2)) {
             List<Long> zones = computeZoneMedians();
             List<Long> voters = selectVoters(zones);
-            if (voters.isEmpty() && isEstablished && formerOrigins.size() < MAX_FORMER_ORIGIN_COUNT) {
-                formerOrigins.add(clock.getCalendarOriginMicros());
+            if (voters.isEmpty() && isEstablished) {
+                formerCalendars.addOrigin(clock.getCalendarOriginMicros());
             }
             clock.setCalendarOrigin(Samples.selectMedian(voters.isEmpty() ? zones : voters, clock.getOriginMicros()));
             boolean mayChoose = isEstablished
@@ -49,6 +49,7 @@ final class CalendarEstimator {
                             && selectAgreeing(zones, clock.getCalendarOriginMicros())
                                             .size()
                                     > 1);
+            formerCalendars.saveIfChanged();
             checkWallClock();
         }
     }
@@ -65,19 +66,26 @@ final class CalendarEstimator {
             voters = selectMajority(zones, clock.getOriginMicros(), MAX_SLEWED_MICROS / 2);
         }
         if (!voters.isEmpty()) {
-            formerOrigins.clear();
+            formerCalendars.retainOldest(0);
+            isFromPeers = false;
             return voters;
         }
+        List<Long> formerOrigins = formerCalendars.resolveOrigins(zones);
         for (int index = 0; index < formerOrigins.size(); index++) {
             voters = selectMajority(zones, formerOrigins.get(index), Samples.AGREEMENT_MICROS);
             if (!voters.isEmpty()) {
-                formerOrigins.subList(index, formerOrigins.size()).clear();
+                formerCalendars.retainOldest(index);
+                isFromPeers = false;
                 return voters;
             }
         }
-        return isEstablished
-                ? selectAgreeing(zones, clock.getCalendarOriginMicros())
-                : zones.stream().filter(this::isCalendarOfPeer).toList();
+        List<Long> peerCalendars = zones.stream().filter(this::isCalendarOfPeer).toList();
+        return peerCalendars.stream()
+                .map(origin -> selectMajority(zones, origin, Samples.AGREEMENT_MICROS))
+                .filter(majority -> isFromPeers && !majority.isEmpty())
+                .findFirst()
+                .orElseGet(
+                        () -> isEstablished ? selectAgreeing(zones, clock.getCalendarOriginMicros()) : peerCalendars);
     }
 
     private boolean isCalendarOfPeer(long originMicros) {
