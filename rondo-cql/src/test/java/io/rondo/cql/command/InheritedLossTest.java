@@ -17,6 +17,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class InheritedLossTest {
     private static final String INSERT = "INSERT INTO items (id) VALUES (1)";
@@ -26,12 +28,15 @@ final class InheritedLossTest {
     private final TestSession session = new TestSession("CREATE TABLE items (id int PRIMARY KEY)");
     private final CheckedDatabase database = session.getDatabase();
 
-    @Test
-    void lossDatedInTheFutureCoversOnlyIdsThatMayPrecedeTheRestore() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void lossDatedInTheFutureCoversOnlyIdsThatMayPrecedeTheRestore(int idAgeDays) {
         database.setCalendarOffsetSeconds(365 * DAY_SECONDS);
         UUID fastClockId = createCalendarId();
-        InheritedLoss loss =
-                new InheritedLoss(database.getCalendarMicros(), new Ranges(2), BitSet.valueOf(new long[] {3}));
+        long foundingMicros = database.getCalendarMicros();
+        database.advanceSeconds(idAgeDays * DAY_SECONDS);
+        InheritedLoss loss = new InheritedLoss(
+                database.getCalendarMicros(), foundingMicros, new Ranges(2), BitSet.valueOf(new long[] {3}));
         database.setCalendarOffsetSeconds(0);
         UUID earlierId = createCalendarId();
         database.advanceSeconds(10);
@@ -50,7 +55,7 @@ final class InheritedLossTest {
         database.advanceSeconds(2 * DAY_SECONDS);
         assertThat(queryStatus(createCalendarId())).isEqualTo("'ABORTED'");
 
-        database.advanceSeconds(363 * DAY_SECONDS);
+        database.advanceSeconds((363 - idAgeDays) * DAY_SECONDS);
         assertThatThrownBy(() -> queryStatus(fastClockId)).hasMessageContaining("with data loss");
     }
 

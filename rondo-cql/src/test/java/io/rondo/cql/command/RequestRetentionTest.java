@@ -133,8 +133,8 @@ final class RequestRetentionTest {
     }
 
     private void inheritLoss(Ranges ranges, int lostRange) {
-        InheritedLoss loss =
-                new InheritedLoss(database.getCalendarMicros(), ranges, BitSet.valueOf(new long[] {1L << lostRange}));
+        InheritedLoss loss = new InheritedLoss(
+                database.getCalendarMicros(), 0, ranges, BitSet.valueOf(new long[] {1L << lostRange}));
         InheritedHorizon horizon =
                 InheritedHorizon.NONE.withLosses(List.of(loss)).toRestored(Horizon.EMPTY, 0);
         SchemaCodec codec = new SchemaCodec();

@@ -8,7 +8,6 @@ import io.rondo.membership.message.Envelope;
 import io.rondo.membership.register.Registers;
 import io.rondo.membership.ring.RingPlanner;
 import io.rondo.membership.runtime.Context;
-import io.rondo.membership.runtime.Identity;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
@@ -185,7 +184,7 @@ public final class Founder {
                         .map(replicas -> Placement.createStable(1, replicas))
                         .toList());
         return new ClusterState(
-                Identity.createUuid(context.host.random()),
+                ClusterState.createClusterId(context.host.clock().getWallMicros(), context.host.random()),
                 parameters.replicationFactor(),
                 nodes.size() + 1,
                 nodes,

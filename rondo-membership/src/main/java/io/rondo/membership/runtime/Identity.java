@@ -37,7 +37,7 @@ public record Identity(UUID hostId, int incarnation) {
     }
 
     /** A well-formed UUID from an injected random source, which {@link UUID#randomUUID} does not accept. */
-    public static UUID createUuid(RandomGenerator random) {
+    private static UUID createUuid(RandomGenerator random) {
         byte[] name = new byte[16];
         random.nextBytes(name);
         return UUID.nameUUIDFromBytes(name);

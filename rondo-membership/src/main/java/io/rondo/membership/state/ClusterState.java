@@ -8,6 +8,7 @@ import io.rondo.protocol.ring.Topology;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,20 @@ public record ClusterState(
         List<UUID> departedHostIds,
         Topology topology,
         Plan plan) {
+
+    private static final int TIME_BASED_UUID_VERSION = 7;
+
+    /** A version 7 UUID with the time {@code foundingMicros}. */
+    public static UUID createClusterId(long foundingMicros, RandomGenerator random) {
+        return new UUID(
+                Math.max(0, foundingMicros / 1000) << 16 | TIME_BASED_UUID_VERSION << 12 | random.nextLong() >>> 52,
+                Long.MIN_VALUE | random.nextLong() >>> 2);
+    }
+
+    /** The founder's wall clock at the founding, or 0 if it ran release 0.5.0 or earlier. */
+    public long getFoundingMicros() {
+        return clusterId.version() == TIME_BASED_UUID_VERSION ? (clusterId.getMostSignificantBits() >>> 16) * 1000 : 0;
+    }
 
     public int getEpoch() {
         return topology.epoch();

@@ -10,6 +10,7 @@ import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.membership.state.AdminResult;
+import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.ClusterStateCodec;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.backup.BackupChunk;
@@ -104,8 +105,9 @@ public final class BackupService {
 
     /** The losses of the topology move into the schema, because a restored cluster has its own topology. */
     private byte[] addLosses(byte[] schemaBytes) throws IOException {
-        List<InheritedLoss> losses = ClusterStateCodec.decode(readRegister(clusterState)).topology().losses().stream()
-                .map(loss -> new InheritedLoss(loss.micros(), ranges, loss.ranges()))
+        ClusterState state = ClusterStateCodec.decode(readRegister(clusterState));
+        List<InheritedLoss> losses = state.topology().losses().stream()
+                .map(loss -> new InheritedLoss(loss.micros(), state.getFoundingMicros(), ranges, loss.ranges()))
                 .toList();
         if (losses.isEmpty() || schemaBytes.length == 0) {
             return schemaBytes;
