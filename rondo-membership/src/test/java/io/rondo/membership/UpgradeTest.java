@@ -33,6 +33,24 @@ class UpgradeTest {
     }
 
     @Test
+    void enginesMayRebaseOnlyUntilTheyHaveRunAfterTheUpgrade() {
+        assertThat(cluster.nodes).noneMatch(UpgradeTest::mayRebase);
+        upgradeIsCompleteOnceEveryNodeHasRegisteredItsRelease();
+        cluster.events.runFor(SECOND);
+
+        cluster.nodes.forEach(FakeNode::start);
+        assertThat(cluster.nodes).allMatch(UpgradeTest::mayRebase);
+        cluster.events.runFor(90 * SECOND);
+        cluster.nodes.forEach(FakeNode::start);
+
+        assertThat(cluster.nodes).noneMatch(UpgradeTest::mayRebase);
+    }
+
+    private static boolean mayRebase(FakeNode node) {
+        return node.membership.getClock().mayHaveLegacyTimestamps();
+    }
+
+    @Test
     void previousReleaseCannotJoinAfterUpgrade() {
         FakeNode node = cluster.addNodes(1, 3).getFirst();
         cluster.isolatedNodes.add(node);

@@ -38,6 +38,7 @@ public final class ClockEstimator {
     private final Confirmation confirmation;
     private final Settlement settlement;
     private final ClockStepper stepper;
+    private final RebaseWindow rebaseWindow;
     private @Nullable SavedTime saved;
     private long lastUpdateMicros;
     private long suspendedMicros;
@@ -55,12 +56,14 @@ public final class ClockEstimator {
         this.settlement = new Settlement(context, samples);
         this.calendar = new CalendarEstimator(context, samples);
         this.stepper = new ClockStepper(context, samples, calendar, settlement, this::update);
+        this.rebaseWindow = new RebaseWindow(context);
         startClock(firstEstimate.resumeSavedTime());
     }
 
     public void onStateChange(ClusterState state) {
         samples.onStateChange(state);
         confirmation.onStateChange(state);
+        rebaseWindow.onStateChange(state);
         clock.setUpgradeComplete(state.isUpgradeComplete());
         clock.setSupportsRelease06(state.supportsRelease06());
     }

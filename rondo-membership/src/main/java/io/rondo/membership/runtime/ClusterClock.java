@@ -29,6 +29,7 @@ public final class ClusterClock implements Clock {
     private volatile boolean isTrusted;
     private volatile boolean isUpgradeComplete;
     private volatile boolean supportsRelease06;
+    private volatile boolean mayHaveLegacyTimestamps;
 
     public ClusterClock(SystemClock system) {
         this.system = system;
@@ -106,6 +107,15 @@ public final class ClusterClock implements Clock {
     @Override
     public boolean supportsRelease06() {
         return supportsRelease06;
+    }
+
+    @Override
+    public boolean mayHaveLegacyTimestamps() {
+        return mayHaveLegacyTimestamps;
+    }
+
+    public void setMayHaveLegacyTimestamps(boolean isPossible) {
+        mayHaveLegacyTimestamps = isPossible;
     }
 
     public boolean isConfirmed() {

@@ -52,6 +52,11 @@ public interface Clock {
         return false;
     }
 
+    /** Whether this node's ranges may have timestamps of release 0.4.0 that it has yet to rebase. */
+    default boolean mayHaveLegacyTimestamps() {
+        return true;
+    }
+
     /** Non-negative, non-decreasing time for timeouts. */
     long getMonotonicMicros();
 }

@@ -80,4 +80,9 @@ public final class CachedClock implements Clock {
     public boolean supportsRelease06() {
         return source.supportsRelease06();
     }
+
+    @Override
+    public boolean mayHaveLegacyTimestamps() {
+        return source.mayHaveLegacyTimestamps();
+    }
 }

@@ -35,7 +35,9 @@ final class RangeClock {
     void rebaseIfAhead(RangeState range, long nowMicros) {
         if (!clock.isUpgradeComplete()) {
             recordInheritedTimestamp(range);
-        } else if (range.inheritedMicros != 0 && nowMicros < clock.getConfirmationDeadlineMicros()) {
+        } else if (range.inheritedMicros != 0
+                && clock.mayHaveLegacyTimestamps()
+                && nowMicros < clock.getConfirmationDeadlineMicros()) {
             boolean isSettled = clock.isSettled();
             if (range.inheritedMicros - getCurrentMicros(range)
                     > (isSettled ? MIN_LEAD_MICROS : MIN_UNSETTLED_LEAD_MICROS)) {

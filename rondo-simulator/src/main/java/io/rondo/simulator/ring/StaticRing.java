@@ -33,6 +33,7 @@ public final class StaticRing implements ControlPlane {
     private final Topology initialTopology;
     private Topology topology;
     private boolean isUpgradeComplete;
+    private boolean mayHaveLegacyTimestamps = true;
 
     public StaticRing(Topology initialTopology) {
         this.initialTopology = initialTopology;
@@ -58,7 +59,7 @@ public final class StaticRing implements ControlPlane {
         NodeContext context = new NodeContext(
                 nodeId,
                 incarnationsByNodeId.merge(nodeId, 1, Integer::sum),
-                new MachineClock(process, isUpgradeComplete),
+                new MachineClock(process, isUpgradeComplete, mayHaveLegacyTimestamps),
                 CqlWorkload::decodeCommand,
                 (peerNodeId, _) -> fetchTopology(process, peerNodeId),
                 _ -> {});
@@ -83,6 +84,11 @@ public final class StaticRing implements ControlPlane {
     /** Lets the engines that start from now on rebase their ranges, which needs right clocks. */
     public void completeUpgrade() {
         isUpgradeComplete = true;
+    }
+
+    /** For the engines that start from now on, the upgrade from release 0.4.0 is long past. */
+    public void closeRebaseWindow() {
+        mayHaveLegacyTimestamps = false;
     }
 
     /** Creates the next epoch, in which {@code range} has {@code placement}. No node knows it yet. */
@@ -124,7 +130,8 @@ public final class StaticRing implements ControlPlane {
         return topologiesByNodeId.getOrDefault(nodeId, initialTopology);
     }
 
-    private record MachineClock(NodeProcess process, boolean isUpgradeComplete) implements Clock {
+    private record MachineClock(NodeProcess process, boolean isUpgradeComplete, boolean mayHaveLegacyTimestamps)
+            implements Clock {
         @Override
         public long getClusterMicros() {
             return process.getMachine().getWallMicros();

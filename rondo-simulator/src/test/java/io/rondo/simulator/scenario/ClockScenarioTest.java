@@ -79,6 +79,22 @@ class ClockScenarioTest {
     }
 
     @Test
+    void replicaThatRestartsWithAMissedStepRebasesNothing() {
+        scenario.closeRebaseWindow();
+        IntStream.of(1, 2, 4).forEach(nodeId -> scenario.getMachine(nodeId).setClockOffsetMicros(3600 * SECOND));
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        scenario.runFor(SECOND);
+
+        scenario.restart(3);
+        scenario.runFor(SECOND);
+        scenario.getMachine(3).setClockOffsetMicros(3600 * SECOND);
+        scenario.awaitSuccess(scenario.append(3, TOKEN_A));
+
+        assertThat(readTimes(1).committedMicros()).isLessThan(Timestamp.REBASE_OFFSET_MICROS);
+        scenario.finish();
+    }
+
+    @Test
     void nonReplicaProposesClusterTimeAboveARecentRebasedFence() {
         scenario.getMachine(3).setClockOffsetMicros(365 * 86_400 * SECOND);
         scenario.awaitSuccess(scenario.append(3, TOKEN_A));

@@ -191,6 +191,11 @@ final class Scenario {
         runFor(MILLISECOND);
     }
 
+    void closeRebaseWindow() {
+        ring.closeRebaseWindow();
+        completeUpgrade();
+    }
+
     void completeUpgrade() {
         ring.completeUpgrade();
         IntStream.rangeClosed(1, cluster.getMachines().size()).forEach(this::restart);
