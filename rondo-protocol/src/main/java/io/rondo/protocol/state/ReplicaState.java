@@ -54,6 +54,7 @@ public final class ReplicaState {
     private final Scheduler scheduler;
     private final Outbox outbox;
     private final Observer observer;
+    private final Clock clock;
     private final RangeClock rangeClock;
     private final Journal journal;
     private final RowStore rowStore;
@@ -78,6 +79,7 @@ public final class ReplicaState {
         this.scheduler = scheduler;
         this.outbox = outbox;
         this.observer = observer;
+        this.clock = clock;
         this.rangeClock = new RangeClock(clock);
         this.journal = journal;
         this.rowStore = rowStore;
@@ -353,6 +355,11 @@ public final class ReplicaState {
     /** The current timestamp of {@code range}: see {@link RangeClock}. */
     public long getCurrentMicros(RangeState range) {
         return rangeClock.getCurrentMicros(range);
+    }
+
+    /** See {@link Clock#isUpgradeComplete}. */
+    public boolean isUpgradeComplete() {
+        return clock.isUpgradeComplete();
     }
 
     public void rebaseIfAhead(RangeState range, long nowMicros) {

@@ -14,9 +14,11 @@ import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.CatchUpRequest;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Eviction;
+import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Progress;
 import io.rondo.protocol.message.Vote;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class EvictionScenarioTest {
@@ -24,23 +26,8 @@ class EvictionScenarioTest {
 
     @Test
     void laggingReplicaKeepsWhatMayCommitAboveTheWatermark() {
-        // Node 1 alone witnesses a high timestamp, so nodes 1 and 2 accept the next write far above its proposal.
-        scenario.getMachine(4).setClockOffsetMicros(20 * SECOND);
-        scenario.block(sentBy(4).and(sentTo(2, 3)));
-        scenario.append(4, TOKEN_A);
-        scenario.runFor(MILLISECOND);
-        scenario.crash(4);
-        scenario.block(sentTo(2)
-                .and(sentBy(1, 3))
-                .and(ofType(Progress.class, Eviction.class).negate()));
-        scenario.block(sentTo(2)
-                .and(sentBy(5))
-                .and(ofType(PreAccept.class, Accept.class).negate()));
-        Interception delay = scenario.block(sentBy(5).and(sentTo(3)));
-        scenario.append(5, TOKEN_A);
-        scenario.runFor(40 * MILLISECOND);
-        delay.remove();
-        assertThat(scenario.getEngine(2).getTransactionCount()).isOne();
+        acceptWriteFarAboveItsProposal();
+
         Interception requests = scenario.observe(sentBy(2).and(ofType(CatchUpRequest.class)));
         Interception evictions = scenario.observe(sentTo(2).and(ofType(Eviction.class)));
         scenario.runUntil(() -> requests.hasPackets() && evictions.hasPackets());
@@ -66,6 +53,44 @@ class EvictionScenarioTest {
         makeThirdReplicaLag();
         scenario.block(sentTo(3).and(ofType(Commit.class, Apply.class)));
         assertThirdReplicaEvictsWritesDurably();
+    }
+
+    @Test
+    void watermarkPassesNoWriteThatALaggingReplicaOfRelease04WouldForget() {
+        scenario.getMachine(2).setMessageVersion(MessageCodec.LOWEST_VERSION);
+        Interception accepts = scenario.observe(sentBy(5).and(ofType(Accept.class)));
+        Interception reports = scenario.observe(sentTo(2).and(ofType(Progress.class)));
+        acceptWriteFarAboveItsProposal();
+        long proposedMicros = ((Accept) accepts.getPayloads().getFirst()).id().micros();
+        LongSupplier watermarkMicros =
+                () -> ((Progress) reports.getPayloads().getLast()).watermark().micros();
+
+        scenario.runUntil(() -> reports.hasPackets() && watermarkMicros.getAsLong() > proposedMicros);
+
+        assertThat(watermarkMicros.getAsLong())
+                .isGreaterThan(
+                        ((Accept) accepts.getPayloads().getFirst()).value().micros());
+        scenario.finish();
+    }
+
+    private void acceptWriteFarAboveItsProposal() {
+        // Node 1 alone witnesses a high timestamp, so nodes 1 and 2 accept the next write far above its proposal.
+        scenario.getMachine(4).setClockOffsetMicros(20 * SECOND);
+        scenario.block(sentBy(4).and(sentTo(2, 3)));
+        scenario.append(4, TOKEN_A);
+        scenario.runFor(MILLISECOND);
+        scenario.crash(4);
+        scenario.block(sentTo(2)
+                .and(sentBy(1, 3))
+                .and(ofType(Progress.class, Eviction.class).negate()));
+        scenario.block(sentTo(2)
+                .and(sentBy(5))
+                .and(ofType(PreAccept.class, Accept.class).negate()));
+        Interception delay = scenario.block(sentBy(5).and(sentTo(3)));
+        scenario.append(5, TOKEN_A);
+        scenario.runFor(40 * MILLISECOND);
+        delay.remove();
+        assertThat(scenario.getEngine(2).getTransactionCount()).isOne();
     }
 
     private void makeThirdReplicaLag() {
