@@ -12,13 +12,17 @@ that one lost. (3) The invalidation is stored only on the forced range, and the 
 
 **Fix.** (1) Commands share a batch only if their tokens have the same replica sets. Running the healthy commands of a dropped
 batch was rejected, because their results may differ from those acknowledged. (2) After an earlier recovery, the command accepts a
-node whose removal has started, even if it has no range to force. (3) Open, and not tried. The survey proves only that the control
-connections work.
+node whose removal has started, even if it has no range to force. (3) A recovery without the forced range commits only
+once every remaining replica has accepted, in the loss's epoch. One that knows the invalidation, or has an outcome that skips the
+transaction, invalidates it instead. One that has accepted ignores an older invalidation. No wait is involved.
+
+If no remaining replica has a trace of the invalidation, their state equals that after an acknowledged commit, so the transaction
+must commit. Its commands are then dropped, which agrees with every answer. The simulator's agreement check allows that one case.
 
 **Test.** `LossScenarioTest`: (1) `requestOfHealthyRangeIsNotDroppedWithOthersOnItsToken`; (2)
 `dropThatWaitsForAnotherDeadReplicaEndsOnceThatIsDeclaredLost`, with
 `RangeRecoveryTest.nodeThatIsBeingRemovedAfterRecoveryCanBeDeclaredLost`; (3)
-`invalidationThatHasNotReachedTheHealthyRangeStaysFinal`, which is expected to fail.
+the four tests `invalidationThat…`. Without the fix, one stops a replica at a second decision, and two commit below applied writes or a barrier.
 
 **Cost.** Contended transactions over many replica sets form smaller batches. `bench --workload trade --players 20 --clients 400`
 on 12 small nodes with 4 shared CPUs, one run each: 1,265 trades a second before, and 1,296 after. A patched build that treated

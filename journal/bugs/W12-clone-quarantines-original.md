@@ -7,19 +7,26 @@ seeds. Two running originals quarantined their current disks, and the majority w
 cluster state, connected to the clones, and believed their reports of unknown runs. Requiring more witnesses would have saved the disks, but not the
 registers, and would have weakened the check for old disks.
 
-**Fix.** A node records each address at which it has run. It ignores control messages from a sender that its directory lacks at that address, and asks for the
-sender's cluster state. If that lists this node at an address that it never had, the sender belongs to a clone. If it lists a former address, or none, the sender
-is accepted only while the member with its ID is down.
+**What failed.** Two fixes let the receiver judge an unknown sender by that sender's cluster state, and by whether the member with its ID was down.
+A model tester showed that a node which joined after the copy took the clone's `TRUNCATE`. A clone still took the schema of an original whose copy was down,
+because the original's state really is an earlier state of the clone. Engine connections were not checked at all.
 
-A model tester then showed that a node which joined after the copy still accepted the clone while that member was down, and that the clone's `TRUNCATE` deleted
-the original's rows. A state that has never listed the receiver must be an earlier state of its cluster. The sender is now ignored if that state's epoch is
-not lower, if it registers the sender's present address and the receiver's state does not, or if the sender has been removed and has a newer register.
+**Fix.** Of two nodes with different directories, the one with the higher epoch takes nothing, and sends its state. Only the other can decide.
+It takes a state that leaves most members where it knows them. It takes any other only if all of these hold:
 
-**What it does not cover.** A copy that has never registered other addresses is a rolled-back member, and is treated as one. A clone can take a newer register
-from an original that has the clone's seeds, while that node's own copy is down. From reading, and not run: an original whose own address has changed since the copy
-still relies on liveness if the clone lists its former address, and a clone node that has taken the original's cluster state passes for a member that has moved.
+- The state lists it at its registered address, or at one that it has had since.
+- The sender is a known member, or neither the members that moved nor a metadata majority still run.
+- The sender has its versions of the schema and the roles.
 
-**Test.** `ClonedClusterTest`, in which `cloneIgnoresAnOriginalWhoseCopyIsDown` is expected to fail.
+If such a state says that the node was removed, it stops and stores nothing. Patches go only to admitted senders, and an engine handshake
+counts only if both directories agree on both addresses.
 
-**Cost.** The new file `membership/addresses`. The first contact with a node that has moved or just joined takes one more round trip.
-A removed node that returns after 64 further departures ignores seeds that joined after it left, so only older seeds tell it to stop.
+**What cannot be decided.** A copy that has never registered another address has the disk of a rolled-back member, and so has a node that starts at the address
+at which the other cluster lists its copy. Each is treated as one. Conversely, a rolled-back disk looks like an original if its node and most others have
+moved since, and it starts elsewhere. It waits with a warning until it is erased.
+
+**Tests.** `ClonedClusterTest`, which now gives each cluster its own database and has a random case; `AddressChangeTest`;
+`TransportTest.nodeOfCloneAtAddressOfMemberIsRefusedAndProvesNoRollback`.
+
+**Cost.** The file `membership/addresses`, and trailing fields in `RevisionReply` and the handshake. The first contact with a node that has moved or just joined takes
+up to three more round trips. A node that returns after most others have moved waits 3 s. Nodes of earlier releases check nothing.

@@ -10,14 +10,16 @@
 request's guard. That is safe because the list never changes after the restore.
 
 That caused a regression, which a second tester (a model) found: a loss that fast cluster time had dated a year ahead made outcomes unknown
-in the restored cluster for that year. A loss now also holds the time of the restore, which replaces a later date. The later date still applies to IDs from 24 hours
-before it on, since the fast clocks may have created lost IDs; only lowering it would report those as `ABORTED` once the date arrives.
+in the restored cluster for that year. A loss now also holds the time of the restore, which replaces a later date. The later date still applies to the IDs that the fast clocks may
+have created. At first those were the IDs of its last 24 hours, so an older one read as `ABORTED` once its date arrived. They now start 24 hours before the
+founding, whose time is part of the cluster ID. For a source that an earlier release founded, the later date applies to all IDs.
 
-**Open.** The source itself, and a restore of a backup that was taken while the clocks were still fast, give unknown outcomes until that date. A lost ID
-that is over 24 hours after the restore and over 24 hours before the loss's date is not covered.
+**Impossible.** The source itself, and a restore of a backup that was taken while the clocks were still fast, give unknown outcomes until that date. Take a cluster whose
+time leads by a year, and an ID that is created two days after the loss. Take another whose wall clocks are all three days slow, in which a client with a right clock sent that ID
+a day before the loss, while the survivor was cut off. The survivor's disk and all clocks of the nodes are equal in both. `ABORTED` would be wrong in the second, and depend on a clock.
 `InheritedLossTest.ownLossDatedInTheFutureDoesNotCoverLaterIds` is expected to fail.
 
 **Test.** `InheritedLossTest`, `RequestRetentionTest.inheritedLossMakesAbsentOutcomesUnknownOnItsTokens` and `RestoreAfterLossIT`.
 
-**Cost.** An optional trailing field in the schema and one in the guard, only in such clusters. The backup format stays 3. A
+**Cost.** An optional trailing field in the schema and one in the guard, only in such clusters. New cluster IDs are version 7 UUIDs. The backup format stays 3. A
 backup through a node of an earlier release has no such list.

@@ -12,8 +12,15 @@ was negative, and counted as 0.
 **Tried and undone.** Taking the longer of cluster time and calendar time. A tester (a model) set all wall clocks an hour wrong during a backup or a
 restore, as one bad time source does. Calendar time and the command's clock then outvoted the right cluster time, and the restore deleted 100 of 100 live cells.
 
-**Still open.** If the source's cluster time led by less than the backup's age, or the command's clock is behind, cells expire late by that error.
-The manifest of such a source equals that of one whose wall clocks were slow during the backup.
+**Impossible.** If the source's cluster time led by less than the backup's age, or the command's clock is behind, cells expire late by that error. Take two histories:
+
+| | Founding | Then all wall clocks step back 10 minutes | Backup | Restore, with right clocks |
+|---|---|---|---|---|
+| A | clocks 10 minutes fast | and are right | at 12:00 | at 12:30 |
+| B | clocks right | and are slow | at 12:10, shown as 12:00 | at 12:30 |
+
+Every reading of every clock is equal in both, so no further record would tell them apart. A cell with 25 minutes left has expired in A, and is alive in B.
+The restore keeps it, because deleting it loses data in B. `TimeShiftTest` has both histories, and A is expected to fail.
 
 **Test.** `TimeShiftTest`.
 

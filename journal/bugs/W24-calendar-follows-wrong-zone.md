@@ -6,15 +6,13 @@ clock while cluster time lagged.
 **Cause.** A zone counted as right only if it was within 50 ms of cluster time, which a slew or a lag rules out. The estimate so far then won, even if it was
 a starting node's choice between its own clock and the first answer.
 
-**Partial fix.** A node remembers each calendar time from which all zones have jumped away, and follows a majority that returns to one, or to within 86 s of a distant cluster time.
+**Fix.** A node remembers each calendar time from which all zones have jumped away, and follows a majority that returns to one, or to within 86 s of a distant cluster time.
 A starting node's choice has no weight until a second zone or cluster time agrees with it. Pongs carry the sender's calendar time, which a starting node prefers, so
 a restart is also right with one zone down or two wrong.
 
-**Open.** A second tester (a model) showed that two zones which are corrected with a restart each keep the wrong time if the error is below 172 s. It lasts
-until cluster time has slewed back, about as long as the clocks were wrong. A starting node prefers its peers' calendar time, and the former times are only in memory.
-That the corrected nodes are wrong too is new with this fix. Storing the former times, or sending them in pongs, was not tried.
-`CalendarTimeTest.followsTwoZonesThatAreCorrectedWithRestarts` is expected to fail.
+A second tester (a model) showed that two zones which were corrected with a restart each kept the wrong time, because the former times were only in memory.
+They are now stored, as offsets from the calendar time that followed them. A node that has missed the jump follows a majority of zones once a peer does.
 
 **What cannot be decided.** If a cluster has only ever seen wrong clocks, two corrected zones look like two that have jumped. It follows once the third is corrected.
 
-**Test.** `CalendarTimeTest`. **Cost.** Two more bytes in a pong.
+**Test.** `CalendarTimeTest`. **Cost.** Two more bytes in a pong, and the file `membership/calendar` after all zones have jumped.

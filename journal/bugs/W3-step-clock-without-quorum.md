@@ -12,10 +12,6 @@ A node without the promises of a quorum changes nothing. A ballot that fails lat
 
 Stepping while a range has no majority now needs `--without-majority`: those replicas may be running elsewhere, and only an operator can know.
 
-**A related lead, examined only by reading.** A node that has journaled a stepped timestamp but not the step could rebase that range at its restart, if its old time
-is then confirmed. That takes a second node that has missed the step, a partition of both that starts within the ballot's last round trip, and a restart
-within 5 s. Before this fix, the first window was a second or unbounded.
-
 **Tests.** `ClockStepTest`. `ClusterClockTest.stepReachesMajorityThatWasCutOffAndSurvivesFullStop` required that an isolated node's step succeeds, which is
 the bug. It now cuts off another node, with the same assertions.
 

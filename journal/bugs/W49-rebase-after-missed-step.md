@@ -1,0 +1,9 @@
+# W49: a restart after a missed clock step rebased ranges
+
+- **Found by** a model that read the code. A developer (a model) showed it in the simulator.
+- **Symptom.** A replica had journaled timestamps from after `admin step-clock`, and restarted before it had stored the step. It rebased its ranges at its old time, so their
+  time went back by the step, and expired cells could return.
+- **Cause.** Every start took timestamps in the future for those of wrong clocks in release 0.4.0.
+- **Fix.** A node stores that it has seen a member of that release, and rebases only until its engines have run for a minute after the upgrade.
+- **Tests.** `ClockScenarioTest.replicaThatRestartsWithAMissedStepRebasesNothing`, `UpgradeTest.enginesMayRebaseOnlyUntilTheyHaveRunAfterTheUpgrade`.
+- **Cost.** The file `membership/rebase`, only in a cluster that is upgraded from 0.4.0.
