@@ -64,4 +64,22 @@ class UpgradeTest {
         assertThat(node.isReady()).isFalse();
         assertThat(node.warnings.getLast()).contains("release 0.4.0");
     }
+
+    @Test
+    void newFormatsWaitUntilTheLastEarlierNodeHasDrained() {
+        FakeCluster mixed = new FakeCluster(1);
+        mixed.addNodes(3, 3);
+        FakeNode leaver = mixed.addStoppedNode("z1");
+        leaver.descriptor = leaver.descriptor.withRelease(NodeDescriptor.RELEASE_0_5);
+        leaver.start();
+        mixed.initializeAndWait(FakeCluster.PARAMETERS);
+
+        mixed.request(leaver, (membership, callback) -> membership.decommission(leaver.nodeId, callback));
+        mixed.waitUntil(300 * SECOND, () -> leaver.isRemoved);
+        mixed.getNode(1).start();
+        mixed.events.runFor(10 * SECOND);
+
+        assertThat(mixed.getNewestState().supportsRelease06()).isFalse();
+        mixed.waitUntil(20 * SECOND, () -> mixed.getNewestState().supportsRelease06());
+    }
 }

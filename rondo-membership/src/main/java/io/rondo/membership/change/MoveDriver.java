@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -39,6 +40,9 @@ public final class MoveDriver {
 
     private static final long MAX_JOIN_DELAY_MICROS = 30_000_000;
 
+    /** Exceeds the 10 s for which the engines still serve a node that has left. */
+    private static final long DRAIN_MICROS = 15_000_000;
+
     private record JointPhase(int epoch, long startMicros) {}
 
     private final Context context;
@@ -51,6 +55,8 @@ public final class MoveDriver {
     private ReplicaProgress progress = new ReplicaProgress(0);
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
     private long epochStartMicros;
+    private List<UUID> departedHostIds = List.of();
+    private long lastDepartureMicros;
     private long roundIntervalMicros;
     private boolean isWriting;
 
@@ -65,11 +71,15 @@ public final class MoveDriver {
         timer.cancel();
         awaitedNodeIds.clear();
         progress = new ReplicaProgress(state.getEpoch());
+        if (!departedHostIds.equals(state.departedHostIds())) {
+            departedHostIds = state.departedHostIds();
+            lastDepartureMicros = context.getNowMicros();
+        }
         if (state.getMetadataPlacement().isHolder(context.getNodeId())) {
             epochStartMicros = context.getNowMicros();
             roundIntervalMicros = MIN_ROUND_INTERVAL_MICROS;
             recordStartTimes(state);
-            if (!state.isStable()) {
+            if (!state.isStable() || state.drainingRelease().isPresent()) {
                 scheduleRound();
             }
         }
@@ -148,6 +158,9 @@ public final class MoveDriver {
                 progress.getEpoch(),
                 state.getEpoch());
         StateEditor editor = new StateEditor(context.getRegisteredState(), context.clock.getClusterMicros());
+        if (context.getNowMicros() - lastDepartureMicros >= DRAIN_MICROS) {
+            editor.clearDrainingRelease();
+        }
         new MoveRules(editor, progress, liveness, maxLearnersPerNode).advance(this::isJointStalled);
         if (arePendingNodesDue()) {
             editor.requestPlan();

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class StateEditor {
     private final List<Placement> placements;
     private final ArrayDeque<UUID> departedHostIds;
     private int nextNodeId;
+    private OptionalInt drainingRelease;
     private boolean isPlanStale;
     private boolean isChanged;
 
@@ -49,6 +51,7 @@ final class StateEditor {
         this.placements = new ArrayList<>(base.topology().placements());
         this.departedHostIds = new ArrayDeque<>(base.departedHostIds());
         this.nextNodeId = base.nextNodeId();
+        this.drainingRelease = base.drainingRelease();
     }
 
     ClusterState getBase() {
@@ -86,11 +89,20 @@ final class StateEditor {
 
     void deleteNode(Node node) {
         nodes.remove(node.id());
+        int release = node.descriptor().release();
+        if (node.state() != NodeState.REMOVING && release < drainingRelease.orElse(NodeDescriptor.CURRENT_RELEASE)) {
+            drainingRelease = OptionalInt.of(release);
+        }
         departedHostIds.add(node.hostId());
         if (departedHostIds.size() > MAX_DEPARTED_HOSTS) {
             departedHostIds.remove();
         }
         isChanged = true;
+    }
+
+    void clearDrainingRelease() {
+        isChanged |= drainingRelease.isPresent();
+        drainingRelease = OptionalInt.empty();
     }
 
     void setPlacement(int range, Placement placement) {
@@ -123,7 +135,8 @@ final class StateEditor {
                 getNodes(),
                 List.copyOf(departedHostIds),
                 topology,
-                plan);
+                plan,
+                drainingRelease);
     }
 
     private Plan createPlan() {

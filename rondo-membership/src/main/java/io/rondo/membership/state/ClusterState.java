@@ -6,6 +6,7 @@ import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Topology;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextNodeId above every node ID that was ever assigned
  * @param nodes ordered by ID. A {@link NodeState#REMOVING} node may share its address with its replacement.
  * @param departedHostIds the hosts that left most recently, oldest first, whose delayed join requests are refused
+ * @param drainingRelease the lowest release of the nodes that have just left and may still drain their clients, if that is an earlier one
  */
 public record ClusterState(
         UUID clusterId,
@@ -26,9 +28,21 @@ public record ClusterState(
         List<Node> nodes,
         List<UUID> departedHostIds,
         Topology topology,
-        Plan plan) {
+        Plan plan,
+        OptionalInt drainingRelease) {
 
     private static final int TIME_BASED_UUID_VERSION = 7;
+
+    public ClusterState(
+            UUID clusterId,
+            int replicationFactor,
+            int nextNodeId,
+            List<Node> nodes,
+            List<UUID> departedHostIds,
+            Topology topology,
+            Plan plan) {
+        this(clusterId, replicationFactor, nextNodeId, nodes, departedHostIds, topology, plan, OptionalInt.empty());
+    }
 
     /** A version 7 UUID with the time {@code foundingMicros}. */
     public static UUID createClusterId(long foundingMicros, RandomGenerator random) {
@@ -71,11 +85,13 @@ public record ClusterState(
     }
 
     private boolean supportsRelease(int release) {
-        return nodes.stream().allMatch(node -> node.descriptor().release() >= release);
+        return drainingRelease.orElse(release) >= release
+                && nodes.stream().allMatch(node -> node.descriptor().release() >= release);
     }
 
     public ClusterState withNodes(List<Node> newNodes) {
-        return new ClusterState(clusterId, replicationFactor, nextNodeId, newNodes, departedHostIds, topology, plan);
+        return new ClusterState(
+                clusterId, replicationFactor, nextNodeId, newNodes, departedHostIds, topology, plan, drainingRelease);
     }
 
     /** The finished share of the plan's moves while any node is joining, and otherwise 1. */

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -42,6 +43,7 @@ public final class ClusterStateCodec {
                     buffer,
                     state.nodes(),
                     (output, node) -> Wire.writeVarint(output, node.descriptor().release()));
+            state.drainingRelease().ifPresent(release -> Wire.writeVarint(buffer, release));
         });
     }
 
@@ -65,7 +67,8 @@ public final class ClusterStateCodec {
                     buffer.isReadable() ? readReleases(buffer, nodes) : nodes,
                     departedHostIds,
                     new Topology(Math.toIntExact(value.version()), ranges, placements, losses),
-                    plan);
+                    plan,
+                    buffer.isReadable() ? OptionalInt.of(Wire.readIntVarint(buffer)) : OptionalInt.empty());
         });
     }
 
