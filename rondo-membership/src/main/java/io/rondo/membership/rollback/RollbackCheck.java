@@ -104,8 +104,11 @@ public final class RollbackCheck {
         if (!hasMetadataMajorityAnswered()) {
             getMetadataReplicas().stream().forEach(peerIds::add);
         }
-        peerIds.removeIf(peerId ->
-                peerId == nodeId || hasAnswered(peerId) || isPredecessor(peerId) || isRemovedFromOtherSets(peerId));
+        peerIds.removeIf(peerId -> peerId == nodeId
+                || hasAnswered(peerId)
+                || isPredecessor(peerId)
+                || isCancelledReplacement(peerId)
+                || isRemovedFromOtherSets(peerId));
         return peerIds;
     }
 
@@ -126,6 +129,20 @@ public final class RollbackCheck {
                 && self.state() == NodeState.JOINING
                 && peer.state() == NodeState.REMOVING
                 && peer.getAddress().equals(self.getAddress());
+    }
+
+    /** A later node that had this one's address ran only while this one was stopped, and cannot run now. */
+    private boolean isCancelledReplacement(int peerId) {
+        Node self = host.getState().findNode(nodeId);
+        List<Node> replacements = host.getState().nodes().stream()
+                .filter(node -> self != null
+                        && node.id() > nodeId
+                        && !node.state().isOwner()
+                        && node.getAddress().equals(self.getAddress().toVacated()))
+                .toList();
+        // After several empty starts, each has replaced the previous one, and only the last is cancelled.
+        return replacements.stream().anyMatch(node -> node.id() == peerId)
+                && replacements.getLast().state() == NodeState.CANCELLED;
     }
 
     /** A node that is being removed, and is in no replica set with this one, was in no majority that counted this node's vote. */

@@ -100,6 +100,19 @@ class RollbackCheckTest implements RollbackCheck.Host {
     }
 
     @Test
+    void reinstatedNodeDoesNotWaitForItsCancelledReplacement() {
+        for (NodeState nodeState : List.of(NodeState.CANCELLED, NodeState.ACTIVE, NodeState.REMOVING)) {
+            state = createState(
+                    1, NodeSet.of(1, 2, 3), List.of(createNode(1, 1, NodeState.ACTIVE), createNode(3, 0, nodeState)));
+
+            assertThat(new RollbackCheck(this, 1, RUNS, null)
+                            .listMissingPeerIds()
+                            .contains(3))
+                    .isEqualTo(nodeState != NodeState.CANCELLED);
+        }
+    }
+
+    @Test
     void diskThatLacksOnlyASchemaWaitsForThatSchema() {
         schemaVersion = PEER_SCHEMA_VERSION - 1;
         startCheck(null);
