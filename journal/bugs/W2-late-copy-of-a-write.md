@@ -8,8 +8,7 @@
 ## Fix
 
 Each write without a request ID stores a receipt in its first token, under a hash of the statement, its values and the driver's client ID. The Python driver has no such ID, and
-keeps one timestamp for all copies, so that is part of its hash. Java driver 4 generates one for each copy, so its receipt holds the highest. So does that of a Node.js batch:
-the first version hashed its timestamp, and a tester (a model) showed that this driver renews it after `UNPREPARED`. Treating its single statements that way too hid a copy behind an equal write, as another showed.
+keeps one timestamp for all copies, so that is part of its hash. Java driver 4 generates one for each copy, so its receipt holds the highest.
 A write whose timestamp is not above its receipt's may be a copy, unless the same connection repeats that timestamp. It runs only if its rows are as the other copy left them, or if its condition fails. Otherwise it gets an error. So does a condition that failed and has become true, since a tester (a model) took a lock that way after its TTL.
 
 Timestamps of different clients are never ordered, and none is compared with a node's clock. The sweep deletes a receipt after an hour, and a node that was paused for 10 minutes refuses its backlog.
@@ -17,33 +16,68 @@ Timestamps of different clients are never ordered, and none is compared with a n
 The copy of a conditional write that was applied gets `WriteTimeout`. It used to be answered "not applied". So does any other whose effect or result depends on stored values,
 since a tester (a model) lost an item to a repeated move through `LET`.
 
+### Copies with a higher timestamp
+
+Java driver 4 renews the timestamp when it resends after a closed connection, also at its defaults, and so do its and gocql's speculative executions. A tester (a model) sold items twice that way.
+Such a copy exists only if the driver lacked the first response when it made it. If it would undo a write, two checks tell it from a new, equal write:
+
+1. The receipt names its coordinator and connection. That node is asked whether it has sent the response, on a connection that has not been aborted. If not, or without an answer
+   in 1 s, the write gets `WriteTimeout`. A node that stops after draining its clients tells its peers so, and causes no such error.
+2. The driver may have had the response since. So the write gets `UNPREPARED`, after which both drivers resend only if they still wait, whatever their retry policy.
+
+gocql has no client ID, so its IP address takes that place. A first version kept the right to retry for one connection only. The executions of one request then cancelled each other's,
+looked like concurrent writers, and 20 of 1,249 reads were wrong.
+
+On three real nodes, with speculation after 2 ms and each node paused for 30 ms in turn, eight clients each wrote a row and read it back for 6 s. Wrong reads, in one run each:
+
+| | Before | After |
+|---|---|---|
+| gocql, rising values | 19 of 2,478 | 0 of 2,509 |
+| gocql, two alternating values | 8 of 2,519 | 0 of 1,301 |
+| Java, prepared, two alternating values | 2 of 3,086 | 0 of 1,482 |
+
+The tester's script sold 18 items twice before, and none in two runs after. Tests: `ResentWriteTest`, `ResponseCheckTest`.
+
+### Gaps that testers (models) found in the receipts
+
+| Copy | Cause | Fix |
+|---|---|---|
+| Of a Node.js batch | That driver renews its timestamp after `UNPREPARED`. Leaving the timestamp out of the hash hid copies behind equal batches. | The connection remembers the first timestamp. |
+| Of a write with a TTL | An expiry changes no stored byte, so the copy revived the row. | A late copy that starts a TTL is refused. |
+| Of a batch with a generated partition key | Each copy had another first token. | Such a batch stores a receipt in each token. |
+| Behind a refused one | Any lower timestamp on that connection counted as the application's, but threads reorder frames. | Only one that is lower by 250 ms does. `timestampsThatDoNotAdvanceAreRefusedAtMostOnce` therefore steps back by 1 s, not 1 µs. |
+| None: equal writes of gocql in one microsecond | They were taken for copies, and got `WriteTimeout`. | They get `UNPREPARED`, and are resent. |
+
 ## Rejected on paper
 
 | Design | Reason |
 |---|---|
 | Refuse a frame that was long in transit, judged by the connection's earlier timestamps | An idle connection has none. A resend after a closed connection can follow within milliseconds. |
+| Answer every suspected copy with `ReadTimeout`, which the default policy retries only on a first attempt | It needs no question to a peer, but fails each repeated write under other policies. |
 | Acknowledge a copy without applying it | If the application sets timestamps, a new write would be dropped silently. |
 | Refuse any write below the client's highest timestamp on the token | It refuses concurrent writes of one session to one partition. |
 
 ## What remains
 
-- Java driver 4 resends an idempotent write after a closed connection, also at its defaults. If the first copy ran and its response was lost, the resend has a higher timestamp and runs again.
-  A tester (a model) sold 7 and 9 items twice that way, and 16 on 0.5.0. Not tried: the receipt names its coordinator, which is asked whether that connection is still open.
-- With speculative execution in Java driver 4, the *first* execution can win and the second be late. It has a higher timestamp, so it is the same frame as a new, equal write that another thread
-  sent at that moment. Refusing both is safe, but fails ordinary contended writes. A bound on transit time could narrow this, and was not tried.
-- gocql renews the timestamp and sends no client ID. It resends nothing at its defaults.
-- If one Java session has sent the same statement and values three times in a burst, a copy is recognized only once it is 250 ms late. Otherwise threads that overtake each other would get errors.
+- The coordinator has sent the response, the connection stays open on its side, and the driver never gets it. The resend is then the same frame, in the same state of every node, as a new
+  write after a response that did arrive. Only a request ID tells them apart.
+- An unprepared statement cannot be answered with `UNPREPARED`. Its speculative execution is refused only if it commits twice its delay after the first, or 250 ms late. In the run above, 1 of 9,564 such reads was wrong.
+- If one client sends the same statement and values concurrently, a copy is recognized only once it is 250 ms late, and only the last write's response is checked.
+  Otherwise threads that overtake each other would starve.
 - Counter updates have no receipt, and can apply twice, as in Cassandra.
-- A Node.js batch is recognized only once it is 250 ms late, if an equal batch ran in between. A new batch that an equal one overtakes by that much is refused.
 - Until every node runs 0.6.0, there are no receipts.
 
 ## Cost
 
 The main job's peak [fell by a third](../../docs/performance.md#cost-of-the-fixes-in-060). The receipts are the likely cause: trades, which have none, did not slow down. They were not measured alone.
 
-A new command tag and key space. Each such write reads and stores one more row of 51 bytes, for an hour and until the sweep reaches it, and hashes the rows that it names.
+A new command tag and key space. Each such write reads and stores one more row of 53 bytes, for an hour and until the sweep reaches it, and hashes the rows that it names.
 It allocates about 6 KB instead of under 2.8 KB, and the two budgets of `StatementAllocationTest` were raised for that. An application that repeats a write with a timestamp
 of its own that does not advance can get one error on each connection.
 
-With speculative execution, a plain write to a contended row can get `WriteTimeout` with no fault: the second copy finds the row changed, and its error overtakes the first copy's success.
-A tester (a model) saw that for 47 of 62,503 writes of Node.js on warm nodes and 387 of 26,594 on cold ones, and for none on 0.5.0 or without speculative execution.
+A write of Java or gocql that repeats an earlier one on another connection, after its rows have changed, takes up to three rounds and a question to a peer. Clients that alternate
+between two values got 0.4 to 0.6 of their former rate. After a crash, each such write gets one `WriteTimeout`. If the Java driver's concurrency throttler is full of such writes,
+their `PREPARE` may wait behind them until they time out; that was not tried.
+
+With speculative execution, the error of a second copy overtook the first copy's success, for 47 of 62,503 writes of Node.js in a tester's (a model's) run.
+The error now waits until the first copy is answered.

@@ -12,6 +12,7 @@ import io.rondo.membership.clock.StepMode;
 import io.rondo.membership.gossip.CloneFilter;
 import io.rondo.membership.gossip.Gossiper;
 import io.rondo.membership.gossip.NodeHealth;
+import io.rondo.membership.gossip.ResponseChecker;
 import io.rondo.membership.host.CorruptFileException;
 import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.message.ControlCodec;
@@ -27,6 +28,7 @@ import io.rondo.membership.message.ControlMessage.PingRequest;
 import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.message.ControlMessage.ProgressReply;
 import io.rondo.membership.message.ControlMessage.ProgressRequest;
+import io.rondo.membership.message.ControlMessage.ResponseMessage;
 import io.rondo.membership.message.ControlMessage.RevisionReply;
 import io.rondo.membership.message.ControlMessage.RevisionRequest;
 import io.rondo.membership.message.ControlMessage.SurveyReply;
@@ -49,6 +51,7 @@ import io.rondo.membership.state.LossReport;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.CommandDecoder;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.runtime.Scheduler;
 import java.util.List;
@@ -85,6 +88,7 @@ public final class Membership {
     private final ProgressReporter reporter;
     private final MoveDriver driver;
     private final RangeRecovery rangeRecovery;
+    private final ResponseChecker responseChecker;
     private final Set<Hint> recentHints = ConcurrentHashMap.newKeySet();
     private final boolean hasTakenAddress;
     private Scheduler.Timer addressUpdate = Scheduler.Timer.NONE;
@@ -108,6 +112,7 @@ public final class Membership {
         gossiper = new Gossiper(context, registers, estimator, config.seeds(), this::scheduleAddressUpdate);
         joiner = new Joiner(context, config.seeds(), config.replacedNodeId());
         initClient = new InitClient(context);
+        responseChecker = new ResponseChecker(context);
         founder = new Founder(context, registers);
         directory = new Directory(context, registers, gossiper);
         reporter = new ProgressReporter(context, gossiper);
@@ -213,6 +218,7 @@ public final class Membership {
     private boolean isNeededWhileDraining(Envelope envelope) {
         return envelope.message() instanceof RevisionRequest
                 || envelope.message() instanceof RevisionReply
+                || envelope.message() instanceof ResponseMessage
                 || (envelope.message() instanceof Pong && context.isReady());
     }
 
@@ -260,6 +266,16 @@ public final class Membership {
     public @Nullable ClusterReport createReport() {
         ClusterState state = context.findState();
         return state == null ? null : ClusterReporter.createReport(state, gossiper.getTable(), context.clock);
+    }
+
+    /** Passes false to {@code callback} if the coordinator of {@code origin} may not have sent its response. */
+    public void checkResponseSent(WriteOrigin origin, Consumer<Boolean> callback) {
+        responseChecker.checkResponseSent(origin, callback);
+    }
+
+    /** Tells the peers that this node stops with every request answered. Runs {@code callback} once all that are up know it. */
+    public void announceDrain(Runnable callback) {
+        responseChecker.announceDrain(gossiper.getTable(), callback);
     }
 
     /** Founds a cluster on {@code hosts}. It succeeds without a change if they already form one. */
@@ -425,6 +441,7 @@ public final class Membership {
             case SurveyReply reply -> rangeRecovery.onReply(envelope, reply);
             case InitRequest request -> founder.onRequest(envelope, request);
             case InitReply reply -> initClient.onReply(reply);
+            case ResponseMessage message -> responseChecker.onMessage(envelope, message);
             case IdentityRequest request -> founder.onIdentityRequest(envelope, request);
             case IdentityReply reply -> founder.onIdentityReply(envelope, reply);
         }

@@ -13,6 +13,8 @@ import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.host.StorageUsage;
 import io.rondo.server.client.ClientInitializer;
 import io.rondo.server.client.ClientLimits;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** The CQL side of a member: request processing, the client port, and the reclamation of expired rows. */
 final class ClientService {
     private static final long DRAIN_TIMEOUT_SECONDS = 5;
+    private static final long ANNOUNCEMENT_TIMEOUT_SECONDS = 1;
     private static final long REFRESH_TIMEOUT_SECONDS = 3;
     private static final long THREAD_KEEP_ALIVE_SECONDS = 60;
 
@@ -149,6 +152,10 @@ final class ClientService {
         return initializer.getConnectionCount();
     }
 
+    ResponseStatus getResponseStatus(WriteOrigin origin) {
+        return processor.getResponseTracker().getStatus(origin);
+    }
+
     long getRefusalCount(Failure reason) {
         return processor.getRefusalCount(reason);
     }
@@ -167,6 +174,13 @@ final class ClientService {
             awaitBriefly(initializer.awaitDisconnection());
         }
         awaitBriefly(initializer.drain());
+        if (initializer.getConnectionCount() == 0 && membership.getClock().supportsRelease06()) {
+            CompletableFuture<Boolean> announcement = new CompletableFuture<>();
+            loops.getControlLoop().execute(() -> membership.announceDrain(() -> announcement.complete(true)));
+            announcement
+                    .completeOnTimeout(false, ANNOUNCEMENT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join();
+        }
     }
 
     private void runSweepStep() {

@@ -12,6 +12,7 @@ import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.server.client.AnnouncementDelay;
@@ -40,6 +41,9 @@ final class DriverView implements ClusterView {
     /** Gossip needs far less to reach every live node, and the Java driver has 1 s left when it starts to wait. */
     private static final long SCHEMA_AGREEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** Membership answers sooner, unless this node has been removed and runs no timers. */
+    private static final long RESPONSE_CHECK_TIMEOUT_MILLIS = 1500;
+
     private record Snapshot(
             ClusterState state,
             Map<Integer, List<Long>> tokens,
@@ -51,6 +55,7 @@ final class DriverView implements ClusterView {
     private final EventLoop controlLoop;
     private final SchemaFence schemaFence;
     private final io.rondo.membership.state.Node localNode;
+    private final int incarnation;
     private final List<BiConsumer<Change, InetSocketAddress>> listeners = new CopyOnWriteArrayList<>();
     private final Map<Integer, InetSocketAddress> announcedAddresses = new HashMap<>();
     private Map<Integer, List<Long>> announcedTokens = Map.of();
@@ -63,7 +68,9 @@ final class DriverView implements ClusterView {
             EventLoop controlLoop,
             SchemaFence schemaFence,
             ClusterState state,
-            int localNodeId) {
+            int localNodeId,
+            int incarnation) {
+        this.incarnation = incarnation;
         this.membership = membership;
         this.controlLoop = controlLoop;
         this.schemaFence = schemaFence;
@@ -235,6 +242,18 @@ final class DriverView implements ClusterView {
             }
         });
         return isCovered;
+    }
+
+    @Override
+    public WriteOrigin createWriteOrigin(long connectionId, long driverTimestamp) {
+        return new WriteOrigin(localNode.id(), incarnation, connectionId, driverTimestamp);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> checkResponseSent(WriteOrigin origin) {
+        CompletableFuture<Boolean> isSent = new CompletableFuture<>();
+        controlLoop.execute(() -> membership.checkResponseSent(origin, isSent::complete));
+        return isSent.completeOnTimeout(false, RESPONSE_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -23,6 +23,8 @@ import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.Engine;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.backup.RestoreCommand;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.ring.RangeStatus;
@@ -233,7 +235,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         }
         updatePeers(state);
         handshaker.setMember(localMember);
-        driverView = new DriverView(membership, controlLoop, schemaFence, state, nodeId);
+        driverView = new DriverView(membership, controlLoop, schemaFence, state, nodeId, incarnation);
         diskGuard =
                 new DiskGuard(controlLoop, directory, peerDirectory, connector, handshaker, localMember, membership);
         var _ = diskGuard.checkDisk().whenComplete((marker, failure) -> {
@@ -268,6 +270,11 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         if (driverView != null) {
             driverView.announceLiveness(node, true);
         }
+    }
+
+    @Override
+    public ResponseStatus getResponseStatus(WriteOrigin origin) {
+        return clients == null ? ResponseStatus.SENT : clients.getResponseStatus(origin);
     }
 
     @Override

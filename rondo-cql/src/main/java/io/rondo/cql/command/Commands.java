@@ -19,6 +19,7 @@ public final class Commands {
     static final int BOUNDED_WRITE = 11;
 
     static final int STAMPED_WRITE = 20;
+    static final int METADATA_RECEIPT = 21;
 
     private Commands() {}
 
@@ -29,6 +30,7 @@ public final class Commands {
         return switch (tag) {
             case WRITE, BOUNDED_WRITE -> WriteCommand.read(reader, encoded);
             case STAMPED_WRITE -> StampedWriteCommand.read(reader, encoded);
+            case METADATA_RECEIPT -> new MetadataReceiptCommand(reader.readLong(), reader.readLong());
             case READ -> ReadCommand.read(reader);
             case STATUS_BEFORE_UPGRADE -> StatusCommand.readBeforeUpgrade(reader);
             case UNRECORDED_RECLAIM -> UnrecordedReclaimCommand.read(reader);

@@ -1,34 +1,79 @@
 package io.rondo.cql.command;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.command.StampedWriteCommand.EarlierResponse;
 import io.rondo.cql.command.StampedWriteCommand.Refusal;
 import io.rondo.cql.plan.Execution;
-import io.rondo.cql.plan.WriteStamp;
+import io.rondo.cql.plan.StampedFrame;
+import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 
-/** Submits {@code write} as a {@link StampedWriteCommand}, and reports a refusal. {@code callback} gets any other result. */
-public record StampedSubmission(Execution execution, WriteCommand write, WriteStamp stamp, Callback<byte[]> callback)
-        implements Callback<byte[]> {
+/** Submits a write as a {@link StampedWriteCommand}, and reports a refusal. */
+public final class StampedSubmission implements Callback<byte[]> {
+    private final Execution execution;
+    private final WriteCommand write;
+    private final boolean hasGeneratedToken;
+    private final StampedFrame frame;
+    private final Callback<byte[]> callback;
+    private boolean readsDeletedSpans;
+    private EarlierResponse earlierResponse = EarlierResponse.UNCHECKED;
+
+    /** Creates a submission whose {@code callback} gets any result but a refusal. */
+    public StampedSubmission(
+            Execution execution,
+            WriteCommand write,
+            boolean hasGeneratedToken,
+            StampedFrame frame,
+            Callback<byte[]> callback) {
+        this.hasGeneratedToken = hasGeneratedToken;
+        this.execution = execution;
+        this.write = write;
+        this.frame = frame;
+        this.callback = callback;
+    }
+
     public void start() {
-        submitCommand(false);
+        InputSizeCheck.submit(
+                execution,
+                StampedWriteCommand.create(
+                        write, frame.getStamp(), hasGeneratedToken, readsDeletedSpans, earlierResponse),
+                this);
     }
 
     @Override
     public void onSuccess(byte[] result) {
         switch (Refusal.findIn(result)) {
             case null -> callback.onSuccess(result);
-            case UNREAD_DELETIONS -> submitCommand(true);
+            case UNREAD_DELETIONS -> {
+                readsDeletedSpans = true;
+                start();
+            }
+            case UNCHECKED_RESPONSE ->
+                frame.checkResponseSent(Refusal.readOrigin(result), isSent -> {
+                    earlierResponse = isSent ? EarlierResponse.SENT : EarlierResponse.POSSIBLY_LOST;
+                    start();
+                });
+            case Refusal refusal
+            when refusal == Refusal.DUPLICATE && isDistinctByRenewal() ->
+                frame.requestResend(frame.getStamp().getTimestamp());
+            // The error must not overtake the response to the first copy.
             case DUPLICATE ->
-                refuseWrite(
+                frame.checkResponseSent(
+                        Refusal.readOrigin(result),
+                        _ -> frame.refuseWrite(
+                                CqlException.writeTimeout(
+                                        "A write with the same statement, values and driver timestamp "
+                                                + frame.getStamp().getTimestamp()
+                                                + " has already run, and may have been applied. It was not repeated; use a request ID to get the first result")));
+            case UNANSWERED ->
+                frame.refuseWrite(
                         CqlException.writeTimeout(
-                                "A write with the same statement, values and driver timestamp " + stamp.timestamp()
-                                        + " has already run, and may have been applied. It was not repeated; use a request ID to get the first result"));
-            // A driver that still waits for this write sends it again, with a new timestamp.
-            case SUPERSEDED ->
-                refuseWrite(
-                        CqlException.unavailable("This client has sent the same write with a driver timestamp above "
-                                + stamp.timestamp() + ", and its rows have changed since; nothing was applied"));
+                                "This client's write with the same statement and values has already run through node "
+                                        + Refusal.readOrigin(result).nodeId()
+                                        + ", whose response may be lost, and its rows have changed since. It was not repeated; send it again if it is a new write"));
+            case SUPERSEDED, POSSIBLY_ABANDONED ->
+                frame.requestResend(Refusal.readOrigin(result).timestamp());
         }
     }
 
@@ -37,12 +82,8 @@ public record StampedSubmission(Execution execution, WriteCommand write, WriteSt
         callback.onFailure(failure);
     }
 
-    private void submitCommand(boolean readsDeletedSpans) {
-        InputSizeCheck.submit(execution, StampedWriteCommand.create(write, stamp, readsDeletedSpans), this);
-    }
-
-    private void refuseWrite(CqlException error) {
-        execution.recordRefusedStamp(stamp);
-        execution.fail(error);
+    /** Whether equal timestamps are those of two writes, because the driver can repeat one, but not in a copy. */
+    private boolean isDistinctByRenewal() {
+        return !frame.getStamp().isUnique() && frame.getStamp().renewal() != Renewal.RARE;
     }
 }

@@ -3,15 +3,19 @@ package io.rondo.cql.command;
 import io.rondo.cql.bytes.Digest;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.plan.WriteStamp;
+import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.cql.type.ListType;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
+import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +24,18 @@ import org.jspecify.annotations.Nullable;
  * writes, because in Cassandra the older timestamp loses. Here that timestamp orders nothing, and can only cause a {@link Refusal}.
  */
 final class StampedWriteCommand implements Command {
-    /** A result of one byte, which no {@link CommandResult} starts with. No table has changed. */
+    /** The first byte of a result, which no {@link CommandResult} starts with. No table has changed. */
     enum Refusal {
         /** A write with the same timestamp has run. */
         DUPLICATE,
         /** An equal write that the driver sent later has run. */
         SUPERSEDED,
+        /** An equal write that the driver sent earlier has run, and the driver may not have its response. */
+        UNANSWERED,
+        /** An equal write that the driver sent earlier was answered, so the driver may no longer wait for this one. */
+        POSSIBLY_ABANDONED,
+        /** The decision needs the {@link EarlierResponse}. The result continues with the origin of that write. */
+        UNCHECKED_RESPONSE,
         /** The decision needs a command that reads the deleted spans. */
         UNREAD_DELETIONS;
 
@@ -37,9 +47,25 @@ final class StampedWriteCommand implements Command {
             return index >= 0 && index < VALUES.length ? VALUES[index] : null;
         }
 
-        byte[] encode() {
-            return new byte[] {(byte) (FIRST_TAG + ordinal())};
+        static WriteOrigin readOrigin(byte[] result) {
+            ByteReader reader = new ByteReader(result);
+            reader.readByte();
+            return WriteReceipt.readOrigin(reader);
         }
+
+        byte[] encode(WriteOrigin earlierOrigin) {
+            return Writers.releaseToArray(
+                    WriteReceipt.writeOrigin(Writers.takeScratch().writeByte(FIRST_TAG + ordinal()), earlierOrigin));
+        }
+    }
+
+    /** What the coordinator has found out about the response to the equal write that the driver sent before. */
+    enum EarlierResponse {
+        UNCHECKED,
+        SENT,
+        POSSIBLY_LOST;
+
+        private static final EarlierResponse[] VALUES = values();
     }
 
     private record DryRun(Workspace workspace) implements Workspace {
@@ -62,45 +88,65 @@ final class StampedWriteCommand implements Command {
         public void write(Write write) {}
     }
 
+    private static final Renewal[] RENEWALS = Renewal.values();
+
     private final WriteCommand write;
     private final WriteStamp stamp;
     private final boolean readsDeletedSpans;
+    private final EarlierResponse earlierResponse;
     private final byte[] encoded;
-    private final byte[] receiptKey;
+    private final List<byte[]> receiptKeys = new ArrayList<>(1);
     private final List<Span> reads;
 
-    private StampedWriteCommand(WriteCommand write, WriteStamp stamp, boolean readsDeletedSpans, byte[] encoded) {
+    private StampedWriteCommand(
+            WriteCommand write,
+            WriteStamp stamp,
+            boolean hasGeneratedToken,
+            boolean readsDeletedSpans,
+            EarlierResponse earlierResponse,
+            byte[] encoded) {
+        this.earlierResponse = earlierResponse;
         this.write = write;
         this.stamp = stamp;
         this.readsDeletedSpans = readsDeletedSpans;
         this.encoded = encoded;
-        receiptKey = WriteReceipt.getKey(write.getTokens()[0], stamp);
         reads = new ArrayList<>(write.getReads());
-        reads.add(Span.ofKey(receiptKey));
+        for (int index = 0; index < (hasGeneratedToken ? write.getTokens().length : 1); index++) {
+            receiptKeys.add(WriteReceipt.getKey(write.getTokens()[index], stamp.hash()));
+            reads.add(Span.ofKey(receiptKeys.getLast()));
+        }
         if (readsDeletedSpans) {
             streamDeletedSpans().forEach(reads::add);
         }
     }
 
-    static StampedWriteCommand create(WriteCommand write, WriteStamp stamp, boolean readsDeletedSpans) {
-        byte[] encoded = Writers.releaseToArray(Writers.takeScratch()
-                .writeByte(Commands.STAMPED_WRITE)
-                .writeLong(stamp.hash())
-                .writeLong(stamp.timestamp())
+    /** If {@code hasGeneratedToken}, some tokens differ between copies, so each gets a receipt. */
+    static StampedWriteCommand create(
+            WriteCommand write,
+            WriteStamp stamp,
+            boolean hasGeneratedToken,
+            boolean readsDeletedSpans,
+            EarlierResponse earlierResponse) {
+        ByteWriter writer =
+                Writers.takeScratch().writeByte(Commands.STAMPED_WRITE).writeLong(stamp.hash());
+        byte[] encoded = Writers.releaseToArray(WriteReceipt.writeOrigin(writer, stamp.origin())
                 .writeBoolean(stamp.isUnique())
-                .writeBoolean(stamp.isAlwaysRenewed())
-                .writeLong(stamp.connectionId())
+                .writeByte(stamp.renewal().ordinal())
+                .writeBoolean(hasGeneratedToken)
                 .writeBoolean(readsDeletedSpans)
+                .writeByte(earlierResponse.ordinal())
                 .writeRaw(write.encode()));
-        return new StampedWriteCommand(write, stamp, readsDeletedSpans, encoded);
+        return new StampedWriteCommand(write, stamp, hasGeneratedToken, readsDeletedSpans, earlierResponse, encoded);
     }
 
     static StampedWriteCommand read(ByteReader reader, byte[] encoded) {
         WriteStamp stamp = new WriteStamp(
-                reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readBoolean(), reader.readLong());
+                reader.readLong(), WriteReceipt.readOrigin(reader), reader.readBoolean(), RENEWALS[reader.readByte()]);
+        boolean hasGeneratedToken = reader.readBoolean();
         boolean readsDeletedSpans = reader.readBoolean();
+        EarlierResponse earlierResponse = EarlierResponse.VALUES[reader.readByte()];
         WriteCommand write = (WriteCommand) Commands.decode(reader.readRaw(reader.getRemaining()));
-        return new StampedWriteCommand(write, stamp, readsDeletedSpans, encoded);
+        return new StampedWriteCommand(write, stamp, hasGeneratedToken, readsDeletedSpans, earlierResponse, encoded);
     }
 
     @Override
@@ -124,6 +170,11 @@ final class StampedWriteCommand implements Command {
     }
 
     @Override
+    public boolean addsData() {
+        return write.addsData();
+    }
+
+    @Override
     public boolean startsTtl() {
         return write.startsTtl();
     }
@@ -140,26 +191,61 @@ final class StampedWriteCommand implements Command {
 
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
-        WriteReceipt receipt = WriteReceipt.decode(workspace.get(receiptKey));
-        Refusal refusal =
-                receipt.matchesStamp(stamp, timestampMicros) ? findRefusal(receipt, workspace, timestampMicros) : null;
+        WriteReceipt receipt = loadReceipt(workspace);
+        Refusal suspicion = findSuspicion(receipt, timestampMicros);
+        Refusal refusal = suspicion == null ? null : findRefusal(suspicion, receipt, workspace, timestampMicros);
         if (refusal != null) {
-            if (refusal == Refusal.SUPERSEDED) {
-                workspace.write(
-                        new Write.Put(receiptKey, receipt.recordRefusal().encode()));
+            WriteReceipt updated = switch (refusal) {
+                case SUPERSEDED -> receipt.recordSuperseded(stamp);
+                case UNANSWERED -> receipt.replaceOrigin(stamp, timestampMicros);
+                case POSSIBLY_ABANDONED -> receipt.permitRetry(stamp, timestampMicros);
+                default -> receipt;
+            };
+            if (!updated.equals(receipt)) {
+                storeReceipt(workspace, updated);
             }
-            return refusal.encode();
+            return refusal.encode(receipt.origin());
         }
         byte[] result = write.execute(workspace, timestampMicros);
         WriteReceipt updated =
                 receipt.recordRun(stamp, timestampMicros, digestRows(workspace), CommandResult.isApplied(result));
-        workspace.write(new Write.Put(receiptKey, updated.encode()));
+        storeReceipt(workspace, updated);
         return result;
     }
 
+    private WriteReceipt loadReceipt(Workspace workspace) {
+        byte[] encoded = null;
+        for (int index = 0; index < receiptKeys.size() && encoded == null; index++) {
+            encoded = workspace.get(receiptKeys.get(index));
+        }
+        return WriteReceipt.decode(encoded);
+    }
+
+    private void storeReceipt(Workspace workspace, WriteReceipt receipt) {
+        byte[] encoded = receipt.encode();
+        receiptKeys.forEach(key -> workspace.write(new Write.Put(key, encoded)));
+    }
+
+    /** How the write is refused if it would undo another, or null if it is no copy. */
+    private @Nullable Refusal findSuspicion(WriteReceipt receipt, long timestampMicros) {
+        if (earlierResponse == EarlierResponse.POSSIBLY_LOST) {
+            return Refusal.UNANSWERED;
+        }
+        if (receipt.matchesStamp(stamp, timestampMicros)) {
+            return stamp.getTimestamp() == receipt.origin().timestamp() ? Refusal.DUPLICATE : Refusal.SUPERSEDED;
+        }
+        if (!receipt.mayPrecedeCopy(stamp)) {
+            return null;
+        }
+        if (earlierResponse == EarlierResponse.UNCHECKED) {
+            return Refusal.UNCHECKED_RESPONSE;
+        }
+        return receipt.mayBeAbandoned(stamp, timestampMicros) ? Refusal.POSSIBLY_ABANDONED : null;
+    }
+
     /** A copy may run again where that undoes nothing, so a resend after a lost response normally succeeds. */
-    private @Nullable Refusal findRefusal(WriteReceipt receipt, Workspace workspace, long timestampMicros) {
-        Refusal refusal = stamp.timestamp() == receipt.driverTimestamp() ? Refusal.DUPLICATE : Refusal.SUPERSEDED;
+    private @Nullable Refusal findRefusal(
+            Refusal refusal, WriteReceipt receipt, Workspace workspace, long timestampMicros) {
         if (refusal == Refusal.DUPLICATE && stamp.isUnique() && receipt.isApplied() && !isRepeatable()) {
             return refusal;
         }
@@ -172,13 +258,22 @@ final class StampedWriteCommand implements Command {
                 return refusal;
             }
         }
-        if (digestRows(workspace) != receipt.rowDigest()) {
+        if (digestRows(workspace) != receipt.rowDigest() || extendsTtl(receipt, timestampMicros)) {
             return refusal;
         }
         if (!readsDeletedSpans) {
             return streamDeletedSpans().findAny().isPresent() ? Refusal.UNREAD_DELETIONS : null;
         }
         return streamDeletedSpans().allMatch(span -> workspace.scan(span).rows().isEmpty()) ? null : refusal;
+    }
+
+    /** Whether a copy would revive cells that have expired, or restart their TTL long after the driver sent it. */
+    private boolean extendsTtl(WriteReceipt receipt, long timestampMicros) {
+        long elapsedSeconds = TimeUnit.MICROSECONDS.toSeconds(timestampMicros - receipt.commitMicros());
+        return write.getProgram().mutations().stream()
+                .anyMatch(mutation -> mutation instanceof Mutation.Update update
+                        && update.ttlSeconds() > 0
+                        && (update.ttlSeconds() <= elapsedSeconds || receipt.isLate(stamp, timestampMicros)));
     }
 
     /** Whether a second run directly after the first has the same effect and result. */

@@ -3,29 +3,35 @@ package io.rondo.cql.command;
 import io.rondo.cql.bytes.KeySpace;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.plan.WriteStamp;
+import io.rondo.cql.plan.WriteStamp.Renewal;
+import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.bytes.ByteReader;
+import io.rondo.protocol.bytes.ByteWriter;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What is stored under the hash of a {@link WriteStamp}, in the first token of the write.
  *
- * @param commitMicros the commit timestamp of the last write that ran
- * @param driverTimestamp the highest of those that ran
- * @param connectionId that of the first write with {@code driverTimestamp}
- * @param rowDigest of the rows that the last one read, as it left them
- * @param isApplied whether the write with {@code driverTimestamp} was applied
- * @param burstLength the number of writes, refused ones included, that followed each other within {@link #BURST_GAP_MICROS}
+ * @param commitMicros the commit timestamp of the last write that ran or replaced {@code origin}
+ * @param origin that of the first write with the highest driver timestamp
+ * @param rowDigest of the rows that the last write that ran has read, as it left them
+ * @param isApplied whether the write with the highest driver timestamp that ran was applied
+ * @param burstLength counts writes that followed each other within {@link #BURST_GAP_MICROS}. Of a prepared statement, it counts
+ *     only the refusals of higher timestamps since the last run, until they show that the client sends it concurrently.
+ * @param retryConnectionIds the connections on which a prepared write with a higher timestamp was refused since the last run
  */
 public record WriteReceipt(
         long commitMicros,
-        long driverTimestamp,
-        long connectionId,
+        WriteOrigin origin,
         long rowDigest,
         boolean isApplied,
-        int burstLength) {
+        int burstLength,
+        List<Long> retryConnectionIds) {
     /** Longer than TCP retransmits. A node that was paused for 10 minutes refuses the requests in its sockets. */
     private static final long RETENTION_MICROS = TimeUnit.HOURS.toMicros(1);
 
@@ -34,66 +40,140 @@ public record WriteReceipt(
     /** In a longer burst, the client sends equal writes concurrently, which overtake each other without being copies. */
     private static final int MAX_COPY_COUNT = 3;
 
-    private static final long MAX_REORDERING_MICROS = 250_000;
+    /** Between two runs, the copies of two sequential requests can be refused. */
+    private static final int MAX_REFUSAL_COUNT = 2 * MAX_COPY_COUNT + 2;
+
+    /** The Java driver closes a silent connection, and resends its requests, after 35 s at the latest. */
+    private static final long MAX_RESEND_DELAY_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    /** The Java driver's timeout, before which a speculative execution starts. */
+    private static final long MAX_SPECULATION_DELAY_MICROS = 2_000_000;
+
+    private static final WriteReceipt ABSENT =
+            new WriteReceipt(0, new WriteOrigin(0, 0, 0, Long.MIN_VALUE), 0, false, 0, List.of());
 
     public static boolean isExpired(Row row, long timestampMicros) {
         return row.key()[Keys.TOKEN_LENGTH] == KeySpace.WRITE_RECEIPT
                 && Math.abs(timestampMicros - decode(row.value()).commitMicros) > RETENTION_MICROS;
     }
 
-    static byte[] getKey(long token, WriteStamp stamp) {
+    static byte[] getKey(long token, long hash) {
         return Writers.create(Keys.TOKEN_LENGTH + 1 + Long.BYTES)
                 .writeLong(Keys.toOrderedBits(token))
                 .writeByte(KeySpace.WRITE_RECEIPT)
-                .writeLong(stamp.hash())
+                .writeLong(hash)
                 .toArray();
     }
 
     static WriteReceipt decode(byte @Nullable [] encoded) {
         if (encoded == null) {
-            return new WriteReceipt(0, Long.MIN_VALUE, 0, 0, false, 0);
+            return ABSENT;
         }
         ByteReader reader = new ByteReader(encoded);
         return new WriteReceipt(
                 reader.readLong(),
-                reader.readLong(),
-                reader.readLong(),
+                readOrigin(reader),
                 reader.readLong(),
                 reader.readBoolean(),
-                reader.readByte());
+                reader.readByte(),
+                Stream.generate(reader::readLong)
+                        .limit(reader.getRemaining() / Long.BYTES)
+                        .toList());
+    }
+
+    static WriteOrigin readOrigin(ByteReader reader) {
+        return new WriteOrigin(reader.readVarint(), reader.readVarint(), reader.readLong(), reader.readLong());
+    }
+
+    static ByteWriter writeOrigin(ByteWriter writer, WriteOrigin origin) {
+        return writer.writeVarint(origin.nodeId())
+                .writeVarint(origin.incarnation())
+                .writeLong(origin.connectionId())
+                .writeLong(origin.timestamp());
     }
 
     byte[] encode() {
-        return Writers.create(4 * Long.BYTES + 2)
-                .writeLong(commitMicros)
-                .writeLong(driverTimestamp)
-                .writeLong(connectionId)
+        ByteWriter writer = writeOrigin(Writers.takeScratch().writeLong(commitMicros), origin)
                 .writeLong(rowDigest)
                 .writeBoolean(isApplied)
-                .writeByte(Math.min(burstLength, MAX_COPY_COUNT))
-                .toArray();
+                .writeByte(Math.min(burstLength, MAX_REFUSAL_COUNT));
+        retryConnectionIds.forEach(writer::writeLong);
+        return Writers.releaseToArray(writer);
     }
 
-    /** Whether the write with {@code stamp} may be a copy of one that has run. */
+    /** Whether the write with {@code stamp} may be a copy that the driver sent no later than one that has run. */
     boolean matchesStamp(WriteStamp stamp, long timestampMicros) {
-        if (stamp.timestamp() >= driverTimestamp) {
-            return stamp.timestamp() == driverTimestamp && stamp.connectionId() != connectionId;
+        if (stamp.getTimestamp() >= origin.timestamp()) {
+            return stamp.getTimestamp() == origin.timestamp() && !hasConnection(stamp);
         }
-        long reorderingMicros = (driverTimestamp - stamp.timestamp()) + (timestampMicros - commitMicros);
-        return (stamp.isAlwaysRenewed() && burstLength < MAX_COPY_COUNT) || reorderingMicros > MAX_REORDERING_MICROS;
+        return (stamp.renewal() != Renewal.RARE && !isSentConcurrently(stamp)) || isLate(stamp, timestampMicros);
+    }
+
+    /** Whether the write with {@code stamp} may be a copy that the driver sent after the write of {@link #origin}. */
+    boolean mayPrecedeCopy(WriteStamp stamp) {
+        return stamp.renewal() != Renewal.RARE
+                && stamp.getTimestamp() > origin.timestamp()
+                && stamp.getTimestamp() - MAX_RESEND_DELAY_MICROS < origin.timestamp()
+                && !hasConnection(stamp)
+                && !retryConnectionIds.contains(stamp.origin().connectionId());
+    }
+
+    /** Whether such a write may be a speculative execution that the driver abandoned when it got the first response. */
+    boolean mayBeAbandoned(WriteStamp stamp, long timestampMicros) {
+        long delayMicros = stamp.getTimestamp() - origin.timestamp();
+        // Not every retry policy resends the refusal of an unprepared write, so that needs a sign of delay.
+        long maxDelayMicros = stamp.renewal() == Renewal.ALWAYS_PREPARED
+                ? MAX_SPECULATION_DELAY_MICROS
+                : (timestampMicros - commitMicros) / 2;
+        return isLate(stamp, timestampMicros) || (delayMicros < maxDelayMicros && !isSentConcurrently(stamp));
     }
 
     WriteReceipt recordRun(WriteStamp stamp, long timestampMicros, long newRowDigest, boolean isNewWriteApplied) {
+        int length = timestampMicros - commitMicros < BURST_GAP_MICROS ? burstLength + 1 : 1;
         return new WriteReceipt(
                 timestampMicros,
-                Math.max(driverTimestamp, stamp.timestamp()),
-                stamp.timestamp() > driverTimestamp ? stamp.connectionId() : connectionId,
+                stamp.getTimestamp() > origin.timestamp() ? stamp.origin() : origin,
                 newRowDigest,
-                stamp.timestamp() >= driverTimestamp ? isNewWriteApplied : isApplied,
-                timestampMicros - commitMicros < BURST_GAP_MICROS ? burstLength + 1 : 1);
+                stamp.getTimestamp() >= origin.timestamp() ? isNewWriteApplied : isApplied,
+                stamp.renewal() == Renewal.ALWAYS_PREPARED && length <= MAX_REFUSAL_COUNT ? 0 : length,
+                List.of());
     }
 
-    WriteReceipt recordRefusal() {
-        return new WriteReceipt(commitMicros, driverTimestamp, connectionId, rowDigest, isApplied, burstLength + 1);
+    /** Lets the retry of a write that was refused as possibly abandoned run. */
+    WriteReceipt permitRetry(WriteStamp stamp, long timestampMicros) {
+        if (stamp.renewal() != Renewal.ALWAYS_PREPARED) {
+            return replaceOrigin(stamp, timestampMicros);
+        }
+        List<Long> connectionIds = Stream.concat(Stream.of(stamp.origin().connectionId()), retryConnectionIds.stream())
+                .limit(MAX_REFUSAL_COUNT)
+                .toList();
+        return new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, connectionIds);
+    }
+
+    /** A retry on any connection is then compared with the refused write, and so is not refused for the same reason. */
+    WriteReceipt replaceOrigin(WriteStamp stamp, long timestampMicros) {
+        return stamp.getTimestamp() > origin.timestamp()
+                ? new WriteReceipt(
+                        timestampMicros, stamp.origin(), rowDigest, isApplied, burstLength, retryConnectionIds)
+                : this;
+    }
+
+    WriteReceipt recordSuperseded(WriteStamp stamp) {
+        return stamp.renewal() == Renewal.ALWAYS_PREPARED
+                ? this
+                : new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, retryConnectionIds);
+    }
+
+    private boolean hasConnection(WriteStamp stamp) {
+        return stamp.origin().connectionId() == origin.connectionId();
+    }
+
+    private boolean isSentConcurrently(WriteStamp stamp) {
+        return burstLength >= (stamp.renewal() == Renewal.ALWAYS_PREPARED ? MAX_REFUSAL_COUNT : MAX_COPY_COUNT);
+    }
+
+    boolean isLate(WriteStamp stamp, long timestampMicros) {
+        return (origin.timestamp() - stamp.getTimestamp()) + (timestampMicros - commitMicros)
+                > WriteStamp.MAX_REORDERING_MICROS;
     }
 }

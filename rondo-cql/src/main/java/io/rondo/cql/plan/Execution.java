@@ -39,13 +39,10 @@ public interface Execution {
     /** Throws unless {@code tokens} include the one at which the client will query the status, if it has named one. */
     default void checkStatusToken(long[] tokens) {}
 
-    /** What identifies the copies that a driver sends of this write, if anything does. */
-    default @Nullable WriteStamp findWriteStamp() {
+    /** Null if nothing identifies the copies that a driver sends of this write. */
+    default @Nullable StampedFrame stampFrame() {
         return null;
     }
-
-    /** Records that this write is refused as a copy. */
-    default void recordRefusedStamp(WriteStamp stamp) {}
 
     /** The version of the schema from which the plan was made. */
     default long getSchemaVersion() {

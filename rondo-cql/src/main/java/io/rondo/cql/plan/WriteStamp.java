@@ -1,12 +1,29 @@
 package io.rondo.cql.plan;
 
+import io.rondo.protocol.api.WriteOrigin;
+
 /**
  * What identifies the copies of a write that has no request ID.
  *
  * @param hash equal in all copies
- * @param timestamp the driver's. It is compared only with others of the same hash, and a later copy never has a lower one.
+ * @param origin its connection differs between copies. Its timestamp is compared only with others of the same hash, and a later
+ *     copy never has a lower one.
  * @param isUnique whether the driver gives no two requests the same timestamp
- * @param isAlwaysRenewed whether each copy has a new timestamp. Node.js renews it only if a batch gets {@code UNPREPARED}.
- * @param connectionId differs between copies, because a driver resends on another connection
  */
-public record WriteStamp(long hash, long timestamp, boolean isUnique, boolean isAlwaysRenewed, long connectionId) {}
+public record WriteStamp(long hash, WriteOrigin origin, boolean isUnique, Renewal renewal) {
+    /** By how much the writes that one client sends concurrently normally overtake each other. */
+    public static final long MAX_REORDERING_MICROS = 250_000;
+
+    /** When the driver gives a copy a new timestamp. */
+    public enum Renewal {
+        /** Never, or only in a way that the coordinator undoes. */
+        RARE,
+        ALWAYS,
+        /** Always, and {@code UNPREPARED} makes the driver resend the write if and only if it still waits for it. */
+        ALWAYS_PREPARED
+    }
+
+    public long getTimestamp() {
+        return origin.timestamp();
+    }
+}

@@ -3,7 +3,9 @@ package io.rondo.cql.request;
 import com.datastax.oss.protocol.internal.Message;
 import io.rondo.cql.bytes.Digest;
 import io.rondo.cql.plan.WriteStamp;
+import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.cql.term.Term;
+import io.rondo.protocol.api.WriteOrigin;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * The driver of a connection, from its STARTUP options. A missing option is empty.
  *
  * @param clientId equal on all connections of one driver instance
+ * @param clientAddress the IP address from which it has connected
  */
-public record Driver(String name, String clientId) {
-    public static final Driver UNKNOWN = new Driver("", "");
+public record Driver(String name, String clientId, String clientAddress) {
+    public static final Driver UNKNOWN = new Driver("", "", "");
 
     private static final Pattern GOCQL_NAME = Pattern.compile("gocql", Pattern.CASE_INSENSITIVE);
 
@@ -38,49 +41,55 @@ public record Driver(String name, String clientId) {
      * The stamp of {@code message}, or null if it has no usable timestamp.
      *
      * @param refusedTimestamp that of the last write that the connection had refused as a copy when {@code message} arrived.
-     *     One that has not advanced since comes from the application, and would be refused for ever.
+     *     One that is equal or far lower comes from the application, and would be refused for ever.
+     * @param isPrepared whether {@code message} can be answered with {@code UNPREPARED}
      */
     @Nullable
-    WriteStamp findStamp(Message message, long refusedTimestamp, long connectionId) {
-        return switch (message) {
-            case StatementMessage statement ->
-                findStamp(
-                        List.of(new BatchMessage.Entry(statement.id, statement.text, statement.values)),
-                        renewsTimestamps(),
-                        statement.timestamp,
-                        refusedTimestamp,
-                        connectionId);
-            // Node.js renews the timestamp of a batch whose resend gets UNPREPARED.
-            case BatchMessage batch ->
-                findStamp(batch.entries, !clientId.isEmpty(), batch.timestamp, refusedTimestamp, connectionId);
-            default -> null;
-        };
-    }
-
-    private @Nullable WriteStamp findStamp(
-            List<BatchMessage.Entry> entries,
-            boolean mayBeRenewed,
-            long timestamp,
-            long refusedTimestamp,
-            long connectionId) {
+    WriteStamp findStamp(Message message, WriteOrigin origin, long refusedTimestamp, boolean isPrepared) {
+        long timestamp = origin.timestamp();
+        Renewal renewal = getRenewal(isPrepared);
         if (timestamp == StatementMessage.NO_TIMESTAMP
                 || timestamp == refusedTimestamp
-                || (renewsTimestamps() && timestamp < refusedTimestamp)) {
+                || (renewal == Renewal.RARE ? isGocql() : isFarLower(timestamp, refusedTimestamp))) {
             return null;
         }
-        Digest digest = new Digest().addText(clientId).addLong(mayBeRenewed ? 0 : timestamp);
+        Digest digest = digestContent(message).addText(clientId);
+        if (renewal == Renewal.RARE) {
+            digest.addLong(timestamp);
+        } else if (clientId.isEmpty()) {
+            digest.addText(clientAddress);
+        }
+        return new WriteStamp(digest.toLong(), origin, !clientId.isEmpty() || isPython(), renewal);
+    }
+
+    /** Whether the difference exceeds that between frames that the threads of one client have reordered. */
+    static boolean isFarLower(long timestamp, long otherTimestamp) {
+        return timestamp < otherTimestamp && timestamp + WriteStamp.MAX_REORDERING_MICROS < otherTimestamp;
+    }
+
+    /** Digests the statements and values of a {@link StatementMessage} or {@link BatchMessage}. */
+    static Digest digestContent(Message message) {
+        List<BatchMessage.Entry> entries = message instanceof StatementMessage statement
+                ? List.of(new BatchMessage.Entry(statement.id, statement.text, statement.values))
+                : ((BatchMessage) message).entries;
+        Digest digest = new Digest();
         for (BatchMessage.Entry entry : entries) {
             digest.addBytes(entry.id()).addText(entry.text()).addLong(entry.values().length);
             for (byte[] value : entry.values()) {
                 digest.addLong(Term.isUnset(value) ? 1 : 0).addBytes(value);
             }
         }
-        return new WriteStamp(
-                digest.toLong(), timestamp, !clientId.isEmpty() || isPython(), renewsTimestamps(), connectionId);
+        return digest;
     }
 
-    /** Version 4 of the Java driver generates a timestamp for each copy. Version 3 sends no client ID. */
-    private boolean renewsTimestamps() {
-        return isJava() && !clientId.isEmpty();
+    /**
+     * Version 4 of the Java driver and gocql generate a timestamp for each copy. Version 3 sends no client ID. Nor does gocql, which
+     * retries nothing but {@code UNPREPARED}, and prepares every write except a batch without values.
+     */
+    private Renewal getRenewal(boolean isPrepared) {
+        if (isJava() && !clientId.isEmpty()) {
+            return isPrepared ? Renewal.ALWAYS_PREPARED : Renewal.ALWAYS;
+        }
+        return isPrepared && isGocql() ? Renewal.ALWAYS_PREPARED : Renewal.RARE;
     }
 }

@@ -29,5 +29,6 @@ record Environment(
         Executor executor,
         LowPriorityService lowPriority,
         ReadBudget readBudget,
+        ResponseTracker responseTracker,
         AtomicLongArray refusalCounts,
         @Nullable AccessControl accessControl) {}

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
+import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.OverloadedException;
 import io.rondo.cql.StaleSchemaException;
@@ -18,7 +19,7 @@ import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.ReadBudget;
 import io.rondo.cql.plan.Requester;
 import io.rondo.cql.plan.Result;
-import io.rondo.cql.plan.WriteStamp;
+import io.rondo.cql.plan.StampedFrame;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
@@ -68,6 +69,8 @@ final class Request extends BoundedExecution {
     private boolean isWriteSubmitted;
     private boolean isRefused;
     private boolean isAnswered;
+    private byte @Nullable [] preparedId;
+    private @Nullable RequestStamper stamper;
 
     /**
      * @param dispatcher plans and runs the request, again each time its schema turns out to be stale
@@ -104,6 +107,20 @@ final class Request extends BoundedExecution {
     /** {@link Session#getPreparedVersion} when the request arrived. */
     long getPreparedVersion(PreparedStatement prepared) {
         return getSession().getPreparedVersion(prepared, arrival);
+    }
+
+    /** Records that the driver can prepare the statement with {@code id} again, unless a {@code USE} has since changed its meaning. */
+    void recordPreparedId(byte[] id, PlannedStatement planned) {
+        if (planned.getKeyspace() == null || Objects.equals(planned.getKeyspace(), getKeyspace())) {
+            preparedId = id;
+        }
+    }
+
+    private RequestStamper getStamper() {
+        if (stamper == null) {
+            stamper = new RequestStamper(environment, this);
+        }
+        return stamper;
     }
 
     /** Whether the size of the frame alone makes the request expensive. */
@@ -260,6 +277,9 @@ final class Request extends BoundedExecution {
         if (!isAnswered) {
             isAnswered = true;
             finishMetering();
+            if (stamper != null || response instanceof Unprepared) {
+                getStamper().recordResponse(response instanceof Unprepared);
+            }
             getSession().getResponder().respond(frame.streamId(), response, warnings);
             if (holdsWorkingMemory()) {
                 getSession().getResponder().runAfterResponses(this::releaseWorkingBytes);
@@ -434,18 +454,8 @@ final class Request extends BoundedExecution {
     }
 
     @Override
-    public @Nullable WriteStamp findWriteStamp() {
-        return getSession()
-                .getDriver()
-                .findStamp(
-                        frame.message(),
-                        arrival.refusedTimestamp(),
-                        getSession().getConnectionId());
-    }
-
-    @Override
-    public void recordRefusedStamp(WriteStamp stamp) {
-        getSession().setRefusedTimestamp(stamp.timestamp());
+    public @Nullable StampedFrame stampFrame() {
+        return getStamper().stampFrame(arrival.refusedTimestamp(), preparedId);
     }
 
     @Override

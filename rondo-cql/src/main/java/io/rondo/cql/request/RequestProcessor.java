@@ -85,6 +85,7 @@ public final class RequestProcessor {
                 executor,
                 lowPriority,
                 ReadBudget.createDefault(executor),
+                new ResponseTracker(),
                 new AtomicLongArray(Failure.values().length),
                 accessControl);
         schemaCommands = new SchemaCommands(environment);
@@ -114,6 +115,10 @@ public final class RequestProcessor {
     /** Empty if clients need not log in. */
     public Optional<RoleCommands> findRoleCommands() {
         return Optional.ofNullable(roleCommands);
+    }
+
+    public ResponseTracker getResponseTracker() {
+        return environment.responseTracker();
     }
 
     public boolean requiresLogin() {
@@ -202,6 +207,7 @@ public final class RequestProcessor {
             request.getSession().recordUnknownId(id);
             throw new UnpreparedException(id);
         }
+        request.recordPreparedId(id, statement.getPlanned());
         return statement;
     }
 
@@ -325,9 +331,18 @@ public final class RequestProcessor {
                 request.resolve(
                         schema -> new Describer(schema.value(), keyspace, environment.cluster()).describe(describe),
                         request::complete);
-            case Statement.Truncate truncate -> schemaCommands.truncate(request, truncate, keyspace);
-            case SchemaStatement change -> schemaCommands.changeSchema(request, change, keyspace);
-            case RoleStatement roleStatement -> executeRoleStatement(request, roleStatement, keyspace);
+            case Statement.Truncate truncate ->
+                MetadataChange.runOnce(
+                        environment, request, () -> schemaCommands.truncate(request, truncate, keyspace));
+            case SchemaStatement change ->
+                MetadataChange.runOnce(
+                        environment, request, () -> schemaCommands.changeSchema(request, change, keyspace));
+            case RoleStatement roleStatement
+            when statement instanceof RoleStatement.ListRoles || statement instanceof RoleStatement.ListPermissions ->
+                executeRoleStatement(request, roleStatement, keyspace);
+            case RoleStatement roleStatement ->
+                MetadataChange.runOnce(
+                        environment, request, () -> executeRoleStatement(request, roleStatement, keyspace));
             case DataStatement _ -> throw new IllegalArgumentException("A data statement runs through its plan");
         }
     }

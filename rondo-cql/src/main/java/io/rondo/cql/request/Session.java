@@ -42,10 +42,12 @@ public final class Session {
     private final LowPriorityScheduler.Flow metadataFlow = new LowPriorityScheduler.Flow();
     private final LowPriorityScheduler.Flow computationFlow = new LowPriorityScheduler.Flow();
     private final CostPredictor costPredictor = new CostPredictor();
+    private final UnpreparedBatches unpreparedBatches = new UnpreparedBatches();
     private volatile Snapshot snapshot = new Snapshot(null, 0, StatementMessage.NO_TIMESTAMP);
     private volatile Driver driver = Driver.UNKNOWN;
     private volatile @Nullable Identity identity;
     private volatile boolean isClosed;
+    private long nextRefusedTimestamp = StatementMessage.NO_TIMESTAMP;
 
     public Session(Responder responder) {
         this.responder = responder;
@@ -111,6 +113,10 @@ public final class Session {
 
     synchronized void recordPreparation(PreparedStatement statement) {
         unknownIds.remove(statement.getKey());
+        if (nextRefusedTimestamp != StatementMessage.NO_TIMESTAMP) {
+            setRefusedTimestamp(nextRefusedTimestamp);
+            nextRefusedTimestamp = StatementMessage.NO_TIMESTAMP;
+        }
         long schemaVersion = statement.getPlanned().getSchemaVersion();
         if (statement.mayHaveChangedMetadata() && getPreparedVersion(statement, snapshot) != schemaVersion) {
             if (preparations.size() >= MAX_PREPARED_VERSION_COUNT) {
@@ -134,6 +140,10 @@ public final class Session {
         return costPredictor;
     }
 
+    UnpreparedBatches getUnpreparedBatches() {
+        return unpreparedBatches;
+    }
+
     Responder getResponder() {
         return responder;
     }
@@ -144,6 +154,11 @@ public final class Session {
 
     synchronized void setRefusedTimestamp(long timestamp) {
         snapshot = new Snapshot(snapshot.keyspace(), snapshot.preparationCount(), timestamp);
+    }
+
+    /** The frames before that {@code PREPARE} can be further copies that the driver has abandoned. */
+    synchronized void setRefusedTimestampAtNextPreparation(long timestamp) {
+        nextRefusedTimestamp = Math.max(nextRefusedTimestamp, timestamp);
     }
 
     public Driver getDriver() {

@@ -1,6 +1,7 @@
 package io.rondo.cql.system;
 
 import io.rondo.cql.ddl.Replication;
+import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.ring.Ranges;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -76,6 +77,12 @@ public interface ClusterView {
 
     /** Whether each majority of each range is known to have a node with schema {@code version} or a later one. */
     CompletableFuture<Boolean> checkSchemaCoverage(long version);
+
+    /** The origin of a write that this node coordinates. */
+    WriteOrigin createWriteOrigin(long connectionId, long driverTimestamp);
+
+    /** False if the coordinator of {@code origin} may not have sent its response. */
+    CompletableFuture<Boolean> checkResponseSent(WriteOrigin origin);
 
     /** Calls {@code listener} with a peer's client address, on any thread, after {@link #getPeers} shows the change. */
     void addListener(BiConsumer<Change, InetSocketAddress> listener);

@@ -16,7 +16,7 @@ import io.rondo.cql.command.WriteCommand;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
-import io.rondo.cql.plan.WriteStamp;
+import io.rondo.cql.plan.StampedFrame;
 import io.rondo.cql.priority.Costs;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.term.Bindings;
@@ -143,11 +143,11 @@ final class Submitter {
         execution.expectCost(knownNanos);
         if (requestId == null) {
             WriteCommand command = createCommand(execution, tokens, null, program, callback);
-            WriteStamp stamp = canOverwrite && execution.supportsRelease06() ? execution.findWriteStamp() : null;
-            if (stamp == null) {
+            StampedFrame frame = canOverwrite && execution.supportsRelease06() ? execution.stampFrame() : null;
+            if (frame == null) {
                 InputSizeCheck.submit(execution, command, callback);
             } else {
-                new StampedSubmission(execution, command, stamp, callback).start();
+                new StampedSubmission(execution, command, hasVolatilePartitionKey, frame, callback).start();
             }
         } else {
             GuardedSubmission.submit(

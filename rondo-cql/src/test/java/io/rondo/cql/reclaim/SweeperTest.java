@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.plan.WriteStamp;
+import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.host.StorageUsage;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Page;
@@ -44,7 +46,7 @@ final class SweeperTest {
     @Test
     void deletesWriteReceiptsAfterAnHour() {
         for (int index = 0; index < 300; index++) {
-            session.setWriteStamp(new WriteStamp(index, index, true, false, 0));
+            session.setWriteStamp(new WriteStamp(index, new WriteOrigin(1, 1, 0, index), true, Renewal.RARE));
             insertItem(index < 100 ? index : 0, 0, "TTL 0");
         }
         database.advanceSeconds(3000);

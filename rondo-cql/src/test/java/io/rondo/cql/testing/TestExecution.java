@@ -4,11 +4,14 @@ import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.plan.StampedFrame;
 import io.rondo.cql.plan.WriteStamp;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** An execution that collects its results and errors in {@code answers}. */
 public record TestExecution(
@@ -22,9 +25,9 @@ public record TestExecution(
         Clock getClock,
         boolean isUpgradeComplete,
         boolean supportsRelease06,
-        WriteStamp findWriteStamp,
+        WriteStamp getStamp,
         List<Object> answers)
-        implements Execution {
+        implements Execution, StampedFrame {
     @Override
     public void complete(Result result) {
         answers.add(result instanceof Result.Rows page ? page.copy() : result);
@@ -33,5 +36,25 @@ public record TestExecution(
     @Override
     public void fail(CqlException error) {
         answers.add(error);
+    }
+
+    @Override
+    public StampedFrame stampFrame() {
+        return getStamp == null ? null : this;
+    }
+
+    @Override
+    public void checkResponseSent(WriteOrigin origin, Consumer<Boolean> action) {
+        action.accept(false);
+    }
+
+    @Override
+    public void refuseWrite(CqlException error) {
+        fail(error);
+    }
+
+    @Override
+    public void requestResend(long earlierTimestamp) {
+        fail(CqlException.unavailable("resend"));
     }
 }

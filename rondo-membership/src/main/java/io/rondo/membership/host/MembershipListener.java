@@ -2,6 +2,8 @@ package io.rondo.membership.host;
 
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 
 /** Called on the membership thread. */
 public interface MembershipListener {
@@ -25,6 +27,11 @@ public interface MembershipListener {
 
     /** This node has been deleted from the directory. It holds no range, and the host stops it. */
     void onRemoved();
+
+    /** The status of this node's response to a client's write. That of an earlier incarnation is {@code SENT}: any resend is long past. */
+    default ResponseStatus getResponseStatus(WriteOrigin origin) {
+        return ResponseStatus.SENT;
+    }
 
     /** A condition that the operator should see, such as a wrong clock or a refused join. */
     void onWarning(String message);

@@ -2,6 +2,8 @@ package io.rondo.membership.message;
 
 import io.netty.buffer.ByteBuf;
 import io.rondo.membership.message.ControlMessage.Announcement;
+import io.rondo.membership.message.ControlMessage.DrainAcknowledgement;
+import io.rondo.membership.message.ControlMessage.DrainNotice;
 import io.rondo.membership.message.ControlMessage.IdentityReply;
 import io.rondo.membership.message.ControlMessage.IdentityRequest;
 import io.rondo.membership.message.ControlMessage.InitReply;
@@ -13,6 +15,8 @@ import io.rondo.membership.message.ControlMessage.PingRequest;
 import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.message.ControlMessage.ProgressReply;
 import io.rondo.membership.message.ControlMessage.ProgressRequest;
+import io.rondo.membership.message.ControlMessage.ResponseStatusReply;
+import io.rondo.membership.message.ControlMessage.ResponseStatusRequest;
 import io.rondo.membership.message.ControlMessage.RevisionReply;
 import io.rondo.membership.message.ControlMessage.RevisionRequest;
 import io.rondo.membership.message.ControlMessage.SurveyReply;
@@ -21,6 +25,8 @@ import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.Encoding;
 import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.ring.RangeStatus;
 import java.math.BigInteger;
@@ -182,7 +188,21 @@ public final class ControlCodec {
                         reply.statuses().forEach(status -> Wire.writeVarint(buffer, status.appliedBoundMicros()));
                     },
                     buffer -> new SurveyReply(buffer.readLong(), readVersions(buffer), readSurveyStatuses(buffer))),
-            new Format<>(PingRequest.class, (_, _) -> {}, _ -> new PingRequest()));
+            new Format<>(PingRequest.class, (_, _) -> {}, _ -> new PingRequest()),
+            new Format<>(
+                    ResponseStatusRequest.class,
+                    (buffer, request) -> writeOrigin(buffer, request.origin()),
+                    buffer -> new ResponseStatusRequest(readOrigin(buffer))),
+            new Format<>(
+                    ResponseStatusReply.class,
+                    (buffer, reply) -> writeOrigin(buffer, reply.origin())
+                            .writeByte(reply.status().ordinal()),
+                    buffer -> new ResponseStatusReply(readOrigin(buffer), ResponseStatus.values()[buffer.readByte()])),
+            new Format<>(
+                    DrainNotice.class,
+                    (buffer, notice) -> buffer.writeInt(notice.incarnation()),
+                    buffer -> new DrainNotice(buffer.readInt())),
+            new Format<>(DrainAcknowledgement.class, (_, _) -> {}, _ -> new DrainAcknowledgement()));
 
     private static final List<Class<?>> TYPES =
             FORMATS.stream().<Class<?>>map(Format::type).toList();
@@ -296,5 +316,16 @@ public final class ControlCodec {
                 Wire.readIntVarint(buffer),
                 Wire.readVarint(buffer),
                 Wire.readIntVarint(buffer));
+    }
+
+    private static ByteBuf writeOrigin(ByteBuf buffer, WriteOrigin origin) {
+        return buffer.writeInt(origin.nodeId())
+                .writeInt(origin.incarnation())
+                .writeLong(origin.connectionId())
+                .writeLong(origin.timestamp());
+    }
+
+    private static WriteOrigin readOrigin(ByteBuf buffer) {
+        return new WriteOrigin(buffer.readInt(), buffer.readInt(), buffer.readLong(), buffer.readLong());
     }
 }

@@ -4,6 +4,8 @@ import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
 import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.ring.RangeStatus;
 import java.util.List;
 import java.util.OptionalLong;
@@ -87,4 +89,16 @@ public sealed interface ControlMessage {
 
     record IdentityReply(long requestId, int hostIndex, UUID hostId, NodeDescriptor descriptor)
             implements ControlMessage {}
+
+    /** Tells whether a node has answered its clients. Since release 0.6.0. */
+    sealed interface ResponseMessage extends ControlMessage {}
+
+    record ResponseStatusRequest(WriteOrigin origin) implements ResponseMessage {}
+
+    record ResponseStatusReply(WriteOrigin origin, ResponseStatus status) implements ResponseMessage {}
+
+    /** The sender stops, and has answered every request of {@code incarnation}. */
+    record DrainNotice(int incarnation) implements ResponseMessage {}
+
+    record DrainAcknowledgement() implements ResponseMessage {}
 }

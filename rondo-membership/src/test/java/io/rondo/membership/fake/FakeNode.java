@@ -14,6 +14,8 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.ClusterStateCodec;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,6 +59,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
 
     public int nodeId;
     public int incarnation;
+    public ResponseStatus responseStatus = ResponseStatus.SENT;
 
     private final FakeCluster cluster;
     private FakeEngines engines;
@@ -232,5 +235,10 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     @Override
     public void onWarning(String message) {
         warnings.add(message);
+    }
+
+    @Override
+    public ResponseStatus getResponseStatus(WriteOrigin origin) {
+        return responseStatus;
     }
 }

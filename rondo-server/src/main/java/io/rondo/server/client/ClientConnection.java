@@ -23,6 +23,7 @@ import io.rondo.server.loop.EventLoop;
 import io.rondo.server.loop.Sockets;
 import io.rondo.server.security.UnauthenticatedConnections;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -121,7 +122,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         this.admission = admission;
         this.intake = intake;
         this.announcementDelay = announcementDelay;
-        handshake = new Handshake(processor.requiresLogin(), session);
+        handshake = new Handshake(
+                processor.requiresLogin(),
+                session,
+                channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "");
         reader = new FrameReader(this, largeFrameBytes, channel.eventLoop(), limits.frameTimeout());
         pendingRequests = new PendingRequests(pendingRequestBytes);
         this.responseBacklog = responseBacklog;
@@ -144,6 +148,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     public void handlerRemoved(ChannelHandlerContext context) {
         handshakeTimer.cancel(false);
         session.markClosed();
+        if (drain == null || pendingRequests.getCount() > 0) {
+            processor.getResponseTracker().recordAbort(session);
+        }
         reader.close();
     }
 

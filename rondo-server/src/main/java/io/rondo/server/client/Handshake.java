@@ -37,6 +37,7 @@ final class Handshake {
 
     private final boolean requiresLogin;
     private final Session session;
+    private final String clientAddress;
     private final Set<String> eventTypes = new HashSet<>();
     private boolean isStarted;
     private boolean hasAskedForOptions;
@@ -44,7 +45,8 @@ final class Handshake {
     private boolean isJavaDriver;
     private boolean skipsBootstrappingNodes;
 
-    Handshake(boolean requiresLogin, Session session) {
+    Handshake(boolean requiresLogin, Session session, String clientAddress) {
+        this.clientAddress = clientAddress;
         this.requiresLogin = requiresLogin;
         this.session = session;
     }
@@ -95,7 +97,8 @@ final class Handshake {
             throw CqlException.protocol("Unsupported compression algorithm '" + compression + "'; use " + LZ4);
         }
         usesCompression = compression != null;
-        Driver driver = new Driver(getDriverName(startup), startup.options.getOrDefault("CLIENT_ID", ""));
+        Driver driver =
+                new Driver(getDriverName(startup), startup.options.getOrDefault("CLIENT_ID", ""), clientAddress);
         session.setDriver(driver);
         isJavaDriver = driver.isJava();
         skipsBootstrappingNodes = isJavaDriver || driver.isPython();

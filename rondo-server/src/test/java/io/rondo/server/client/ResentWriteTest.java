@@ -6,17 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
 import com.datastax.oss.protocol.internal.request.Batch;
+import com.datastax.oss.protocol.internal.request.Execute;
+import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.error.Unavailable;
+import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
+import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ResentWriteTest {
     private static final String JAVA = "Apache Cassandra Java Driver";
     private static final String NODE = "Apache Cassandra Node.js Driver";
+    private static final String GOCQL = "gocql";
     private static final String SET_A = "UPDATE ks.t SET v = 'a' WHERE k = 1";
     private static final String SET_B = "UPDATE ks.t SET v = 'b' WHERE k = 1";
 
@@ -71,15 +77,94 @@ class ResentWriteTest {
         assertThat(readValues()).containsExactly("b");
     }
 
-    @Test
-    void lateCopyUndoesNothingAfterNodeJsHasPreparedItsResendAgain() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyUndoesNothingAfterNodeJsHasPreparedABatchAgain(boolean isRenewedCopyFirst) throws IOException {
         connectDriver(NODE);
-        assertThat(healthy.call(createBatch(12_000_010))).isInstanceOf(Result.class);
+        byte[] id;
+        try (RawClient other = RawClient.start(cluster.addNode().address)) {
+            id = prepareStatement(other, SET_A);
+        }
+        assertThat(healthy.call(createBatch(id, 10))).isInstanceOf(Unprepared.class);
+        prepareStatement(healthy, SET_A);
+        List<RawClient> clients = isRenewedCopyFirst ? List.of(healthy, stalled) : List.of(stalled, healthy);
+        Map<RawClient, Batch> copies = Map.of(healthy, createBatch(id, 12_000_010), stalled, createBatch(id, 10));
+        assertThat(clients.getFirst().call(copies.get(clients.getFirst()))).isInstanceOf(Result.class);
         applyWrite(SET_B, 12_000_020);
 
-        stalled.call(createBatch(10));
+        clients.getLast().call(copies.get(clients.getLast()));
 
         assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void equalBatchInBetweenHidesNoCopyOfNodeJs() throws IOException {
+        connectDriver(NODE);
+        healthy.call(createBatch(SET_A, 10));
+        healthy.call(createBatch(SET_A, 15));
+        applyWrite(SET_B, 20);
+
+        assertThat(stalled.call(createBatch(SET_A, 10))).isInstanceOf(WriteTimeout.class);
+    }
+
+    @Test
+    void refusalOfOneCopyExemptsNoReorderedCopyBehindIt() throws IOException {
+        connectDriver(JAVA);
+        applyWrite("DELETE FROM ks.t WHERE k = 1", 20);
+        applyWrite(SET_A, 21);
+        applyWrite(SET_B, 30);
+
+        send(stalled, "DELETE FROM ks.t WHERE k = 1", 11);
+        send(stalled, SET_A, 10);
+
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void equalWritesOfGocqlInOneMicrosecondBothApply() throws IOException {
+        connectDriver(GOCQL);
+        applyPreparedWrite(stalled, SET_A, 10);
+        applyWrite(SET_B, 10);
+
+        applyPreparedWrite(healthy, SET_A, 10);
+
+        assertThat(readValues()).containsExactly("a");
+    }
+
+    @Test
+    void copyOfABatchWithGeneratedPartitionKeysUndoesNothing() throws IOException {
+        connectDriver(NODE);
+        healthy.query("CREATE TABLE ks.events (id uuid PRIMARY KEY)");
+        String batch = "BEGIN BATCH INSERT INTO ks.events (id) VALUES (uuid()); " + SET_A + "; APPLY BATCH";
+        applyWrite(batch, 10);
+        applyWrite(SET_B, 20);
+
+        assertThat(send(stalled, batch, 10)).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE ks.t", "DROP TABLE ks.t"})
+    void lateCopyOfASchemaChangeErasesNothing(String statement) throws IOException {
+        connectDriver(NODE);
+        applyWrite(statement, 10);
+        applyWrite("CREATE TABLE IF NOT EXISTS ks.t (k int PRIMARY KEY, v text)", 15);
+        applyWrite(SET_B, 20);
+
+        assertThat(send(stalled, statement, 10)).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void lateCopyOfATruncationWithItsOwnTimestampErasesNothing() throws IOException {
+        connectDriver(JAVA);
+        applyWrite("TRUNCATE ks.t", 11);
+        applyWrite(SET_B, 20);
+
+        send(stalled, "TRUNCATE ks.t", 10);
+
+        List<String> values = readValues();
+        KnownBug.expectFailure("W54", () -> assertThat(values).containsExactly("b"));
     }
 
     @Test
@@ -143,7 +228,7 @@ class ResentWriteTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, -1})
+    @ValueSource(ints = {0, -1_000_000})
     void timestampsThatDoNotAdvanceAreRefusedAtMostOnce(int step) throws IOException {
         connectDriver(JAVA);
         int refusalCount = 0;
@@ -157,13 +242,109 @@ class ResentWriteTest {
         assertThat(refusalCount).isEqualTo(step == 0 ? 0 : 1);
     }
 
+    @ParameterizedTest
+    @FieldSource("PLAIN_WRITES")
+    void resendAfterAClosedConnectionUndoesNothing(String statement) throws Exception {
+        connectDriver(JAVA);
+        assertThat(send(stalled, statement, 10)).isInstanceOf(Result.class);
+        applyWrite(SET_B, 20);
+        stalled.close();
+        while (cluster.nodes.getFirst().initializer.getConnectionCount() > 1) {
+            Thread.sleep(1);
+        }
+
+        assertThat(send(healthy, statement, 30_000_000)).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+        applyWrite(statement, 60_000_000);
+    }
+
     @Test
-    void copyWithAHigherTimestampUndoesNothing() throws IOException {
+    void speculativeExecutionUndoesNothingWhileTheFirstIsUnanswered() throws Exception {
+        connectDriver(JAVA);
+        CountDownLatch commit = new CountDownLatch(1);
+        cluster.resultInterceptor = _ -> commit.countDown();
+        stalled.send(RawClient.encode(1, new Query(SET_A, createOptions(10))));
+        commit.await();
+        cluster.resultInterceptor = Runnable::run;
+        applyWrite(SET_B, 20);
+
+        assertThat(send(healthy, SET_A, 30_000_000)).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA, GOCQL})
+    void abandonedExecutionsOfAPreparedWriteUndoNothing(String driverName) throws IOException {
+        connectDriver(driverName);
+        byte[] id = prepareStatement(stalled, SET_A);
+        for (long timestamp = 10; timestamp < 200; timestamp += 10) {
+            applyPreparedWrite(healthy, SET_A, timestamp);
+            applyWrite(SET_B, timestamp + 6);
+
+            stalled.call(new Execute(id, createOptions(timestamp - 1)));
+            stalled.call(new Execute(id, createOptions(timestamp + 5)));
+
+            assertThat(readValues()).containsExactly("b");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA, GOCQL})
+    void repeatedWritesOnAlternatingConnectionsAllApply(String driverName) throws IOException {
+        connectDriver(driverName);
+        for (int index = 0; index < 20; index++) {
+            applyPreparedWrite(index % 4 < 2 ? healthy : stalled, index % 2 == 0 ? SET_A : SET_B, 10L * index);
+
+            assertThat(readValues()).containsExactly(index % 2 == 0 ? "a" : "b");
+        }
+    }
+
+    @Test
+    void executionsOfOneRequestDoNotCancelEachOthersRetry() throws IOException {
+        connectDriver(JAVA);
+        byte[] id = prepareStatement(stalled, SET_A);
+        applyPreparedWrite(healthy, SET_A, 10);
+        applyWrite(SET_B, 20);
+        try (RawClient third = openConnection(JAVA, "client")) {
+            assertThat(stalled.call(new Execute(id, createOptions(30)))).isInstanceOf(Unprepared.class);
+            assertThat(third.call(new Execute(id, createOptions(31)))).isInstanceOf(Unprepared.class);
+
+            assertThat(stalled.call(new Execute(id, createOptions(32)))).isInstanceOf(Result.class);
+            applyWrite(SET_B, 40);
+
+            assertThat(third.call(new Execute(id, createOptions(33)))).isInstanceOf(Unprepared.class);
+        }
+    }
+
+    @Test
+    void lateCopyWithAHigherTimestampUndoesNothing() throws Exception {
         connectDriver(JAVA);
         applyWrite(SET_A, 10);
         applyWrite(SET_B, 20);
+        Thread.sleep(2);
 
-        send(stalled, SET_A, 11);
+        assertThat(send(stalled, SET_A, 11)).isInstanceOf(Unavailable.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void fastClockOfAnotherGocqlClientAtTheSameAddressRefusesNothing() throws IOException {
+        connectDriver(GOCQL);
+        applyPreparedWrite(stalled, SET_A, 1_000_000_000);
+        applyWrite(SET_B, 10);
+
+        applyPreparedWrite(healthy, SET_A, 20);
+
+        assertThat(readValues()).containsExactly("a");
+    }
+
+    @Test
+    void resendUndoesNothingIfTheResponseWasLostOnAnOpenConnection() throws IOException {
+        connectDriver(JAVA);
+        assertThat(send(stalled, SET_A, 10)).isInstanceOf(Result.class);
+        applyWrite(SET_B, 20);
+
+        send(healthy, SET_A, 30_000_000);
 
         List<String> values = readValues();
         KnownBug.expectFailure("W2", () -> assertThat(values).containsExactly("b"));
@@ -180,10 +361,10 @@ class ResentWriteTest {
         assertThat(readValues()).containsExactly("b");
     }
 
-    private static Batch createBatch(long timestamp) {
+    private static Batch createBatch(Object textOrId, long timestamp) {
         return new Batch(
                 (byte) 0,
-                List.of(SET_A),
+                List.of(textOrId),
                 List.of(List.of()),
                 ConsistencyLevel.ONE,
                 ConsistencyLevel.SERIAL,
@@ -201,7 +382,8 @@ class ResentWriteTest {
 
     private RawClient openConnection(String driverName, String clientId) throws IOException {
         RawClient client = new RawClient(cluster.nodes.getFirst().address);
-        client.call(new Startup(Map.of("DRIVER_NAME", driverName, "CLIENT_ID", clientId)));
+        client.call(
+                new Startup(Map.of("DRIVER_NAME", driverName, "CLIENT_ID", driverName.equals(GOCQL) ? "" : clientId)));
         return client;
     }
 
@@ -210,19 +392,34 @@ class ResentWriteTest {
     }
 
     private static Message send(RawClient client, String statement, long timestamp) throws IOException {
-        return client.call(new Query(
-                statement,
-                new QueryOptions(
-                        ConsistencyLevel.ONE,
-                        List.of(),
-                        Map.of(),
-                        false,
-                        -1,
-                        null,
-                        ConsistencyLevel.SERIAL,
-                        timestamp,
-                        null,
-                        QueryOptions.NO_NOW_IN_SECONDS)));
+        return client.call(new Query(statement, createOptions(timestamp)));
+    }
+
+    private static byte[] prepareStatement(RawClient client, String statement) throws IOException {
+        return ((Prepared) client.call(new Prepare(statement))).preparedQueryId;
+    }
+
+    /** Like a driver that waits for the write, it resends it, at most twice, after {@code UNPREPARED}. */
+    private static void applyPreparedWrite(RawClient client, String statement, long timestamp) throws IOException {
+        Message response = client.call(new Execute(prepareStatement(client, statement), createOptions(timestamp)));
+        for (int retry = 1; retry <= 2 && response instanceof Unprepared; retry++) {
+            response = client.call(new Execute(prepareStatement(client, statement), createOptions(timestamp + retry)));
+        }
+        assertThat(response).isInstanceOf(Result.class);
+    }
+
+    private static QueryOptions createOptions(long timestamp) {
+        return new QueryOptions(
+                ConsistencyLevel.ONE,
+                List.of(),
+                Map.of(),
+                false,
+                -1,
+                null,
+                ConsistencyLevel.SERIAL,
+                timestamp,
+                null,
+                QueryOptions.NO_NOW_IN_SECONDS);
     }
 
     private List<String> readValues() throws IOException {

@@ -22,6 +22,8 @@ import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Span;
@@ -66,6 +68,9 @@ final class TestCluster implements AutoCloseable {
 
     /** Runs each database operation; a test may delay or fail it instead. */
     volatile BiConsumer<Runnable, Callback<?>> interceptor = (operation, _) -> operation.run();
+
+    /** Delivers the result of each command that has run. */
+    volatile Executor resultInterceptor = Runnable::run;
 
     volatile double joinProgress = 1;
     volatile boolean isUpgradeComplete = true;
@@ -132,6 +137,20 @@ final class TestCluster implements AutoCloseable {
         assertThat(failures).isEmpty();
     }
 
+    private Callback<byte[]> interceptResult(Callback<byte[]> callback) {
+        return new Callback<>() {
+            @Override
+            public void onSuccess(byte[] result) {
+                resultInterceptor.execute(() -> callback.onSuccess(result));
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                callback.onFailure(failure);
+            }
+        };
+    }
+
     final class TestNode implements ClusterView, Database {
         final MemoryRegister rolesRegister = new MemoryRegister(roles);
         final MemoryRegister schemaRegister = new MemoryRegister(schema, rolesRegister);
@@ -174,7 +193,7 @@ final class TestCluster implements AutoCloseable {
             if (command.getSchemaVersion() < getSchemaFence()) {
                 callback.onFailure(Failure.STALE_SCHEMA);
             } else {
-                interceptor.accept(() -> rows.submit(command, callback), callback);
+                interceptor.accept(() -> rows.submit(command, interceptResult(callback)), callback);
             }
         }
 
@@ -237,6 +256,18 @@ final class TestCluster implements AutoCloseable {
         @Override
         public CompletableFuture<Boolean> checkSchemaCoverage(long version) {
             return CompletableFuture.completedFuture(schemaCoverage.getAsBoolean());
+        }
+
+        @Override
+        public WriteOrigin createWriteOrigin(long connectionId, long driverTimestamp) {
+            return new WriteOrigin(index, 1, connectionId, driverTimestamp);
+        }
+
+        @Override
+        public CompletableFuture<Boolean> checkResponseSent(WriteOrigin origin) {
+            TestNode coordinator = nodes.get(origin.nodeId());
+            return coordinator.loop.supply(
+                    () -> coordinator.processor.getResponseTracker().getStatus(origin) == ResponseStatus.SENT);
         }
 
         @Override

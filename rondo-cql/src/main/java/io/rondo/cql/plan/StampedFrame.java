@@ -1,0 +1,23 @@
+package io.rondo.cql.plan;
+
+import io.rondo.cql.CqlException;
+import io.rondo.protocol.api.WriteOrigin;
+import java.util.function.Consumer;
+
+/** The frame of a write without a request ID, which may be one of several copies that a driver has sent. */
+public interface StampedFrame {
+    WriteStamp getStamp();
+
+    /** Passes false to {@code action} if the response to the write of {@code origin} may not have been sent. */
+    void checkResponseSent(WriteOrigin origin, Consumer<Boolean> action);
+
+    /** Fails the request because it is a copy. */
+    void refuseWrite(CqlException error);
+
+    /**
+     * Fails the request so that a driver that still waits for it sends it again, with a new timestamp.
+     *
+     * @param earlierTimestamp the driver timestamp of the equal write that has run
+     */
+    void requestResend(long earlierTimestamp);
+}

@@ -1,0 +1,51 @@
+package io.rondo.cql.request;
+
+import io.rondo.cql.plan.StampedFrame;
+import io.rondo.cql.plan.WriteStamp;
+import io.rondo.protocol.api.WriteOrigin;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the {@link WriteStamp} of a request, and tells the {@link ResponseTracker} while it is unanswered. */
+final class RequestStamper {
+    private final Environment environment;
+    private final Request request;
+    private final long timestamp;
+    private @Nullable WriteOrigin pendingOrigin;
+
+    RequestStamper(Environment environment, Request request) {
+        this.environment = environment;
+        this.request = request;
+        timestamp = switch (request.getMessage()) {
+            case StatementMessage statement -> statement.timestamp;
+            case BatchMessage batch ->
+                request.getSession().getUnpreparedBatches().takeFirstTimestamp(batch);
+            default -> StatementMessage.NO_TIMESTAMP;
+        };
+    }
+
+    @Nullable
+    StampedFrame stampFrame(long refusedTimestamp, byte @Nullable [] preparedId) {
+        Session session = request.getSession();
+        WriteOrigin origin = environment.cluster().createWriteOrigin(session.getConnectionId(), timestamp);
+        WriteStamp stamp =
+                session.getDriver().findStamp(request.getMessage(), origin, refusedTimestamp, preparedId != null);
+        if (stamp == null) {
+            return null;
+        }
+        if (pendingOrigin == null) {
+            pendingOrigin = origin;
+            environment.responseTracker().addPendingWrite(origin);
+        }
+        return new StampedRequest(environment, request, stamp, preparedId);
+    }
+
+    void recordResponse(boolean isUnprepared) {
+        if (pendingOrigin != null) {
+            environment.responseTracker().removePendingWrite(pendingOrigin);
+        }
+        Session session = request.getSession();
+        if (isUnprepared && session.getDriver().isNodeJs() && request.getMessage() instanceof BatchMessage batch) {
+            session.getUnpreparedBatches().addBatch(batch, timestamp);
+        }
+    }
+}

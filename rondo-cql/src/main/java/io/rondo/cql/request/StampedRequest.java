@@ -1,0 +1,56 @@
+package io.rondo.cql.request;
+
+import io.rondo.cql.CqlException;
+import io.rondo.cql.plan.StampedFrame;
+import io.rondo.cql.plan.WriteStamp;
+import io.rondo.cql.plan.WriteStamp.Renewal;
+import io.rondo.protocol.api.WriteOrigin;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's write without a request ID.
+ *
+ * @param preparedId that of a statement of {@code request} that the driver can prepare again
+ */
+record StampedRequest(Environment environment, Request request, WriteStamp stamp, byte @Nullable [] preparedId)
+        implements StampedFrame {
+    @Override
+    public WriteStamp getStamp() {
+        return stamp;
+    }
+
+    @Override
+    public void checkResponseSent(WriteOrigin origin, Consumer<Boolean> action) {
+        request.continueAfter(
+                environment
+                        .cluster()
+                        .checkResponseSent(origin)
+                        .thenApplyAsync(Function.identity(), environment.executor()),
+                action);
+    }
+
+    @Override
+    public void refuseWrite(CqlException error) {
+        request.getSession().setRefusedTimestamp(stamp.getTimestamp());
+        request.fail(error);
+    }
+
+    @Override
+    public void requestResend(long earlierTimestamp) {
+        if (stamp.renewal() != Renewal.ALWAYS_PREPARED) {
+            refuseWrite(CqlException.unavailable("This client has sent the same write with the driver timestamp "
+                    + earlierTimestamp + ", and its rows have changed since; nothing was applied"));
+            return;
+        }
+        // Timestamps that are not unique can come from several clocks, so the resend can be below earlierTimestamp too.
+        request.getSession()
+                .setRefusedTimestampAtNextPreparation(
+                        !stamp.isUnique() && Driver.isFarLower(stamp.getTimestamp(), earlierTimestamp)
+                                ? earlierTimestamp
+                                : stamp.getTimestamp());
+        request.fail(new UnpreparedException(Objects.requireNonNull(preparedId)));
+    }
+}

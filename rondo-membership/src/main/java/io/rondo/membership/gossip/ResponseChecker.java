@@ -1,0 +1,129 @@
+package io.rondo.membership.gossip;
+
+import io.rondo.membership.message.ControlMessage.DrainAcknowledgement;
+import io.rondo.membership.message.ControlMessage.DrainNotice;
+import io.rondo.membership.message.ControlMessage.ResponseMessage;
+import io.rondo.membership.message.ControlMessage.ResponseStatusReply;
+import io.rondo.membership.message.ControlMessage.ResponseStatusRequest;
+import io.rondo.membership.message.Envelope;
+import io.rondo.membership.runtime.Context;
+import io.rondo.membership.state.Node;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
+import io.rondo.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Asks the coordinator of a write whether it has sent the response. Until then, the driver may resend that write to this node. */
+public final class ResponseChecker {
+    /** Half of the time that the Java driver waits. */
+    private static final long TIMEOUT_MICROS = 1_000_000;
+
+    private static final long RESEND_INTERVAL_MICROS = 200_000;
+    private static final long POLL_INTERVAL_MICROS = 5_000;
+
+    private static final class Query {
+        final List<Consumer<Boolean>> callbacks = new ArrayList<>();
+        final long deadlineMicros;
+        Scheduler.Timer timer = Scheduler.Timer.NONE;
+
+        Query(long deadlineMicros) {
+            this.deadlineMicros = deadlineMicros;
+        }
+    }
+
+    private final Context context;
+    private final Map<WriteOrigin, Query> queries = new HashMap<>();
+    private final Map<Integer, Integer> drainedIncarnations = new HashMap<>();
+    private final Set<Integer> unacknowledgedNodeIds = new HashSet<>();
+    private Runnable drainCallback = () -> {};
+
+    public ResponseChecker(Context context) {
+        this.context = context;
+    }
+
+    /** Passes false to {@code callback} if the response may not have been sent. */
+    public void checkResponseSent(WriteOrigin origin, Consumer<Boolean> callback) {
+        Query query = queries.computeIfAbsent(origin, _ -> new Query(context.getNowMicros() + TIMEOUT_MICROS));
+        query.callbacks.add(callback);
+        if (query.callbacks.size() == 1) {
+            sendRequest(origin, query);
+        }
+    }
+
+    /** Tells the peers that this node stops with every request answered. Runs {@code callback} once all that are up know it. */
+    public void announceDrain(StatusTable statuses, Runnable callback) {
+        drainCallback = callback;
+        List<Node> peers = context.getState().nodes().stream()
+                .filter(node -> node.id() != context.getNodeId())
+                .toList();
+        peers.stream().map(Node::id).filter(statuses::isUp).forEach(unacknowledgedNodeIds::add);
+        context.sendToAll(peers, new DrainNotice(context.identity.incarnation()));
+        finishDrainIfAcknowledged();
+    }
+
+    public void onMessage(Envelope envelope, ResponseMessage message) {
+        switch (message) {
+            case ResponseStatusRequest(WriteOrigin origin) -> {
+                // Another node may have taken the coordinator's address, but only long after that has stopped.
+                context.send(envelope.address(), new ResponseStatusReply(origin, getLocalStatus(origin)));
+            }
+            case ResponseStatusReply reply -> onStatus(reply.origin(), reply.status());
+            case DrainNotice notice -> {
+                drainedIncarnations.put(envelope.nodeId(), notice.incarnation());
+                context.send(envelope.address(), new DrainAcknowledgement());
+            }
+            case DrainAcknowledgement _ -> {
+                unacknowledgedNodeIds.remove(envelope.nodeId());
+                finishDrainIfAcknowledged();
+            }
+        }
+    }
+
+    private void finishDrainIfAcknowledged() {
+        if (unacknowledgedNodeIds.isEmpty()) {
+            drainCallback.run();
+        }
+    }
+
+    private void sendRequest(WriteOrigin origin, Query query) {
+        Node coordinator = context.getState().findNode(origin.nodeId());
+        if (coordinator == null || drainedIncarnations.getOrDefault(origin.nodeId(), 0) >= origin.incarnation()) {
+            onStatus(origin, ResponseStatus.SENT);
+        } else if (context.getNowMicros() >= query.deadlineMicros) {
+            onStatus(origin, ResponseStatus.POSSIBLY_LOST);
+        } else if (origin.nodeId() == context.getNodeId()) {
+            onStatus(origin, getLocalStatus(origin));
+        } else {
+            scheduleRequest(origin, query, RESEND_INTERVAL_MICROS);
+            context.send(coordinator.getAddress(), new ResponseStatusRequest(origin));
+        }
+    }
+
+    private void scheduleRequest(WriteOrigin origin, Query query, long delayMicros) {
+        query.timer = context.scheduler.schedule(delayMicros, () -> sendRequest(origin, query));
+    }
+
+    private ResponseStatus getLocalStatus(WriteOrigin origin) {
+        return context.host.listener().getResponseStatus(origin);
+    }
+
+    private void onStatus(WriteOrigin origin, ResponseStatus status) {
+        Query query = queries.get(origin);
+        if (query == null) {
+            return;
+        }
+        query.timer.cancel();
+        if (status == ResponseStatus.PENDING) {
+            scheduleRequest(origin, query, POLL_INTERVAL_MICROS);
+        } else {
+            queries.remove(origin);
+            query.callbacks.forEach(callback -> callback.accept(status == ResponseStatus.SENT));
+        }
+    }
+}

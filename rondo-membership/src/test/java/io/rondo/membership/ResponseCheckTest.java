@@ -1,0 +1,67 @@
+package io.rondo.membership;
+
+import static io.rondo.membership.fake.FakeCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.membership.fake.FakeCluster;
+import io.rondo.membership.fake.FakeNode;
+import io.rondo.protocol.api.WriteOrigin;
+import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ResponseCheckTest {
+    private final FakeCluster cluster = FakeCluster.start(3);
+    private final FakeNode coordinator = cluster.getNode(1);
+    private final List<Boolean> answers = new ArrayList<>();
+
+    @ParameterizedTest
+    @EnumSource
+    void onlyASentResponseIsConfirmed(ResponseStatus status) {
+        coordinator.responseStatus = status;
+        startCheck(coordinator);
+        startCheck(cluster.getNode(2));
+        startCheck(cluster.getNode(2));
+        cluster.events.runFor(2 * SECOND);
+
+        assertThat(answers).hasSize(3).containsOnly(status == ResponseStatus.SENT);
+    }
+
+    @Test
+    void waitsForAPendingResponse() {
+        coordinator.responseStatus = ResponseStatus.PENDING;
+        startCheck(cluster.getNode(2));
+        cluster.events.runFor(SECOND / 2);
+        assertThat(answers).isEmpty();
+
+        coordinator.responseStatus = ResponseStatus.SENT;
+        cluster.events.runFor(SECOND);
+
+        assertThat(answers).containsExactly(true);
+    }
+
+    @Test
+    void stoppedCoordinatorHasAnsweredOnlyIfThatIncarnationWasDrained() {
+        coordinator.run(
+                () -> coordinator.membership.announceDrain(() -> cluster.events.schedule(0, coordinator::kill)));
+        cluster.events.runFor(SECOND);
+        assertThat(coordinator.isRunning()).isFalse();
+        startCheck(cluster.getNode(2));
+
+        coordinator.start();
+        cluster.events.runFor(10 * SECOND);
+        coordinator.kill();
+        startCheck(cluster.getNode(2));
+        cluster.events.runFor(2 * SECOND);
+
+        assertThat(answers).containsExactly(true, false);
+    }
+
+    private void startCheck(FakeNode node) {
+        WriteOrigin origin = new WriteOrigin(coordinator.nodeId, coordinator.incarnation, 1, 10);
+        node.run(() -> node.membership.checkResponseSent(origin, answers::add));
+    }
+}

@@ -1,0 +1,12 @@
+package io.rondo.protocol.api;
+
+/** Identifies the frame in which a client has sent a write: its coordinator, its connection, and the driver's timestamp. */
+public record WriteOrigin(int nodeId, int incarnation, long connectionId, long timestamp) {
+    /** What the coordinator knows of its response. */
+    public enum ResponseStatus {
+        PENDING,
+        SENT,
+        /** The connection has recently closed without being drained. */
+        POSSIBLY_LOST
+    }
+}
