@@ -5,4 +5,4 @@
 - **Cause.** The JDK's parsers are lenient.
 - **Fix.** `ScalarText` keeps mapped addresses, and refuses those forms, abbreviated or scoped addresses, and numbers that overflow to infinity. JSON refuses a truncated UUID too.
 - **Test.** `CellTextTest`.
-- **Cost.** A CQL constant no longer matches an imported mapped address: [W46](W46-imported-mapped-address.md).
+- **Cost.** A CQL constant did not match an imported mapped address, until [W46](W46-imported-mapped-address.md) changed their text.

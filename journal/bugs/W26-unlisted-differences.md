@@ -4,7 +4,9 @@
 - **Symptom.** An empty clustering `IN` changed static columns, zone abbreviations gave other instants, a NaN with its sign bit matched `< 0`, and sums of doubles differed.
 - **Cause.** The static row was written before the slices were counted; `ZoneId.SHORT_IDS` is not the table that Cassandra uses; floats compare by their bits; the sum was not compensated.
 - **Fix.** An empty `IN` writes nothing. Sums use `CompensatedSum`. Filters, `min` and `max` treat every NaN as the greatest value.
-- **Open.** Such a NaN is still the least value in a condition, a clustering key or a collection. Replicas of all releases must agree on conditions, and keys are stored in that order, so the rest needs a new command tag and row format.
+  So do conditions, at any depth, in the command that needs 0.6.0 on every node.
+- **Open.** Such a NaN is still a separate and least clustering key, set element or map key, and a removal from a list matches its bits. Rewriting it on input would hide stored keys.
+  Moving only the bounds of slices would put it first in the result of `c > 0 LIMIT 1`. The rest needs a new row format.
 - **Test.** `EdgeCaseAnswersTest`.
 - **Tried and undone.** Giving abbreviations the zones of Cassandra changed the keys that literals name. A tester (a model) then won one CAS twice during an upgrade, and no longer found rows of 0.5.0.
-- **Cost.** None.
+- **Cost.** A condition on a collection of floating-point numbers decodes it twice.

@@ -19,9 +19,15 @@ final class CellText {
     private static final int EPOCH_MILLIS_DIGITS = 13;
 
     private final DataType type;
+    private final boolean isPrimaryKey;
     private final @Nullable NativeType scalarType;
 
     CellText(DataType type) {
+        this(type, false);
+    }
+
+    CellText(DataType type, boolean isPrimaryKey) {
+        this.isPrimaryKey = isPrimaryKey;
         this.type = type;
         scalarType = LiteralEncoder.findScalarType(type);
     }
@@ -54,10 +60,11 @@ final class CellText {
             return null;
         }
         if (scalarType == null) {
-            byte[] value = LiteralEncoder.encode(ConstantParser.parse(text), type);
+            byte[] value = LiteralEncoder.encode(ConstantParser.parse(text), type, isPrimaryKey);
             return value == null ? null : ByteBuffer.wrap(value);
         }
-        return ByteBuffer.wrap(ScalarText.parse(scalarType, isText() ? text : toLiteralText(scalarType, text.strip())));
+        return ByteBuffer.wrap(
+                ScalarText.parse(scalarType, isText() ? text : toLiteralText(scalarType, text.strip()), isPrimaryKey));
     }
 
     private static String toLiteralText(NativeType type, String text) {

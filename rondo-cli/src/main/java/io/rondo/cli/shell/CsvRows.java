@@ -247,7 +247,7 @@ final class CsvRows implements AutoCloseable {
             throw createError("column " + column.getName() + " occurs twice");
         }
         columns.add(column);
-        cells.add(new CellText(column.getType()));
+        cells.add(new CellText(column.getType(), target.table().getPrimaryKey().contains(column)));
         fieldIndexes.add(fieldIndex);
         headings.add(heading);
     }

@@ -17,6 +17,7 @@ import io.rondo.cql.type.Values;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,19 +32,20 @@ final class LiteralEncoder {
         return type instanceof UserDefinedType ? null : NativeType.findByName(type.asCql(false, true));
     }
 
-    /** Throws {@link CqlException} unless {@code literal} is null or a constant of {@code type}. */
-    static byte @Nullable [] encode(Expression literal, DataType type) {
+    /** Throws {@link CqlException} unless {@code literal} is null or a constant of {@code type}. For {@code isKey}, see {@link ScalarText#parse}. */
+    static byte @Nullable [] encode(Expression literal, DataType type, boolean isKey) {
         NativeType scalar = findScalarType(type);
         return switch (literal) {
             case Expression.Null _ -> null;
             case Expression.Literal constant
             when scalar != null && Literals.accepts(scalar, constant.kind()) ->
-                ScalarText.parse(scalar, constant.text());
+                ScalarText.parse(scalar, constant.text(), isKey);
             case Expression.ListLiteral list
             when type instanceof ListType listType ->
-                encodeCollection(list.elements(), List.of(listType.getElementType()));
+                encodeCollection(list.elements(), List.of(listType.getElementType()), _ -> isKey);
             case Expression.SetLiteral set
-            when type instanceof SetType setType -> encodeCollection(set.elements(), List.of(setType.getElementType()));
+            when type instanceof SetType setType ->
+                encodeCollection(set.elements(), List.of(setType.getElementType()), _ -> true);
             case Expression.SetLiteral set
             when type instanceof MapType && set.elements().isEmpty() -> Values.ofInt(0);
             case Expression.MapLiteral map
@@ -52,33 +54,34 @@ final class LiteralEncoder {
                         map.entries().stream()
                                 .flatMap(entry -> Stream.of(entry.key(), entry.value()))
                                 .toList(),
-                        List.of(mapType.getKeyType(), mapType.getValueType()));
+                        List.of(mapType.getKeyType(), mapType.getValueType()),
+                        index -> isKey || index % 2 == 0);
             case Expression.MapLiteral map
             when type instanceof UserDefinedType userType ->
-                encodeParts(orderFields(map, userType), userType.getFieldTypes());
+                encodeParts(orderFields(map, userType), userType.getFieldTypes(), _ -> isKey);
             case Expression.Tuple tuple
             when type instanceof TupleType tupleType
                     && tuple.elements().size() <= tupleType.getComponentTypes().size() ->
-                encodeParts(tuple.elements(), tupleType.getComponentTypes());
+                encodeParts(tuple.elements(), tupleType.getComponentTypes(), _ -> isKey);
             default -> throw CqlException.invalid("expected a CQL literal of type " + type.asCql(false, true));
         };
     }
 
-    private static byte[] encodeCollection(List<Expression> parts, List<DataType> entryTypes) {
+    private static byte[] encodeCollection(List<Expression> parts, List<DataType> entryTypes, IntPredicate isKeyAt) {
         if (parts.contains(new Expression.Null())) {
             throw CqlException.invalid("a collection cannot contain null");
         }
         return Writers.create(64)
                 .writeFixed(parts.size() / entryTypes.size(), Integer.BYTES)
-                .writeRaw(encodeParts(parts, entryTypes))
+                .writeRaw(encodeParts(parts, entryTypes, isKeyAt))
                 .toArray();
     }
 
     /** {@code types} repeats if there are more parts. */
-    private static byte[] encodeParts(List<Expression> parts, List<DataType> types) {
+    private static byte[] encodeParts(List<Expression> parts, List<DataType> types, IntPredicate isKeyAt) {
         List<byte @Nullable []> values = new ArrayList<>();
         for (Expression part : parts) {
-            values.add(encode(part, types.get(values.size() % types.size())));
+            values.add(encode(part, types.get(values.size() % types.size()), isKeyAt.test(values.size())));
         }
         return StructType.pack(values);
     }

@@ -10,7 +10,7 @@ import com.datastax.oss.protocol.internal.util.Bytes;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.type.Literals;
 import io.rondo.cql.type.NativeType;
-import io.rondo.testing.KnownBug;
+import java.nio.ByteBuffer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,18 +46,24 @@ class CellTextTest {
 
     @Test
     void keepsMappedAddressApartFromItsIpv4Address() {
-        assertRoundTrip(DataTypes.listOf(DataTypes.INET), "['::ffff:192.0.2.7','192.0.2.7']");
+        assertRoundTrip(DataTypes.setOf(DataTypes.INET), "{'0x00000000000000000000ffffc0000207','192.0.2.7'}");
     }
 
     @Test
     void importedMappedAddressEqualsItsConstant() {
         String text = "::ffff:192.0.2.7";
-        byte[] imported = ScalarText.parse(NativeType.INET, text);
-        byte[] constant = Literals.parse(NativeType.INET, text);
 
-        KnownBug.expectFailure(
-                "W46 imported mapped address is not found by its constant",
-                () -> assertThat(imported).isEqualTo(constant));
+        assertThat(new CellText(DataTypes.INET).parse(text))
+                .isEqualTo(ByteBuffer.wrap(Literals.parse(NativeType.INET, text)));
+    }
+
+    @Test
+    void refusesMappedAddressAsAKey() {
+        assertThatThrownBy(() -> new CellText(DataTypes.INET, true).parse("::ffff:192.0.2.7"))
+                .hasMessageContaining("0x00000000000000000000ffffc0000207");
+        assertThatThrownBy(
+                        () -> new CellText(DataTypes.setOf(DataTypes.INET)).parse("{'::ffff:192.0.2.7', '192.0.2.7'}"))
+                .hasMessageContaining("ambiguous");
     }
 
     @Test

@@ -4,11 +4,13 @@ import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.syntax.Relation.Operator;
 import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.SetType;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.bytes.ByteWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One conjunct of the condition of a {@link WriteCommand}.
@@ -50,27 +52,45 @@ public record Check(
         }
         if (operator == Operator.CONTAINS || operator == Operator.CONTAINS_KEY) {
             ByteView expected = operands.getFirst().getValue(rows);
-            return expected != null && containsElement(subject.getCells(subjectRow, rows), expected, rows.getSteps());
+            return expected != null && containsElement(subject.getCells(subjectRow, rows), expected, rows);
         }
         DataType type = subject.getValueType();
         ByteView actual = subject.getValue(subjectRow, rows);
         for (int index = 0; index < operands.size(); index++) {
             ByteView expected = operands.get(index).getValue(rows);
-            if (actual != null && expected != null) {
-                rows.getSteps().addComparison(type, actual, expected);
-            }
-            if (Comparison.test(type, actual, operator, expected)) {
+            if (compareValues(type, actual, operator, expected, rows)) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean containsElement(List<Cell> cells, ByteView expected, StepCounter steps) {
+    private static boolean compareValues(
+            DataType type,
+            @Nullable ByteView actual,
+            Operator operator,
+            @Nullable ByteView expected,
+            InitialRows rows) {
+        if (actual != null && expected != null) {
+            rows.getSteps().addComparison(type, actual, expected);
+            if (rows.isNanGreatest() && actual.compareUnsigned(expected) != 0 && NanValues.mayContainNan(type)) {
+                return Comparison.test(
+                        type,
+                        ByteView.of(NanValues.canonicalizeNan(type, actual.toArray())),
+                        operator,
+                        ByteView.of(NanValues.canonicalizeNan(type, expected.toArray())));
+            }
+        }
+        return Comparison.test(type, actual, operator, expected);
+    }
+
+    private boolean containsElement(List<Cell> cells, ByteView expected, InitialRows rows) {
         DataType type = subject.getValueType();
         return (operator == Operator.CONTAINS_KEY || type instanceof SetType)
-                ? ElementCells.findElement(type, cells, expected, steps) != null
-                : ElementCells.containsValue(type.getSubtypes().getLast(), cells, expected, steps);
+                ? ElementCells.findElement(type, cells, expected, rows.getSteps()) != null
+                : cells.stream()
+                        .anyMatch(cell -> compareValues(
+                                type.getSubtypes().getLast(), cell.getValue(), Operator.EQUAL, expected, rows));
     }
 
     void write(ByteWriter writer) {

@@ -62,10 +62,6 @@ final class ElementCells {
         return type instanceof SetType ? cell.getKey() : cell.getValue();
     }
 
-    static boolean containsValue(DataType valueType, List<Cell> cells, ByteView value, StepCounter steps) {
-        return cells.stream().anyMatch(cell -> compareValues(valueType, cell.getValue(), value, steps) == 0);
-    }
-
     /**
      * As {@link java.util.Collections#binarySearch}, from {@code startIndex}. A search that continues an earlier one is exponential,
      * so that those for many ascending keys take linear time together.

@@ -42,6 +42,7 @@ final class InitialRows {
     private long loadStepCount;
     private int loadedRowCount;
     private int cachedElementCount;
+    private boolean isNanGreatest;
 
     void open(List<RowTarget> newTargets, Workspace workspace, long newTimestampMicros) {
         targets = newTargets;
@@ -54,6 +55,15 @@ final class InitialRows {
             encodedRows.add(encoded);
             rows.add(null);
         }
+    }
+
+    /** False for the commands of releases before 0.6.0, whose conditions compare a NaN by its bits. */
+    boolean isNanGreatest() {
+        return isNanGreatest;
+    }
+
+    void setNanGreatest(boolean isGreatest) {
+        isNanGreatest = isGreatest;
     }
 
     StepCounter getSteps() {

@@ -48,6 +48,7 @@ final class ProgramEvaluator {
             @Nullable ResultCallback callback) {
         ProgramEvaluator evaluator = CACHE.take();
         InitialRows rows = evaluator.initialRows;
+        rows.setNanGreatest(isBounded);
         rows.getSteps().reset(isBounded ? StepCounter.MAX_STEPS : Long.MAX_VALUE);
         byte[] result = evaluator.evaluateOrEncodeError(program, workspace, timestampMicros);
         for (int index = 0; index < evaluator.writes.size(); index++) {

@@ -47,7 +47,7 @@ final class PreparedStatement {
     }
 
     private static final int SUFFIX_BYTE_COUNT = 8;
-    static final int MAX_ID_BYTE_COUNT = Key.BYTE_COUNT + 2 * SUFFIX_BYTE_COUNT;
+    static final int MAX_ID_BYTE_COUNT = Key.BYTE_COUNT + 3 * SUFFIX_BYTE_COUNT;
 
     private final String text;
     private final PlannedStatement planned;
@@ -56,7 +56,13 @@ final class PreparedStatement {
     private final byte[] metadataId;
 
     /** {@link #id}, followed by a hash of {@link #renamedFields} if there are any. */
-    private final byte[] fieldNameId;
+    private final byte[] pythonId;
+
+    /** {@link #id}, followed by a hash of the widened types if there are any. Node.js silently truncates a value to the old type. */
+    private final byte[] widenedId;
+
+    /** As {@link #pythonId}, but starts with {@link #widenedId}. */
+    private final byte[] nodeJsId;
 
     /** The fields of the variables that an earlier preparation may have had under another name. */
     private final Set<RenamedField> renamedFields;
@@ -82,8 +88,12 @@ final class PreparedStatement {
                                 .anyMatch(table ->
                                         schema.history().mayHaveChangedType(table, name -> containsName(text, name)));
         id = computeId(text, planned, schema);
-        renamedFields = mayHaveChangedFields ? findRenamedFields(text, planned, schema.history()) : Set.of();
-        fieldNameId = renamedFields.isEmpty() ? id : appendHash(id, describeFields(renamedFields));
+        EncoderChanges changes =
+                EncoderChanges.findChanges(planned, schema.history(), name -> containsName(text, name));
+        renamedFields = changes.renamedFields();
+        pythonId = appendHash(id, changes.describeRenames());
+        widenedId = appendHash(id, changes.widenings());
+        nodeJsId = appendHash(widenedId, changes.describeRenames());
         metadataId = mayHaveChangedMetadata()
                 ? appendHash(
                         id,
@@ -106,7 +116,7 @@ final class PreparedStatement {
     }
 
     byte[] getId(Driver driver) {
-        return usesMetadataId(driver) ? metadataId : bindsFieldsByName(driver) ? fieldNameId : id;
+        return usesMetadataId(driver) ? metadataId : driver.isPython() ? pythonId : driver.isNodeJs() ? nodeJsId : id;
     }
 
     /** Whether {@code requestedId} is an earlier ID that {@code driver} does not replace after UNPREPARED. */
@@ -120,7 +130,7 @@ final class PreparedStatement {
 
     /** Whether an earlier preparation of the statement may have had other variables or result columns. */
     boolean mayHaveChangedMetadata() {
-        return id.length > Key.BYTE_COUNT || planned.mayHaveChangedResultColumns() || mayHaveChangedFields;
+        return widenedId.length > Key.BYTE_COUNT || planned.mayHaveChangedResultColumns() || mayHaveChangedFields;
     }
 
     /**
@@ -167,10 +177,11 @@ final class PreparedStatement {
 
     /** Whether {@code requestedId} differs from the current ID only by the names of fields. */
     private boolean precedesRename(byte[] requestedId, Driver driver) {
+        byte[] prefix = driver.isNodeJs() ? widenedId : id;
         return !renamedFields.isEmpty()
                 && bindsFieldsByName(driver)
-                && !Arrays.equals(requestedId, fieldNameId)
-                && Arrays.equals(Arrays.copyOf(requestedId, id.length), id);
+                && !Arrays.equals(requestedId, getId(driver))
+                && Arrays.equals(Arrays.copyOf(requestedId, prefix.length), prefix);
     }
 
     /** gocql accepts a new ID, and its goroutines can still hold old metadata after their connection has prepared again. */
@@ -201,33 +212,14 @@ final class PreparedStatement {
                         .map(former -> describeConflict(former, table, schema.history())))
                 .sorted()
                 .collect(Collectors.joining(","));
-        return retypedColumns.isEmpty() ? key : appendHash(key, retypedColumns);
+        return appendHash(key, retypedColumns);
     }
 
-    private static Set<RenamedField> findRenamedFields(String text, PlannedStatement planned, SchemaHistory history) {
-        return planned.getTables().stream()
-                .flatMap(table -> history.findRenamedFields(table, name -> containsName(text, name)))
-                .distinct()
-                .filter(field -> bindsType(planned, field.typeName()))
-                .collect(Collectors.toUnmodifiableSet());
-    }
-
-    private static boolean bindsType(PlannedStatement planned, String typeName) {
-        return planned.getVariables().stream()
-                .map(ColumnSpec::type)
-                .anyMatch(type -> type.contains(part -> part instanceof UserType user && typeName.equals(user.name())));
-    }
-
-    private static String describeFields(Set<RenamedField> fields) {
-        return fields.stream()
-                .map(field -> Identifiers.quoteString(field.typeName())
-                        + field.index()
-                        + Identifiers.quoteString(field.name()))
-                .sorted()
-                .collect(Collectors.joining(","));
-    }
-
+    /** Returns {@code prefix} itself if {@code input} is empty. */
     private static byte[] appendHash(byte[] prefix, String input) {
+        if (input.isEmpty()) {
+            return prefix;
+        }
         return ByteBuffer.allocate(prefix.length + SUFFIX_BYTE_COUNT)
                 .put(prefix)
                 .put(computeHash(input, SUFFIX_BYTE_COUNT))

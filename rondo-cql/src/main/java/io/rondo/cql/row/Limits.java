@@ -2,6 +2,8 @@ package io.rondo.cql.row;
 
 import static io.rondo.cql.CqlException.invalid;
 
+import io.rondo.cql.CqlException;
+
 /** The limits on the size of data and statements. Commands enforce some of them, so all nodes must agree on them. */
 public final class Limits {
     public static final int MAX_KEY_BYTES = 65_535;
@@ -33,5 +35,10 @@ public final class Limits {
         if (actual > limit) {
             throw invalid("The %s is %d, above the limit of %d".formatted(quantity, actual, limit));
         }
+    }
+
+    /** Whether {@link #check} has thrown {@code error}. */
+    public static boolean isLimitError(CqlException error) {
+        return error.getMessage().contains(", above the limit of ");
     }
 }

@@ -2,8 +2,10 @@ package io.rondo.cql.schema;
 
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.NativeType;
+import io.rondo.cql.type.TupleType;
 import io.rondo.cql.type.UserType;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -51,30 +53,51 @@ public record FormerColumn(String keyspace, String table, Column column, boolean
     }
 
     /** The fields that have another name in the column of this name in {@code current}. */
-    Stream<RenamedField> findRenamedFields(Table current) {
-        Column successor = belongsTo(current) ? current.findColumn(column.name()) : null;
-        return successor == null || !isCompatible(column.type(), successor.type())
-                ? Stream.of()
-                : findRenamedFields(column.type(), successor.type());
+    public Stream<RenamedField> findRenamedFields(Table current) {
+        Stream.Builder<RenamedField> fields = Stream.builder();
+        visitCompatibleTypes(current, (former, successor) -> {
+            if (former instanceof UserType formerType && successor instanceof UserType type) {
+                IntStream.range(0, formerType.fieldNames().size())
+                        .filter(index -> !formerType
+                                .fieldNames()
+                                .get(index)
+                                .equals(type.fieldNames().get(index)))
+                        .forEach(index -> fields.add(new RenamedField(
+                                type.name(), index, type.fieldNames().get(index))));
+            }
+        });
+        return fields.build();
     }
 
-    private static Stream<RenamedField> findRenamedFields(DataType former, DataType current) {
+    /** The components of the column of this name in {@code current} whose values an encoder of this type can truncate. */
+    public Stream<DataType> findWidenedTypes(Table current) {
+        Stream.Builder<DataType> types = Stream.builder();
+        visitCompatibleTypes(current, (former, successor) -> {
+            boolean isWider = successor instanceof TupleType
+                    ? former.getSubtypes().size() < successor.getSubtypes().size()
+                    : (successor == NativeType.TEXT || successor == NativeType.VARINT) && !former.equals(successor);
+            if (isWider) {
+                types.add(successor);
+            }
+        });
+        return types.build();
+    }
+
+    /** Passes each component of this type and its counterpart in {@code current} to {@code visitor}, unless the columns conflict. */
+    private void visitCompatibleTypes(Table current, BiConsumer<DataType, DataType> visitor) {
+        Column successor = belongsTo(current) ? current.findColumn(column.name()) : null;
+        if (successor != null && isCompatible(column.type(), successor.type())) {
+            visitTypes(column.type(), successor.type(), visitor);
+        }
+    }
+
+    private static void visitTypes(DataType former, DataType current, BiConsumer<DataType, DataType> visitor) {
+        visitor.accept(former, current);
         List<DataType> formerParts = former.getSubtypes();
         List<DataType> currentParts = current.getSubtypes();
-        Stream.Builder<RenamedField> fields = Stream.builder();
         for (int index = 0; index < Math.min(formerParts.size(), currentParts.size()); index++) {
-            if (former instanceof UserType formerType
-                    && current instanceof UserType currentType
-                    && !formerType
-                            .fieldNames()
-                            .get(index)
-                            .equals(currentType.fieldNames().get(index))) {
-                fields.add(new RenamedField(
-                        currentType.name(), index, currentType.fieldNames().get(index)));
-            }
-            findRenamedFields(formerParts.get(index), currentParts.get(index)).forEach(fields);
+            visitTypes(formerParts.get(index), currentParts.get(index), visitor);
         }
-        return fields.build();
     }
 
     List<String> getQualifiedName() {

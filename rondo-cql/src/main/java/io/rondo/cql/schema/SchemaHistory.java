@@ -25,8 +25,8 @@ public record SchemaHistory(BitSet redefinedNames, List<FormerColumn> formerColu
     private enum Filter {
         /** Tables whose columns have ever changed or been dropped. */
         REDEFINED_TABLES(0, 1 << 14),
-        /** Columns in which release 0.6.0 or a later one has renamed a field. An earlier rename changes no statement ID. */
-        RENAMED_FIELDS(1 << 14, 1 << 14),
+        /** Columns in which release 0.6.0 or a later one has renamed a field or widened a type. An earlier change alters no statement ID. */
+        COMPATIBLE_CHANGES(1 << 14, 1 << 14),
         /** Columns whose former types were evicted. */
         EVICTED_COLUMNS(1 << 15, 1 << 17);
 
@@ -58,13 +58,11 @@ public record SchemaHistory(BitSet redefinedNames, List<FormerColumn> formerColu
                 : Stream.of();
     }
 
-    /** The fields that have had another name, in the columns of {@code table} whose name matches {@code nameFilter}. */
-    public Stream<FormerColumn.RenamedField> findRenamedFields(Table table, Predicate<String> nameFilter) {
-        return formerColumns.stream()
-                .filter(former -> former.belongsTo(table)
-                        && isRenameRecorded(former)
-                        && nameFilter.test(former.column().name()))
-                .flatMap(former -> former.findRenamedFields(table));
+    /** The former columns of {@code table} whose renamed fields and widened types are part of statement IDs. */
+    public Stream<FormerColumn> findCompatibleChanges(Table table) {
+        return mayBeRedefined(table)
+                ? formerColumns.stream().filter(former -> former.belongsTo(table) && isChangeRecorded(former))
+                : Stream.of();
     }
 
     /** Whether a column of {@code table} whose name matches {@code nameFilter} may have had another type, or other fields. */
@@ -162,7 +160,7 @@ public record SchemaHistory(BitSet redefinedNames, List<FormerColumn> formerColu
             Keyspace keyspace = keyspaces.get(former.keyspace());
             Table table = keyspace == null ? null : keyspace.tables().get(former.table());
             if (table != null
-                    && (former.conflictsWith(table) || (isRenameRecorded(former) && hasRenamedField(former, table)))) {
+                    && (former.conflictsWith(table) || (isChangeRecorded(former) && needsNewEncoder(former, table)))) {
                 names.add(former.getQualifiedName());
             }
         }
@@ -187,9 +185,9 @@ public record SchemaHistory(BitSet redefinedNames, List<FormerColumn> formerColu
             List<FormerColumn> predecessors = formerByName.getOrDefault(column.name(), List.of());
             if (predecessors.isEmpty() && mayBeEvicted(table, column)) {
                 columns.add(FormerColumn.createPlaceholder(table, column));
-            } else if (predecessors.stream().anyMatch(former -> hasRenamedField(former, table))) {
-                filters.set(
-                        Filter.RENAMED_FIELDS.getIndex(predecessors.getFirst().getQualifiedName()));
+            } else if (predecessors.stream().anyMatch(former -> needsNewEncoder(former, table))) {
+                filters.set(Filter.COMPATIBLE_CHANGES.getIndex(
+                        predecessors.getFirst().getQualifiedName()));
             }
         }
         return new SchemaHistory(filters, List.copyOf(columns));
@@ -201,12 +199,13 @@ public record SchemaHistory(BitSet redefinedNames, List<FormerColumn> formerColu
                         Filter.EVICTED_COLUMNS.getIndex(List.of(table.keyspace(), table.name(), column.name())));
     }
 
-    private boolean isRenameRecorded(FormerColumn former) {
-        return redefinedNames.get(Filter.RENAMED_FIELDS.getIndex(former.getQualifiedName()));
+    private boolean isChangeRecorded(FormerColumn former) {
+        return redefinedNames.get(Filter.COMPATIBLE_CHANGES.getIndex(former.getQualifiedName()));
     }
 
-    private static boolean hasRenamedField(FormerColumn former, Table table) {
-        return former.findRenamedFields(table).findAny().isPresent();
+    private static boolean needsNewEncoder(FormerColumn former, Table table) {
+        return former.findRenamedFields(table).findAny().isPresent()
+                || former.findWidenedTypes(table).findAny().isPresent();
     }
 
     /** Keeps the order in which each name had its types, because the IDs of prepared statements depend on it. */

@@ -35,6 +35,10 @@ final class Group {
     }
 
     boolean includes(RowView row, List<Column> groupKey) {
+        // Equal decimals of different scales are different partition keys.
+        if (!groupKey.isEmpty() && !firstRow.isInPartitionOf(row.getKey())) {
+            return false;
+        }
         for (Column column : groupKey) {
             if (!Comparison.test(
                     column.type(), firstRow.findValue(column), Relation.Operator.EQUAL, row.findValue(column))) {

@@ -51,7 +51,13 @@ public final class Describer {
             case CLUSTER ->
                 toRows(CLUSTER_COLUMNS, Stream.of(List.of(cluster.getClusterName(), "Murmur3Partitioner", "none")));
             case KEYSPACES ->
-                toRows(LIST_COLUMNS, SystemSchema.getAllKeyspaces(schema).map(this::describeKeyspace));
+                toRows(
+                        LIST_COLUMNS,
+                        Stream.concat(
+                                        SystemSchema.getAllKeyspaces(schema),
+                                        SystemSchema.getPlaceholderKeyspaces(schema))
+                                .sorted(Comparator.comparing(Keyspace::name))
+                                .map(this::describeKeyspace));
             case TABLES -> toRows(LIST_COLUMNS, getListedKeyspaces().flatMap(Describer::describeTables));
             case TYPES -> toRows(LIST_COLUMNS, getListedKeyspaces().flatMap(Describer::describeTypes));
             case FUNCTIONS -> toRows(LIST_COLUMNS, Stream.of());
@@ -92,7 +98,10 @@ public final class Describer {
         if (keyspace == null) {
             throw CqlException.invalid("No keyspace has been specified; name one, or run USE");
         }
-        return scope.getKeyspace(keyspace);
+        return SystemSchema.getPlaceholderKeyspaces(schema)
+                .filter(placeholder -> placeholder.name().equals(keyspace))
+                .findAny()
+                .orElseGet(() -> scope.getKeyspace(keyspace));
     }
 
     private Stream<List<String>> describeContents(Keyspace keyspace) {

@@ -23,8 +23,6 @@ import java.util.stream.Stream;
 
 /** The rows of the system tables, as Java values by column name. A row may name columns that its table lacks. */
 final class SystemRows {
-    private static final String AUTH_KEYSPACE = "system_auth";
-
     private final ClusterView cluster;
     private final StoredValue.Snapshot<Schema> schema;
 
@@ -60,12 +58,10 @@ final class SystemRows {
         };
     }
 
-    /** cqlsh prints the result of LIST only if {@code system_auth} is listed. It is not reserved, as a cluster may have one. */
     private Stream<Keyspace> getPlaceholderKeyspaces(Table table) {
         return table.keyspace().equals(SystemSchema.VIRTUAL_KEYSPACE)
-                        || schema.value().keyspaces().containsKey(AUTH_KEYSPACE)
                 ? Stream.of()
-                : Stream.of(new Keyspace(AUTH_KEYSPACE));
+                : SystemSchema.getPlaceholderKeyspaces(schema.value());
     }
 
     private static Stream<Table> getTables(Stream<Keyspace> keyspaces) {

@@ -55,6 +55,13 @@ public final class SystemSchema {
         return Stream.concat(SCHEMA.keyspaces().values().stream(), userSchema.keyspaces().values().stream());
     }
 
+    /** cqlsh prints the result of LIST only if {@code system_auth} is listed. It is not reserved, as a cluster may have one. */
+    static Stream<Keyspace> getPlaceholderKeyspaces(Schema userSchema) {
+        return Stream.of("system_auth")
+                .filter(name -> !userSchema.keyspaces().containsKey(name))
+                .map(Keyspace::new);
+    }
+
     static Map<String, String> getReplicationOptions(Keyspace keyspace, Replication replication) {
         return isSystemKeyspace(keyspace.name())
                 ? Map.of("class", "org.apache.cassandra.locator.LocalStrategy")

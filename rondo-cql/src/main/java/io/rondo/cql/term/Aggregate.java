@@ -1,6 +1,7 @@
 package io.rondo.cql.term;
 
 import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Numbers;
 import io.rondo.cql.type.Values;
@@ -44,16 +45,16 @@ public record Aggregate(Kind kind, Term argument) {
                 case MIN ->
                     state == null
                                     || type.compare(
-                                                    Numbers.canonicalizeNan(type, value),
-                                                    Numbers.canonicalizeNan(type, state))
+                                                    NanValues.canonicalizeNan(type, value),
+                                                    NanValues.canonicalizeNan(type, state))
                                             < 0
                             ? value
                             : state;
                 case MAX ->
                     state == null
                                     || type.compare(
-                                                    Numbers.canonicalizeNan(type, value),
-                                                    Numbers.canonicalizeNan(type, state))
+                                                    NanValues.canonicalizeNan(type, value),
+                                                    NanValues.canonicalizeNan(type, state))
                                             > 0
                             ? value
                             : state;

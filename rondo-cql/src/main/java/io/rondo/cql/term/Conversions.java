@@ -36,7 +36,7 @@ public final class Conversions {
                     case BLOB -> true;
                     case TEXT -> source == ASCII;
                     case UUID -> source == TIMEUUID;
-                    case VARINT -> source == INT || source == BIGINT;
+                    case VARINT -> source == INT || source == BIGINT || source == TIMESTAMP;
                     case BIGINT -> source == TIMESTAMP || source == COUNTER;
                     case COUNTER, TIMESTAMP, TIME -> source == BIGINT;
                     case DATE -> source == INT;

@@ -3,7 +3,9 @@ package io.rondo.cql.term;
 import static io.rondo.cql.CqlException.invalid;
 import static io.rondo.cql.CqlException.unsupported;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.Murmur3Partitioner;
+import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.row.Cell;
 import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
@@ -42,7 +44,15 @@ final class FunctionCalls {
     private FunctionCalls(TermCompiler compiler, Expression.Call call) {
         this.compiler = compiler;
         this.call = call;
-        this.name = call.function().name().replace("_", "");
+        this.name = getCanonicalName(call);
+    }
+
+    static boolean needsHint(Expression.Call call) {
+        return getCanonicalName(call).equals("fromjson");
+    }
+
+    private static String getCanonicalName(Expression.Call call) {
+        return call.function().name().replace("_", "");
     }
 
     static Term compile(TermCompiler compiler, Expression.Call call, @Nullable DataType hint) {
@@ -82,12 +92,26 @@ final class FunctionCalls {
                     throw invalid("from_json is only allowed where the type of its result is known");
                 }
                 DataType type = hint;
-                yield compileTypedArgument(NativeType.TEXT).map(type, json -> Json.parse(type, Values.toText(json)));
+                yield compileTypedArgument(NativeType.TEXT).map(type, json -> parseJson(type, json));
             }
             case "count", "countrows", "min", "max", "sum", "avg" -> compileAggregate();
             case "mapkeys", "mapvalues", "collectioncount" -> compileCollectionFunction();
             default -> compileBlobConversion();
         };
+    }
+
+    private static byte @Nullable [] parseJson(DataType type, byte[] json) {
+        try {
+            return Json.parse(type, Values.toText(json));
+        } catch (UnknownNameException e) {
+            // This makes the node fetch the schema, and try again.
+            throw e;
+        } catch (CqlException e) {
+            e.throwUnlessValidationError();
+            throw Limits.isLimitError(e)
+                    ? e
+                    : new FunctionFailureException(e.getMessage(), "from_json", List.of("text"));
+        }
     }
 
     private Term compileVolatile(NativeType type, LongFunction<byte[]> ofCalendarMicros) {
@@ -206,9 +230,22 @@ final class FunctionCalls {
         if (type == null) {
             throw invalid("Unknown function " + call.function() + "; user-defined functions are unsupported");
         }
+        if (type == NativeType.COUNTER && matcher.group(1) == null) {
+            return compileCounterArgument().map(NativeType.BLOB, value -> value);
+        }
         return matcher.group(1) == null
                 ? compileTypedArgument(type).map(NativeType.BLOB, value -> value)
                 : compileTypedArgument(NativeType.BLOB).map(type, type::normalize);
+    }
+
+    /** A bigint can be added to a counter, but is not one. */
+    private Term compileCounterArgument() {
+        checkArgumentCount(1);
+        Term argument = call.arguments().getFirst() instanceof Expression.Literal
+                ? compileTypedArgument(NativeType.COUNTER)
+                : compileArgument(NativeType.COUNTER);
+        checkArgumentType(argument, argument.type() == NativeType.COUNTER);
+        return argument;
     }
 
     private Term compileArgument(@Nullable DataType hint) {

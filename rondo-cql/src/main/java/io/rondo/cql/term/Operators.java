@@ -47,8 +47,18 @@ final class Operators {
         } else {
             left = compileFlexible(compiler, arithmetic.left(), leftName, hint, true);
             DataType rightHint = Conversions.isInstant(left.type()) ? NativeType.DURATION : left.type();
+            // In a selector, the constants of level * (60 * 60) do not take the type of the column.
+            boolean hasOwnType = compiler.compilesSelectors()
+                    && hint == null
+                    && rightHint instanceof NativeType type
+                    && type.isNumeric()
+                    && !needsHint(arithmetic.right());
             right = compileFlexible(
-                    compiler, arithmetic.right(), rightName, rightHint, isFlexible(arithmetic.left()) && hint != null);
+                    compiler,
+                    arithmetic.right(),
+                    rightName,
+                    hasOwnType ? null : rightHint,
+                    isFlexible(arithmetic.left()) && hint != null);
         }
         if (left.type() instanceof NativeType leftType && right.type() instanceof NativeType rightType) {
             if (leftType.isNumeric() && rightType.isNumeric()) {
@@ -129,6 +139,17 @@ final class Operators {
     /** Whether {@code operand} can take its type from the other operand. */
     private static boolean isFlexible(Expression operand) {
         return operand instanceof Expression.Literal || TermCompiler.isUntyped(operand);
+    }
+
+    /** Whether a part of {@code operand} has no type unless the other operand gives it one. */
+    private static boolean needsHint(Expression operand) {
+        return switch (operand) {
+            case Expression.Arithmetic arithmetic -> needsHint(arithmetic.left()) || needsHint(arithmetic.right());
+            case Expression.Negation negation -> needsHint(negation.operand());
+            case Expression.Tuple tuple -> tuple.elements().stream().anyMatch(Operators::needsHint);
+            case Expression.Call call -> FunctionCalls.needsHint(call);
+            default -> TermCompiler.isUntyped(operand);
+        };
     }
 
     /** With {@code prefersHint}, a literal takes the type {@code hint} where it can, instead of its default type. */

@@ -11,7 +11,6 @@ import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.syntax.TypeName;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Literals;
-import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.TupleType;
 import java.util.HashSet;
 import java.util.List;
@@ -159,12 +158,7 @@ public final class TermCompiler {
     }
 
     private Term compileMarker(Expression.Marker marker, String name, DataType type) {
-        // The Go driver binds its zero time as no bytes, and reads null as the zero time.
-        return compileMarker(
-                marker,
-                name,
-                type,
-                value -> value.length == 0 && type == NativeType.TIMESTAMP ? null : type.normalize(value));
+        return compileMarker(marker, name, type, type::normalizeNullable);
     }
 
     /** Compiles a marker whose values other than null and unset pass through {@code normalizer}. */

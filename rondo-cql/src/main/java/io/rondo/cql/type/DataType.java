@@ -4,6 +4,7 @@ import com.datastax.oss.protocol.internal.response.result.RawType;
 import io.rondo.protocol.bytes.ByteView;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A CQL type. {@code toString} gives its name as {@code system_schema.columns} shows it. */
 public sealed interface DataType permits NativeType, CollectionType, StructType {
@@ -54,5 +55,10 @@ public sealed interface DataType permits NativeType, CollectionType, StructType 
 
     default int compare(ByteView first, ByteView second) {
         return OrderedEncoding.compare(this, first, second);
+    }
+
+    /** As {@link #normalize}, where null is allowed. The Go driver binds its zero time as no bytes, and reads null as the zero time. */
+    default byte @Nullable [] normalizeNullable(byte[] value) {
+        return value.length == 0 && this == NativeType.TIMESTAMP ? null : normalize(value);
     }
 }

@@ -81,7 +81,12 @@ public final class Json {
         }
         boolean isNumber = parser.hasCurrentToken() && parser.currentToken().isNumeric();
         checkShape(isNumber && (scalar.isNumeric() || scalar == NativeType.TIMESTAMP), type, parser);
-        return convertString(type, parser.getDecimalValue().toString());
+        // BigDecimal has no negative zero.
+        boolean isFloatingPoint = parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
+                && (scalar == NativeType.FLOAT || scalar == NativeType.DOUBLE);
+        return convertString(
+                type,
+                isFloatingPoint ? parser.getText() : parser.getDecimalValue().toString());
     }
 
     private byte[] convertString(DataType type, String text) {

@@ -181,14 +181,4 @@ public final class Numbers {
             default -> left.remainder(right);
         };
     }
-
-    /** Maps every NaN to the one that sorts last. One with the sign bit would sort first. */
-    public static byte[] canonicalizeNan(DataType type, byte[] value) {
-        if (type == NativeType.FLOAT) {
-            return Values.ofFloat(toNumber(NativeType.FLOAT, value).floatValue());
-        }
-        return type == NativeType.DOUBLE
-                ? Values.ofDouble(toNumber(NativeType.DOUBLE, value).doubleValue())
-                : value;
-    }
 }

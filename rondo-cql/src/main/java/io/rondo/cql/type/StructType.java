@@ -75,7 +75,7 @@ public sealed interface StructType extends DataType permits TupleType, UserType 
         for (int index = 0; index < fields.size(); index++) {
             byte[] field = fields.get(index);
             if (field != null) {
-                fields.set(index, getFieldType(index).normalize(field));
+                fields.set(index, getFieldType(index).normalizeNullable(field));
                 isChanged |= !Arrays.equals(field, fields.get(index));
             }
         }

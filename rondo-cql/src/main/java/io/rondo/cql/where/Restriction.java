@@ -17,13 +17,16 @@ import io.rondo.cql.term.TermCompiler;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Elements;
 import io.rondo.cql.type.MapType;
-import io.rondo.cql.type.Numbers;
+import io.rondo.cql.type.NanValues;
+import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.OrderedEncoding;
 import io.rondo.cql.type.StructType;
 import io.rondo.cql.type.TupleType;
 import io.rondo.protocol.bytes.ByteView;
 import io.rondo.protocol.row.Keys;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -101,19 +104,34 @@ public record Restriction(
 
     /** The operands, in the order of {@link #type} and without duplicates. */
     List<byte[]> evaluate(Bindings bindings) {
-        String name = getFirstColumn().name();
-        if (operator != Operator.IN) {
-            return List.of(evaluateSingle(bindings));
+        return operator == Operator.IN
+                ? groupOperands(bindings).stream().map(List::getFirst).toList()
+                : List.of(evaluateSingle(bindings));
+    }
+
+    /** As {@link #evaluate}, for a partition key column, in which equal decimals of different scales are different values. */
+    List<byte[]> evaluateForPartitions(Bindings bindings) {
+        if (operator != Operator.IN || !type.contains(NativeType.DECIMAL::equals)) {
+            return evaluate(bindings);
         }
+        return groupOperands(bindings).stream()
+                .flatMap(group -> group.stream().map(ByteBuffer::wrap).distinct())
+                .map(ByteBuffer::array)
+                .toList();
+    }
+
+    /** The operands of IN, in ordered groups of those that compare equal. */
+    private Collection<List<byte[]>> groupOperands(Bindings bindings) {
+        String name = getFirstColumn().name();
         // A comparison of most types would encode both values again.
-        Map<byte[], byte[]> valuesByEncoding = new TreeMap<>(Keys.ORDER);
+        Map<byte[], List<byte[]>> valuesByEncoding = new TreeMap<>(Keys.ORDER);
         for (byte[] value : operands.evaluate(bindings, name)) {
             byte[] present = Term.checkPresent(value, name);
             byte[] encoding = OrderedEncoding.encode(type, present);
             bindings.setLiveBytes(bindings.getLiveBytes() + encoding.length);
-            valuesByEncoding.putIfAbsent(encoding, present);
+            valuesByEncoding.computeIfAbsent(encoding, _ -> new ArrayList<>(1)).add(present);
         }
-        return List.copyOf(valuesByEncoding.values());
+        return valuesByEncoding.values();
     }
 
     /** The operand of any operator but IN. */
@@ -137,8 +155,10 @@ public record Restriction(
 
     /** This restriction as a test of rows. */
     Predicate<RowView> bindFilter(Bindings bindings) {
+        DataType operandType =
+                operator == Operator.IN ? type : operands.terms().getFirst().type();
         List<byte[]> candidates = evaluate(bindings).stream()
-                .map(value -> Numbers.canonicalizeNan(type, value))
+                .map(value -> NanValues.canonicalizeNan(operandType, value))
                 .sorted(type::compare)
                 .toList();
         byte[] key = mapKey == null ? null : mapKey.evaluateNonNull(bindings, "a map key");
@@ -148,7 +168,7 @@ public record Restriction(
             if (stored == null) {
                 return false;
             }
-            byte[] actual = Numbers.canonicalizeNan(type, stored);
+            byte[] actual = NanValues.canonicalizeNan(type, stored);
             return operator == Operator.IN
                     ? Collections.binarySearch(candidates, actual, type::compare) >= 0
                     : Comparison.test(type, ByteView.of(actual), operator, ByteView.of(candidates.getFirst()));

@@ -193,11 +193,11 @@ public final class WhereClause {
 
     private List<byte[]> bindPartitionKeys(Bindings bindings) {
         if (partitionKey.size() == 1) {
-            return partitionKey.getFirst().evaluate(bindings);
+            return partitionKey.getFirst().evaluateForPartitions(bindings);
         }
         List<List<byte[]>> operands = new ArrayList<>(partitionKey.size());
         for (Restriction restriction : partitionKey) {
-            operands.add(restriction.evaluate(bindings));
+            operands.add(restriction.evaluateForPartitions(bindings));
             if (operands.getLast().isEmpty()) {
                 return List.of();
             }

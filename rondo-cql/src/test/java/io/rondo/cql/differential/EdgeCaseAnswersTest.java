@@ -1,14 +1,15 @@
 package io.rondo.cql.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.testing.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Answers of Cassandra 5.0.9 to statements that the generators do not produce. */
 class EdgeCaseAnswersTest {
@@ -65,28 +66,70 @@ class EdgeCaseAnswersTest {
         assertThat(session.run("SELECT min(d) FROM t")).containsExactly("-1.0");
 
         session.run("DELETE FROM t WHERE k = 1 AND c = 1 IF d < 0");
-        KnownBug.expectFailure(
-                "W26", () -> assertThat(session.run("SELECT c FROM t")).containsExactly("1", "2"));
+        assertThat(session.run("SELECT c FROM t")).containsExactly("1", "2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"d = NaN", "d > Infinity", "l CONTAINS NaN", "p > (0, 0)"})
+    void conditionAgreesWithTheFilterOnANanOnceEveryNodeIsUpgraded(String relation) {
+        session.define("ALTER TABLE t ADD (l list<double>, p tuple<double, int>)");
+        session.run("INSERT INTO t (k, c, d, l, p) VALUES (1, 1, %1$s, [%1$s], (%1$s, 0))".formatted(NEGATIVE_NAN));
+        String update = "UPDATE t SET b = 1 WHERE k = 1 AND c = 1 IF " + relation;
+
+        assertThat(session.run("SELECT c FROM t WHERE " + relation + " ALLOW FILTERING"))
+                .containsExactly("1");
+        assertThat(session.run(update)).containsExactly("true");
+        session.setSupportsRelease06(false);
+        assertThat(session.run(update).getFirst()).startsWith("false");
+    }
+
+    @Test
+    void nanWithSignBitIsTheGreatestClusteringKey() {
+        session.define("CREATE TABLE scores (k int, score double, PRIMARY KEY (k, score))");
+        session.run("INSERT INTO scores (k, score) VALUES (1, " + NEGATIVE_NAN + ")");
+
+        List<String> rows = session.run("SELECT k FROM scores WHERE k = 1 AND score < 0");
+
+        KnownBug.expectFailure("W26", () -> assertThat(rows).isEmpty());
     }
 
     @Test
     void fromJsonOfAnotherTypeIsAFunctionFailure() {
-        KnownBug.expectFailure(
-                "U20",
-                () -> session.assertError(
-                        ErrorCode.FUNCTION_FAILURE, "INSERT INTO t (k, c, b) VALUES (1, 1, from_json('[1]'))", ""));
+        session.assertError(
+                ErrorCode.FUNCTION_FAILURE, "INSERT INTO t (k, c, b) VALUES (1, 1, from_json('[1]'))", "bigint");
     }
 
     @Test
     void counterAsBlobRefusesABigint() {
-        KnownBug.expectFailure("U20", () -> session.assertInvalid("SELECT counter_as_blob(b) FROM t", ""));
+        session.assertInvalid("SELECT counter_as_blob(b) FROM t", "bigint");
+        assertThat(session.run("SELECT counter_as_blob(5) FROM t")).isEmpty();
     }
 
     @Test
     void timestampIsAssignableToAVarint() {
-        KnownBug.expectFailure(
-                "U20",
-                () -> assertThatCode(() -> session.run("INSERT INTO t (k, c, n) VALUES (1, 1, to_timestamp(now()))"))
-                        .doesNotThrowAnyException());
+        session.run("INSERT INTO t (k, c, n) VALUES (1, 1, (timestamp) 1000)");
+
+        assertThat(session.run("SELECT n FROM t")).containsExactly("1000");
+    }
+
+    @Test
+    void jsonKeepsTheSignOfZero() {
+        session.run("INSERT INTO t JSON '{\"k\": 1, \"c\": 1, \"d\": -0.0}'");
+
+        assertThat(session.run("SELECT d FROM t")).containsExactly("-0.0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "level * (60 * 60), 36000",
+        "level * -(60 * 60), -36000",
+        "level + (level + 40000 * 2), 80020",
+        "d * (1 / 2), 0.0"
+    })
+    void constantsOfASelectorKeepTheirType(String selector, String expected) {
+        session.define("ALTER TABLE t ADD level smallint");
+        session.run("INSERT INTO t (k, c, level, d) VALUES (1, 1, 10, 10)");
+
+        assertThat(session.run("SELECT " + selector + " FROM t")).containsExactly(expected);
     }
 }

@@ -116,4 +116,17 @@ final class SelectTest {
     private List<String> select(String selectors, String clauses) {
         return session.runPaged("SELECT " + selectors + " FROM grid WHERE " + clauses, 2);
     }
+
+    @Test
+    void equalDecimalsOfDifferentScalesAreDifferentPartitions() {
+        session.define("CREATE TABLE offers (price decimal PRIMARY KEY, item int)");
+        session.run("UPDATE offers SET item = 1 WHERE price = 1.0");
+        session.run("UPDATE offers SET item = 2 WHERE price = 1.00");
+
+        assertThat(session.run("SELECT count(*) FROM offers GROUP BY price")).containsExactly("1", "1");
+        assertThat(session.runPaged("SELECT item FROM offers WHERE price IN (1.0, 1.00, 1.0)", 1))
+                .containsExactly("1", "2");
+        session.run("DELETE FROM offers WHERE price IN (1.0, 1.00)");
+        assertThat(session.run("SELECT item FROM offers")).isEmpty();
+    }
 }

@@ -77,4 +77,14 @@ final class OperandTest {
                 .mapToObj(index -> "('%s', %d.5)".formatted("x".repeat(85), index))
                 .collect(Collectors.joining(", ", "[", "]"));
     }
+
+    @Test
+    void zeroLengthTimestampInAFieldIsNull() {
+        session.define("CREATE TYPE ban (expiry timestamp)");
+        session.define("ALTER TABLE t ADD last_ban frozen<ban>");
+
+        session.run("UPDATE t SET last_ban = ? WHERE k = 1", Values.ofInt(0));
+
+        assertThat(session.run("SELECT last_ban FROM t")).containsExactly("{'expiry': null}");
+    }
 }

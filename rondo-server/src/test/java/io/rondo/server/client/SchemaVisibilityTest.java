@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.result.Rows;
-import io.rondo.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +44,7 @@ class SchemaVisibilityTest {
                             .toList();
 
             assertThat(names).contains("system");
-            KnownBug.expectFailure("U20", () -> assertThat(names).contains("system_auth"));
+            assertThat(names).contains("system_auth");
         }
     }
 }

@@ -313,6 +313,31 @@ class StalePreparedStatementTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ascii | text | 0x41
+            bigint | varint | 0x0000000000000005
+            list<frozen<tuple<int>>> | list<frozen<tuple<int, int>>> | 0x00000000
+            """)
+    void nodeJsWriteFromBeforeAWideningIsRefused(String oldType, String newType, String value) throws IOException {
+        client.query("CREATE TABLE ks.w (k text PRIMARY KEY, c " + oldType + ")");
+        Prepare update = new Prepare("UPDATE ks.w SET c = ? WHERE k = 'A'");
+        try (RawClient driver = new RawClient(cluster.nodes.getFirst().address)) {
+            driver.call(new Startup(Map.of("DRIVER_NAME", "Apache Cassandra Node.js Driver")));
+            Execute outdated = createExecute(((Prepared) driver.call(update)).preparedQueryId, value);
+            Prepared delete = (Prepared) driver.call(new Prepare("DELETE c FROM ks.w WHERE k = ?"));
+            client.query("ALTER TABLE ks.w DROP c");
+            client.query("ALTER TABLE ks.w ADD c " + newType);
+            Execute current = createExecute(((Prepared) driver.call(update)).preparedQueryId, value);
+
+            assertError(driver.call(outdated), ErrorCode.INVALID, "has changed its type");
+            assertThat(driver.call(current)).isInstanceOf(Result.class);
+            assertThat(driver.call(createExecute(delete.preparedQueryId, "0x41")))
+                    .isInstanceOf(Result.class);
+            assertThat(client.call(outdated)).isInstanceOf(Result.class);
+        }
+    }
+
     @Test
     void gocqlIsUnpreparedEvenAfterItsConnectionHasPreparedAgain() throws IOException {
         try (RawClient gocql = new RawClient(cluster.nodes.getFirst().address)) {
