@@ -215,4 +215,17 @@ final class WriteTest {
                 .isInstanceOfSatisfying(
                         CqlException.class, error -> assertThat(error.getCode()).isEqualTo(0x1200));
     }
+
+    @Test
+    void conditionalInsertOfStaticColumnsKeepsNewerValues() {
+        session.define("CREATE TABLE bags (k int, c int, owner text STATIC, PRIMARY KEY (k, c))");
+        session.run("INSERT INTO bags (k, c, owner) VALUES (1, 2, 'new')");
+
+        for (int key = 1; key <= 2; key++) {
+            session.run("INSERT INTO bags (k, c) VALUES (" + key + ", 1) IF NOT EXISTS");
+            session.run("INSERT INTO bags (k, owner) VALUES (" + key + ", 'old') IF NOT EXISTS");
+        }
+
+        assertThat(session.run("SELECT owner FROM bags WHERE k IN (1, 2)")).containsExactly("'new'", "'new'", "'old'");
+    }
 }
