@@ -13,6 +13,4 @@ before they send a large decision or recover a large definition. With turns of o
 **Cost.** After its coordinator fails, a transaction of several tokens and 128 KiB or more is finished later, by 0.2 to 0.4 s for each MB. If only another loop than that of its first token needs it, each loop in between adds 1 s for each MB.
 On three real nodes with 8 or 16 loops, the partitions of an 8 MB batch were readable 5 to 7 s after its coordinator was killed, and one of a 14 MB batch after 10 s.
 
-**Open.** Each loop still journals the whole definition and outcome (`LargeOutcomeIT`). With 16 loops, 15 MB became over 240 MB on each node, and many writes failed for up to 8 s on a busy
-shared disk. One copy for each node would make a loop's durability depend on another's journal; that was not tried.
-With 8 loops and a heap of 320 MB, a batch of 14 MB that the client retried ended its coordinator with an `OutOfMemoryError`, as in 0.5.0. With 800 MB it succeeded. The cause was not examined.
+**Journal.** Each loop also journaled the whole definition and outcome: with 16 loops, 15 MB became over 240 MB, and writes failed for up to 8 s. [X26](X26-large-batch-on-a-small-heap.md) has the fix.

@@ -233,7 +233,7 @@ public final class Storage implements Closeable {
                 case JOURNAL_SYNCS -> committer.getCommitCount();
                 case JOURNAL_SYNC_MICROS -> TimeUnit.NANOSECONDS.toMicros(committer.getCommitNanos());
                 case JOURNAL_PENDING_SYNC_MICROS -> TimeUnit.NANOSECONDS.toMicros(committer.getPendingCommitNanos());
-                case JOURNAL_WRITTEN_BYTES -> getDurableOffset() - getRecoveredOffset();
+                case JOURNAL_WRITTEN_BYTES -> journal.getDurableBytes() - getRecoveredOffset();
                 case JOURNAL_DISK_BYTES -> journal.getDiskBytes();
                 case DISK_PRESSURE -> getUsage().pressure().ordinal();
                 case ROW_CACHE_READS -> sumLoops(loop -> loop.getReadCount(ReadSource.ROW_CACHE));

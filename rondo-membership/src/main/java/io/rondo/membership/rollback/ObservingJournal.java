@@ -1,6 +1,7 @@
 package io.rondo.membership.rollback;
 
 import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.codec.Wire;
 import io.rondo.protocol.host.Journal;
 import java.util.ArrayList;
@@ -8,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * An engine's journal that also stores the {@link Progress} of the peers whose messages the engine has received. That
@@ -103,6 +106,32 @@ public final class ObservingJournal implements Journal {
     @Override
     public long getEndPosition() {
         return journal.getEndPosition();
+    }
+
+    @Override
+    public long append(Attachment attachment, LongFunction<RecordWriter> writerFactory) {
+        appendDirtyPeers();
+        return journal.append(attachment, writerFactory);
+    }
+
+    @Override
+    public Object readAttachment(long position, long attachmentId, Function<ByteReader, Object> decoder) {
+        return journal.readAttachment(position, attachmentId, decoder);
+    }
+
+    @Override
+    public boolean isShared() {
+        return journal.isShared();
+    }
+
+    @Override
+    public long getAppendedBytes() {
+        return journal.getAppendedBytes();
+    }
+
+    @Override
+    public long getUnsyncedBytes() {
+        return journal.getUnsyncedBytes();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.host.Journal;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 class ObservingJournalTest {
@@ -41,6 +44,31 @@ class ObservingJournalTest {
         @Override
         public long getEndPosition() {
             return endPosition;
+        }
+
+        @Override
+        public long append(Attachment attachment, LongFunction<RecordWriter> writerFactory) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Object readAttachment(long position, long attachmentId, Function<ByteReader, Object> decoder) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean isShared() {
+            return false;
+        }
+
+        @Override
+        public long getAppendedBytes() {
+            return getEndPosition();
+        }
+
+        @Override
+        public long getUnsyncedBytes() {
+            return getEndPosition() - getSyncedPosition();
         }
 
         @Override

@@ -59,6 +59,7 @@ public final class Checkpointer {
         }
         observer.countEvent(Event.CHECKPOINT);
         checkpointPosition = state.getCheckpointWriter().startCheckpoint();
+        long startBytes = journal.getAppendedBytes() - (journal.getEndPosition() - checkpointPosition);
         advanceLimit(new Mark(nodeBytes, checkpointPosition));
         catchUpSource.trimSessions(limitPosition);
         hasRelocated = false;
@@ -74,7 +75,7 @@ public final class Checkpointer {
         }
         state.getCheckpointWriter().saveRecoveryBounds();
         state.getCheckpointWriter().saveScrubCursor();
-        excludeOwnWrites(checkpointPosition);
+        excludeOwnWrites(startBytes);
         long neededPosition = findNeededPosition();
         releasedPosition = neededPosition;
         outbox.runAfterSync(() -> journal.release(neededPosition));
@@ -105,9 +106,9 @@ public final class Checkpointer {
                 .mapToLong(AppliedTxn::position)
                 .toArray();
         state.readParts(positions, outcomes -> {
-            long startPosition = journal.getEndPosition();
+            long startBytes = journal.getAppendedBytes();
             state.getCheckpointWriter().relocateApplied(range, outcomes);
-            excludeOwnWrites(startPosition);
+            excludeOwnWrites(startBytes);
             if (outcomes.size() < positions.length) {
                 relocateApplied(range);
             }
@@ -115,7 +116,7 @@ public final class Checkpointer {
     }
 
     /** Keeps the checkpoints of the node's engines from triggering each other without end. */
-    private void excludeOwnWrites(long startPosition) {
-        dueNodeBytes += 2 * (journal.getEndPosition() - startPosition) * self.getLoopCount();
+    private void excludeOwnWrites(long startBytes) {
+        dueNodeBytes += 2 * (journal.getAppendedBytes() - startBytes) * self.getLoopCount();
     }
 }

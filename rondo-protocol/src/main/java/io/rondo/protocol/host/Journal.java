@@ -1,8 +1,10 @@
 package io.rondo.protocol.host;
 
 import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.bytes.ByteReader;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 
 /**
@@ -32,11 +34,35 @@ public interface Journal {
         T decode(long position, LongFunction<byte[]> records);
     }
 
+    /**
+     * An immutable value that records of several engines may share. It takes no positions.
+     *
+     * @param value identifies the attachment, by identity
+     * @param byteCount its approximate length
+     * @param writer may run on any thread, and more than once
+     */
+    record Attachment(Object value, long byteCount, RecordWriter writer) {}
+
     /** Passes every retained record to {@code reader} in order. Called only before the first append. */
     void replay(RecordReader reader);
 
     /** Buffers a record and returns its position. */
     long append(RecordWriter writer);
+
+    /** Whether the node has further engines, without which an attachment saves nothing. */
+    boolean isShared();
+
+    /** Appends a record that is durable together with {@code attachment}. {@code writerFactory} gets the ID that the record must hold. */
+    long append(Attachment attachment, LongFunction<RecordWriter> writerFactory);
+
+    /** During a replay, the attachment of the record at {@code position}. Engines share the result of {@code decoder}. */
+    Object readAttachment(long position, long attachmentId, Function<ByteReader, Object> decoder);
+
+    /** The bytes of this engine's records and their attachments, counted from any origin. */
+    long getAppendedBytes();
+
+    /** The part of {@link #getAppendedBytes} that is not durable yet. */
+    long getUnsyncedBytes();
 
     /**
      * Declares that the records from {@code position} on refer to no earlier one, but may refer to each other. The log is then cut only at

@@ -73,8 +73,7 @@ public final class MemoryGuard {
 
     /** Whether so much of the journal is unsynced that no new transaction may add to it. */
     public boolean isJournalBacklogged() {
-        return journal.getEndPosition() - journal.getSyncedPosition()
-                > settings.limits().maxUnsyncedBytes();
+        return journal.getUnsyncedBytes() > settings.limits().maxUnsyncedBytes();
     }
 
     public boolean isRowStoreBacklogged() {

@@ -16,6 +16,7 @@ import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.OutcomeCodec;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Acceptance;
@@ -67,6 +68,12 @@ final class JournalRecords {
     /** No later record refers to one before this. */
     private static final int BOUNDARY = 21;
 
+    /** The ID of an attachment, and a {@code TRANSACTION} record without the definition or outcome that it holds. */
+    private static final int ATTACHED_TRANSACTION = 22;
+
+    /** A smaller value than this fraction of a catch-up chunk stays in its record. */
+    private static final int ATTACHMENTS_PER_CHUNK = 4;
+
     private static final int BOUNDARIES_PER_CHECKPOINT = 16;
 
     private final Journal journal;
@@ -77,6 +84,7 @@ final class JournalRecords {
     private final Journal.RecordWriter recordCopier = recordBuffer::copyTo;
 
     private final long boundaryIntervalBytes;
+    private final long minAttachmentBytes;
     /** During a replay, the definitions of the {@code VOTE} records to which a later record may refer. */
     private final Long2ObjectMap<Definition> definitionsByPosition = new Long2ObjectOpenHashMap<>();
 
@@ -85,6 +93,7 @@ final class JournalRecords {
 
     JournalRecords(Settings settings, Journal journal, RowStore rowStore, Observer observer, ReplicaIndexes indexes) {
         this.boundaryIntervalBytes = settings.checkpointBytes() / BOUNDARIES_PER_CHECKPOINT;
+        this.minAttachmentBytes = journal.isShared() ? settings.chunkBytes() / ATTACHMENTS_PER_CHUNK : Long.MAX_VALUE;
         this.journal = journal;
         this.rowStore = rowStore;
         this.observer = observer;
@@ -97,11 +106,30 @@ final class JournalRecords {
         if (definition != null && definition.tokens().length == 1 && txn.hasOnlyVotes()) {
             position = appendVote(txn.entries[0], definition);
         } else {
-            writeTransaction(recordBuffer.writeByte(TRANSACTION), txn, definition);
-            position = appendRecordBuffer(recordCopier);
+            position = appendLongForm(txn, definition);
         }
         txn.isDefinitionJournaled = txn.definition != null;
         indexes.setFirstPosition(txn, Math.min(txn.firstPosition, position));
+    }
+
+    private long appendLongForm(TxnState txn, @Nullable Definition definition) {
+        StoreOutcome whole = txn.getUnreplicatedOutcome();
+        Journal.Attachment attachment = TxnAttachments.tryCreate(definition, whole);
+        if (attachment == null || attachment.byteCount() < minAttachmentBytes) {
+            writeTransaction(recordBuffer.writeByte(TRANSACTION), txn, definition, txn.getStoredOutcomes());
+            return appendRecordBuffer(recordCopier);
+        }
+        writeTransaction(
+                recordBuffer,
+                txn,
+                whole == null ? null : definition,
+                whole == null ? txn.getStoredOutcomes() : List.of());
+        long position = journal.append(
+                attachment,
+                id -> output -> recordBuffer.copyTo(
+                        output.writeByte(ATTACHED_TRANSACTION).writeLong(id)));
+        recordBuffer.clear();
+        return position;
     }
 
     private long appendVote(TokenEntry entry, Definition definition) {
@@ -134,7 +162,8 @@ final class JournalRecords {
         }
     }
 
-    private static void writeTransaction(ByteWriter buffer, TxnState txn, @Nullable Definition definition) {
+    private static void writeTransaction(
+            ByteWriter buffer, TxnState txn, @Nullable Definition definition, List<Outcome> outcomes) {
         Commit commit = txn.commit;
         TxnCodec.writeId(buffer, txn.id);
         buffer.writeVarint(txn.entries.length);
@@ -146,7 +175,7 @@ final class JournalRecords {
         buffer.writeNullable(txn.accepted, TxnCodec::writeAcceptance);
         buffer.writeNullable(definition, TxnCodec::writeDefinition);
         buffer.writeList(commit == null ? List.of() : commit.dependencies(), TxnCodec::writeDependencies);
-        buffer.writeList(txn.getStoredOutcomes(), (output, outcome) -> outcome.writeTo(output));
+        buffer.writeList(outcomes, (output, outcome) -> outcome.writeTo(output));
     }
 
     /** Appends {@code part} and writes its rows. The record may refer to that of the vote of {@code entry}. */
@@ -248,7 +277,12 @@ final class JournalRecords {
             int type = buffer.readByte();
             switch (type) {
                 case VOTE -> replayVote(position, buffer.readVarlong(), TxnCodec.readDefinition(buffer));
-                case TRANSACTION -> replayTransaction(position, buffer);
+                case TRANSACTION -> replayTransaction(position, null, buffer);
+                case ATTACHED_TRANSACTION ->
+                    replayTransaction(
+                            position,
+                            journal.readAttachment(position, buffer.readLong(), TxnAttachments::decodeValue),
+                            buffer);
                 case APPLIED -> replayApplied(position, OutcomeCodec.readPart(buffer));
                 case APPLIED_DELTA ->
                     replayApplied(position, readDelta(buffer, removeDefinition(position - buffer.readVarlong())));
@@ -293,7 +327,7 @@ final class JournalRecords {
         indexes.witnessTimestamp(entry.txn, entry.voteMicros);
     }
 
-    private void replayTransaction(long position, ByteReader buffer) {
+    private void replayTransaction(long position, @Nullable Object attachment, ByteReader buffer) {
         TxnId id = TxnCodec.readId(buffer);
         for (int remaining = buffer.readVarint(); remaining > 0; remaining--) {
             long token = buffer.readLong();
@@ -309,7 +343,8 @@ final class JournalRecords {
         long decidedMicros = buffer.readLong();
         indexes.promise(txn, TxnCodec.readBallot(buffer));
         txn.accepted = buffer.readNullable(TxnCodec::readAcceptance);
-        Definition definition = buffer.readNullable(TxnCodec::readDefinition);
+        Definition inline = buffer.readNullable(TxnCodec::readDefinition);
+        Definition definition = attachment instanceof Definition attached ? attached : inline;
         if (definition != null) {
             indexes.setDefinition(txn, definition);
             txn.isDefinitionJournaled = true;
@@ -324,7 +359,8 @@ final class JournalRecords {
             observer.onCommitted(id, commit.getTimestamp(), commit.tokens(), dependencies);
             indexes.learnCommit(txn, commit);
         }
-        List<Outcome> outcomes = buffer.readList(OutcomeCodec::readOutcome);
+        List<Outcome> outcomes =
+                attachment instanceof Outcome whole ? List.of(whole) : buffer.readList(OutcomeCodec::readOutcome);
         for (Outcome outcome : outcomes) {
             indexes.learnOutcome(txn, outcome);
         }

@@ -28,6 +28,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The host of one engine in the {@link EngineBenchmark}. It encodes every message and record, and keeps only the rows' versions. */
@@ -148,6 +150,31 @@ final class BenchmarkNode implements Network, Journal, RowStore {
     @Override
     public long getEndPosition() {
         return endPosition;
+    }
+
+    @Override
+    public long append(Attachment attachment, LongFunction<RecordWriter> writerFactory) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object readAttachment(long position, long attachmentId, Function<ByteReader, Object> decoder) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean isShared() {
+        return false;
+    }
+
+    @Override
+    public long getAppendedBytes() {
+        return getEndPosition();
+    }
+
+    @Override
+    public long getUnsyncedBytes() {
+        return getEndPosition() - getSyncedPosition();
     }
 
     @Override

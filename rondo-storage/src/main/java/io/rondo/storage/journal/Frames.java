@@ -1,5 +1,7 @@
 package io.rondo.storage.journal;
 
+import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.host.Journal.RecordWriter;
 import io.rondo.storage.CorruptStorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,6 +14,7 @@ import java.util.zip.CRC32C;
  * <pre>
  * frame  = salt:8 checksum:4 frameLength:4 durableOffset:8 chunk*
  * chunk  = loopIndex:4 recordsLength:4 firstPosition:8 record*
+ *        | -1:4 recordLength:4 attachmentId:8 record
  * record = payloadLength:4 checksum:4 payload
  * </pre>
  *
@@ -25,6 +28,9 @@ final class Frames {
     static final int HEADER_BYTES = 24;
     static final int CHUNK_HEADER_BYTES = 16;
     static final int RECORD_HEADER_BYTES = 8;
+
+    /** In place of the loop index of a chunk. */
+    static final int ATTACHMENT_CHUNK = -1;
 
     /** The position of a loop's first record. */
     static final long FIRST_POSITION = 1;
@@ -69,6 +75,23 @@ final class Frames {
             offset += position - FIRST_POSITION;
         }
         return offset;
+    }
+
+    /** Appends a record to the heap buffer {@code buffer}, or nothing if {@code writer} throws. Returns its length with the header. */
+    static int writeRecord(ByteBuf buffer, RecordWriter writer) {
+        int recordIndex = buffer.writerIndex();
+        int payloadIndex = recordIndex + RECORD_HEADER_BYTES;
+        buffer.writeLong(0);
+        try {
+            writer.writeTo(buffer);
+        } catch (RuntimeException e) {
+            buffer.writerIndex(recordIndex);
+            throw e;
+        }
+        int payloadLength = buffer.writerIndex() - payloadIndex;
+        buffer.setInt(recordIndex, payloadLength);
+        buffer.setInt(recordIndex + Integer.BYTES, computeChecksum(buffer.array(), payloadIndex, payloadLength));
+        return RECORD_HEADER_BYTES + payloadLength;
     }
 
     /** Verifies the record at {@code fileOffset}, which cannot pass {@code endOffset}, and returns its payload. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.host.Journal;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -15,6 +16,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * One event loop's view of the {@link SharedJournal}. Records collect in a buffer that only the loop touches;
@@ -33,20 +36,29 @@ public final class LoopJournal implements Journal {
 
     // Confined to the event loop.
     private final ByteBuf appendBuffer = Unpooled.buffer(INITIAL_BUFFER_BYTES);
+    private final List<Attachment> appendedAttachments = new ArrayList<>();
     private long endPosition;
+    private long attachedBytes;
+    private long requestedBytes;
     private boolean isReplaying;
 
     // Guarded by this.
     private final ByteBuf queue = Unpooled.buffer(INITIAL_BUFFER_BYTES);
     private final LongArrayList activeReadPositions = new LongArrayList();
     private final NavigableSet<Long> boundaries = new TreeSet<>();
+    private final List<Attachment> queuedAttachments = new ArrayList<>();
     private long queuePosition;
+    private long queuedAttachedBytes;
     private long releasedPosition;
     private long pendingReleasePosition;
     /** The position up to which the log must be synced before {@code pendingReleasePosition} takes effect. */
     private long pendingReleaseCondition;
 
+    /** Confined to the committing thread. */
+    private long writtenAttachedBytes;
+
     private volatile long syncedPosition;
+    private volatile long syncedAttachedBytes;
 
     LoopJournal(
             SharedJournal journal,
@@ -96,21 +108,8 @@ public final class LoopJournal implements Journal {
 
     @Override
     public long append(RecordWriter writer) {
-        int recordIndex = appendBuffer.writerIndex();
-        int payloadIndex = recordIndex + Frames.RECORD_HEADER_BYTES;
-        appendBuffer.writeLong(0);
-        try {
-            writer.writeTo(appendBuffer);
-        } catch (RuntimeException e) {
-            appendBuffer.writerIndex(recordIndex);
-            throw e;
-        }
-        int payloadLength = appendBuffer.writerIndex() - payloadIndex;
-        appendBuffer.setInt(recordIndex, payloadLength);
-        appendBuffer.setInt(
-                recordIndex + Integer.BYTES, Frames.computeChecksum(appendBuffer.array(), payloadIndex, payloadLength));
         long position = endPosition;
-        endPosition += Frames.RECORD_HEADER_BYTES + payloadLength;
+        endPosition += Frames.writeRecord(appendBuffer, writer);
         return position;
     }
 
@@ -120,8 +119,46 @@ public final class LoopJournal implements Journal {
     }
 
     @Override
+    public long append(Attachment attachment, LongFunction<RecordWriter> writerFactory) {
+        long position = append(writerFactory.apply(journal.getAttachments().getId(attachment)));
+        appendedAttachments.add(attachment);
+        attachedBytes += attachment.byteCount();
+        return position;
+    }
+
+    @Override
+    public Object readAttachment(long position, long attachmentId, Function<ByteReader, Object> decoder) {
+        try {
+            for (Segment segment : segments.getUsedSegments()) {
+                if (segment.findExtent(loopIndex, position) != null) {
+                    return journal.getAttachments().readValue(segment, attachmentId, decoder);
+                }
+            }
+        } catch (IOException e) {
+            journal.fail(e);
+            throw new UncheckedIOException(e);
+        }
+        throw new IllegalArgumentException("position " + position + " of loop " + loopIndex + " is not retained");
+    }
+
+    @Override
+    public boolean isShared() {
+        return journal.getOptions().loopCount() > 1;
+    }
+
+    @Override
+    public long getAppendedBytes() {
+        return endPosition + attachedBytes;
+    }
+
+    @Override
+    public long getUnsyncedBytes() {
+        return getAppendedBytes() - syncedPosition - syncedAttachedBytes;
+    }
+
+    @Override
     public long getNodeBytes() {
-        return journal.getDurableOffset();
+        return journal.getDurableBytes();
     }
 
     @Override
@@ -129,7 +166,8 @@ public final class LoopJournal implements Journal {
         if (!appendBuffer.isReadable()) {
             return;
         }
-        long waitingBytes = endPosition - appendBuffer.readableBytes() - syncedPosition;
+        long waitingBytes = requestedBytes - syncedPosition - syncedAttachedBytes;
+        requestedBytes = getAppendedBytes();
         if (waitingBytes > journal.getOptions().maxUnsyncedBytes()) {
             journal.fail(new IOException("the disk has stalled with " + waitingBytes + " bytes of loop " + loopIndex
                     + " waiting for a sync"));
@@ -137,10 +175,15 @@ public final class LoopJournal implements Journal {
         if (!journal.hasFailed()) {
             synchronized (this) {
                 queue.writeBytes(appendBuffer);
+                if (!appendedAttachments.isEmpty()) {
+                    queuedAttachments.addAll(appendedAttachments);
+                    queuedAttachedBytes = attachedBytes;
+                }
             }
             host.requestCommit();
         }
         clearBuffer(appendBuffer);
+        appendedAttachments.clear();
     }
 
     @Override
@@ -244,8 +287,8 @@ public final class LoopJournal implements Journal {
         return startPosition;
     }
 
-    /** Moves the queued records, if any, to a chunk of {@code frame}, and returns the position after them. */
-    synchronized long moveQueueTo(ByteBuf frame) {
+    /** Moves the queued records, if any, to a chunk of {@code frame} and their attachments to {@code attachments}. Returns the position after them. */
+    synchronized long moveQueueTo(ByteBuf frame, List<Attachment> attachments) {
         int recordsLength = queue.readableBytes();
         if (recordsLength > 0) {
             frame.writeInt(loopIndex).writeInt(recordsLength).writeLong(queuePosition);
@@ -253,11 +296,17 @@ public final class LoopJournal implements Journal {
             clearBuffer(queue);
             queuePosition += recordsLength;
         }
+        if (!queuedAttachments.isEmpty()) {
+            attachments.addAll(queuedAttachments);
+            queuedAttachments.clear();
+            writtenAttachedBytes = queuedAttachedBytes;
+        }
         return queuePosition;
     }
 
     void advanceSyncedPosition(long position) {
         if (position > syncedPosition) {
+            syncedAttachedBytes = writtenAttachedBytes;
             syncedPosition = position;
             host.onSynced(loopIndex);
             applyPendingRelease();

@@ -19,8 +19,8 @@ record Manifest(long[] startPositions, long[] syncedPositions, long flushedWrite
     static final String FILE_NAME = "manifest";
 
     private static final int MAGIC = 0x524A4E4C;
-    /** Version 1 has the same layout, but its readers know neither the salted frame checksum nor the newer records. */
-    private static final int VERSION = 2;
+    /** Version 1 has the same layout, but its readers know neither the salted frame checksum nor the newer records. Version 2 has no attachments. */
+    private static final int VERSION = 3;
 
     private static final int HEADER_BYTES = 24;
 

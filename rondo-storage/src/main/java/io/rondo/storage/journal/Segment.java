@@ -3,6 +3,8 @@ package io.rondo.storage.journal;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One use of a segment file, with an index from each loop's positions to file offsets. Thread-safe. */
@@ -19,11 +21,21 @@ final class Segment {
         final IntArrayList positions = new IntArrayList();
 
         final IntArrayList fileOffsets = new IntArrayList();
+
+        void addChunk(long position, int fileOffset, int recordsLength) {
+            if (positions.isEmpty()) {
+                firstPosition = position;
+            }
+            positions.add(Math.toIntExact(position - firstPosition));
+            fileOffsets.add(fileOffset);
+            endPosition = position + recordsLength;
+        }
     }
 
     private final Manifest.Entry entry;
     private final JournalFile file;
     private final ChunkIndex[] indexes;
+    private final Map<Long, Extent> attachmentsById = new HashMap<>();
     private int endOffset;
 
     Segment(Manifest.Entry entry, JournalFile file, int loopCount) {
@@ -54,16 +66,15 @@ final class Segment {
     synchronized void addFrame(ByteBuffer frame) {
         int frameLength = frame.getInt(Frames.LENGTH_OFFSET);
         for (int offset = Frames.HEADER_BYTES; offset < frameLength; ) {
-            ChunkIndex index = indexes[frame.getInt(offset)];
+            int loopIndex = frame.getInt(offset);
             int recordsLength = frame.getInt(offset + Integer.BYTES);
             long position = frame.getLong(offset + 2 * Integer.BYTES);
             offset += Frames.CHUNK_HEADER_BYTES;
-            if (index.positions.isEmpty()) {
-                index.firstPosition = position;
+            if (loopIndex == Frames.ATTACHMENT_CHUNK) {
+                attachmentsById.put(position, new Extent(endOffset + offset, endOffset + offset + recordsLength));
+            } else {
+                indexes[loopIndex].addChunk(position, endOffset + offset, recordsLength);
             }
-            index.positions.add(Math.toIntExact(position - index.firstPosition));
-            index.fileOffsets.add(endOffset + offset);
-            index.endPosition = position + recordsLength;
             offset += recordsLength;
         }
         endOffset += Frames.alignLength(frameLength);
@@ -87,6 +98,10 @@ final class Segment {
             }
         }
         return true;
+    }
+
+    synchronized @Nullable Extent findAttachment(long attachmentId) {
+        return attachmentsById.get(attachmentId);
     }
 
     /** Locates the record at {@code position}, or returns null if another segment holds it. */

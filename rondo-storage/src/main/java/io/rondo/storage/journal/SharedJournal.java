@@ -2,10 +2,12 @@ package io.rondo.storage.journal;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rondo.protocol.host.Journal.Attachment;
 import io.rondo.storage.CorruptStorageException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -24,14 +26,18 @@ public final class SharedJournal implements Closeable {
     private final FlushTracker flushTracker;
     private final JournalHost host;
     private final SegmentList segments;
+    private final Attachments attachments = new Attachments();
     private final LoopJournal[] loops;
     private final long recoveredOffset;
     private final AtomicBoolean hasFailed = new AtomicBoolean();
     private volatile long durableOffset;
+    private volatile long syncedAttachmentBytes;
 
     // Confined to the committing thread.
     private final ByteBuf frame = Unpooled.buffer();
+    private final List<Attachment> frameAttachments = new ArrayList<>();
     private final long[] writtenPositions;
+    private long writtenAttachmentBytes;
     private @Nullable Segment unsyncedSegment;
     private boolean isSealed = true;
 
@@ -102,6 +108,10 @@ public final class SharedJournal implements Closeable {
         return options;
     }
 
+    Attachments getAttachments() {
+        return attachments;
+    }
+
     public LoopJournal getJournal(int loopIndex) {
         return loops[loopIndex];
     }
@@ -109,6 +119,11 @@ public final class SharedJournal implements Closeable {
     /** The number of record bytes ever synced. Only a loss of synced data makes it fall, and a restart adds nothing. */
     public long getDurableOffset() {
         return durableOffset;
+    }
+
+    /** {@link #getDurableOffset} plus the attachments that have been synced since the opening. */
+    public long getDurableBytes() {
+        return durableOffset + syncedAttachmentBytes;
     }
 
     /** The durable offset at the time of opening. */
@@ -145,16 +160,18 @@ public final class SharedJournal implements Closeable {
         LoopJournal.clearBuffer(frame);
         frame.writeZero(Frames.HEADER_BYTES);
         for (int loopIndex = 0; loopIndex < loops.length; loopIndex++) {
-            writtenPositions[loopIndex] = loops[loopIndex].moveQueueTo(frame);
+            writtenPositions[loopIndex] = loops[loopIndex].moveQueueTo(frame, frameAttachments);
         }
-        int frameLength = frame.writerIndex();
-        boolean isEmpty = frameLength == Frames.HEADER_BYTES;
+        boolean isEmpty = frame.writerIndex() == Frames.HEADER_BYTES;
         if (isEmpty && !isEmptyFrameAllowed) {
             return false;
         }
-        frame.writeZero(Frames.alignLength(frameLength) - frameLength);
         try {
-            Segment segment = segments.selectSegment(frame.writerIndex());
+            Segment segment = frameAttachments.isEmpty()
+                    ? segments.selectSegment(Frames.alignLength(frame.writerIndex()))
+                    : addAttachments();
+            int frameLength = frame.writerIndex();
+            frame.writeZero(Frames.alignLength(frameLength) - frameLength);
             ByteBuffer bytes = ByteBuffer.wrap(frame.array(), 0, frame.writerIndex());
             bytes.putLong(0, segment.getEntry().salt());
             bytes.putInt(Frames.LENGTH_OFFSET, frameLength);
@@ -174,6 +191,21 @@ public final class SharedJournal implements Closeable {
         }
     }
 
+    /** Selects the segment of the frame, and adds the attachments that it lacks. A full segment that has them all grows. */
+    private Segment addAttachments() throws IOException {
+        int recordsLength = frame.writerIndex();
+        Segment current = segments.getUsedSegments().getLast();
+        long missingBytes = attachments.selectMissing(frameAttachments, current).stream()
+                .mapToLong(Attachment::byteCount)
+                .sum();
+        Segment segment =
+                missingBytes == 0 ? current : segments.selectSegment(Math.toIntExact(recordsLength + missingBytes));
+        attachments.selectMissing(frameAttachments, segment).forEach(missing -> attachments.writeChunk(missing, frame));
+        frameAttachments.clear();
+        writtenAttachmentBytes += frame.writerIndex() - recordsLength;
+        return segment;
+    }
+
     /** Syncs the frame that was written last, and raises the synced positions. */
     public void syncFrame() {
         Segment segment = unsyncedSegment;
@@ -190,6 +222,7 @@ public final class SharedJournal implements Closeable {
             return;
         }
         segment.addFrame(ByteBuffer.wrap(frame.array()));
+        syncedAttachmentBytes = writtenAttachmentBytes;
         // The offset rises first: a message that a synced position releases must carry an offset that covers it.
         durableOffset = Frames.computeDurableOffset(writtenPositions);
         for (int loopIndex = 0; loopIndex < loops.length; loopIndex++) {

@@ -144,12 +144,12 @@ class JournalRecoveryTest {
         JournalFixture fixture = createSealedJournal();
         byte[] manifest = fixture.directory.readFile(Manifest.FILE_NAME);
         int length = manifest.length - Integer.BYTES;
-        ByteBuffer.wrap(manifest).putInt(4, 3).putInt(length, Frames.computeChecksum(manifest, 0, length));
+        ByteBuffer.wrap(manifest).putInt(4, 4).putInt(length, Frames.computeChecksum(manifest, 0, length));
         fixture.directory.replaceFile(Manifest.FILE_NAME, manifest);
         fixture.directory.remainingOperationCount = 0;
         assertThatThrownBy(fixture::reopen)
                 .isExactlyInstanceOf(IOException.class)
-                .hasMessageContaining("version 3");
+                .hasMessageContaining("version 4");
     }
 
     @Test
