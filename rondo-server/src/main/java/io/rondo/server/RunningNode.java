@@ -152,6 +152,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         membership = loadMembership(
                 new MembershipHost(
                         controlLoop,
+                        task -> Thread.ofPlatform().name("planner").daemon().start(task),
                         faults,
                         new SecureRandom(),
                         controlTransport,

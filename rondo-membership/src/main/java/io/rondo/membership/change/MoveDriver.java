@@ -7,7 +7,6 @@ import io.rondo.membership.message.ControlMessage.ProgressRequest;
 import io.rondo.membership.message.Envelope;
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.ClusterState;
-import io.rondo.membership.state.ClusterStateCodec;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeState;
@@ -167,10 +166,13 @@ public final class MoveDriver {
         }
         if (editor.isChanged()) {
             isWriting = true;
-            register.compareAndSet(
-                    state.getEpoch(),
-                    ClusterStateCodec.encode(editor.build()),
-                    context.<Boolean>createCallback(isApplied -> isWriting = false, failure -> isWriting = false));
+            editor.buildAndEncode(
+                    context.host,
+                    bytes -> register.compareAndSet(
+                            state.getEpoch(),
+                            bytes,
+                            context.<Boolean>createCallback(
+                                    isApplied -> isWriting = false, failure -> isWriting = false)));
         }
     }
 

@@ -1,7 +1,9 @@
 package io.rondo.membership.change;
 
+import io.rondo.membership.host.MembershipHost;
 import io.rondo.membership.ring.RingPlanner;
 import io.rondo.membership.state.ClusterState;
+import io.rondo.membership.state.ClusterStateCodec;
 import io.rondo.membership.state.Move;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
@@ -15,11 +17,15 @@ import io.rondo.protocol.txn.TxnId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A draft of the cluster state of the next epoch. */
@@ -37,6 +43,9 @@ final class StateEditor {
     private OptionalInt drainingRelease;
     private boolean isPlanStale;
     private boolean isChanged;
+
+    /** The planned goals by the IDs of their owners. */
+    private final Map<List<Integer>, List<NodeSet>> goalsByOwnerIds = new HashMap<>();
 
     StateEditor(ClusterState base, long clusterMicros) {
         this(base, clusterMicros, base.getEpoch() + 1);
@@ -124,6 +133,22 @@ final class StateEditor {
         return isChanged;
     }
 
+    /** Reuses the goals of a draft that has lost to another epoch. Moves would otherwise overtake every attempt that plans slowly. */
+    void reuseGoals(StateEditor earlier) {
+        goalsByOwnerIds.putAll(earlier.goalsByOwnerIds);
+    }
+
+    /** Passes the encoded {@link #build} to {@code callback}, on the membership thread. A new plan is computed off that thread. */
+    void buildAndEncode(MembershipHost host, Consumer<byte[]> callback) {
+        Supplier<byte[]> encoder = () -> ClusterStateCodec.encode(build());
+        if (isPlanStale) {
+            CompletableFuture<byte[]> bytes = CompletableFuture.supplyAsync(encoder, host.planner());
+            var _ = bytes.whenComplete((_, _) -> host.executor().execute(() -> callback.accept(bytes.join())));
+        } else {
+            callback.accept(encoder.get());
+        }
+    }
+
     ClusterState build() {
         Plan plan = isPlanStale ? createPlan() : base.plan();
         Topology topology =
@@ -144,10 +169,12 @@ final class StateEditor {
                 (nodeId, node) -> node.state() == NodeState.PENDING ? node.withState(NodeState.JOINING) : node);
         List<Node> owners =
                 nodes.values().stream().filter(node -> node.state().isOwner()).toList();
-        List<NodeSet> goals = RingPlanner.computeGoals(
-                owners,
-                base.replicationFactor(),
-                placements.stream().map(this::predictReplicas).toList());
+        List<NodeSet> goals = goalsByOwnerIds.computeIfAbsent(
+                owners.stream().map(Node::id).toList(),
+                _ -> RingPlanner.computeGoals(
+                        owners,
+                        base.replicationFactor(),
+                        placements.stream().map(this::predictReplicas).toList()));
         return new Plan(goals, Move.countRemaining(placements, goals), clusterMicros);
     }
 

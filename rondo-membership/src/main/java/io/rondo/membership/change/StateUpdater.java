@@ -2,11 +2,11 @@ package io.rondo.membership.change;
 
 import io.rondo.membership.runtime.Context;
 import io.rondo.membership.state.AdminResult;
-import io.rondo.membership.state.ClusterStateCodec;
 import io.rondo.protocol.api.Register;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Commits changes to the cluster state. Changes that wait are batched into one epoch, and retried on conflict. */
 final class StateUpdater {
@@ -26,6 +26,7 @@ final class StateUpdater {
     private final Register register;
     private final ArrayDeque<Request> queue = new ArrayDeque<>();
     private boolean isRunning;
+    private @Nullable StateEditor lastDraft;
 
     StateUpdater(Context context, Register register) {
         this.context = context;
@@ -57,6 +58,7 @@ final class StateUpdater {
         }
         if (queue.isEmpty()) {
             isRunning = false;
+            lastDraft = null;
         } else {
             // A refusal must not rest on a stale cache.
             register.refresh(context.<Register.Value>createCallback(value -> writeBatch(), failure -> retryLater()));
@@ -71,21 +73,28 @@ final class StateUpdater {
             finishBatch(results);
             return;
         }
-        register.compareAndSet(
-                editor.getBase().getEpoch(),
-                ClusterStateCodec.encode(editor.build()),
-                context.<Boolean>createCallback(
-                        isApplied -> {
-                            if (isApplied) {
-                                finishBatch(results);
-                            } else {
-                                retryLater();
-                            }
-                        },
-                        failure -> retryLater()));
+        if (lastDraft != null) {
+            editor.reuseGoals(lastDraft);
+        }
+        lastDraft = editor;
+        editor.buildAndEncode(
+                context.host,
+                bytes -> register.compareAndSet(
+                        editor.getBase().getEpoch(),
+                        bytes,
+                        context.<Boolean>createCallback(
+                                isApplied -> {
+                                    if (isApplied) {
+                                        finishBatch(results);
+                                    } else {
+                                        retryLater();
+                                    }
+                                },
+                                failure -> retryLater())));
     }
 
     private void finishBatch(List<AdminResult> results) {
+        lastDraft = null;
         results.forEach(result -> queue.remove().callback.accept(result));
         startAttempt();
     }

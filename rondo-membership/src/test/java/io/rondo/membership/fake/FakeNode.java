@@ -31,6 +31,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
     public long skewMicros;
     public long uptimeOffsetMicros;
     public int replacedNodeId;
+    public long planningMicros;
     /** Whether copies and drains make no progress. */
     public boolean isStalled;
 
@@ -82,6 +83,7 @@ public final class FakeNode implements FileStore, SystemClock, MembershipListene
         Membership[] process = new Membership[1];
         MembershipHost host = new MembershipHost(
                 task -> cluster.events.schedule(0, () -> runIn(process[0], task)),
+                task -> cluster.events.schedule(planningMicros, task),
                 this,
                 cluster.random.split(),
                 (address, message) -> cluster.send(this, address, message),

@@ -58,6 +58,7 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
         this.thread = new TaskLoop(process, this::poll);
         MembershipHost host = new MembershipHost(
                 thread::execute,
+                thread::execute,
                 this,
                 environment.random().split(),
                 this::send,
