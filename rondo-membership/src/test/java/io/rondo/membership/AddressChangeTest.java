@@ -131,9 +131,27 @@ class AddressChangeTest {
             cluster.moveNode(absent, new Address("elsewhere", 7000));
         }
 
+        absent.hasDatabase = false;
         absent.start();
 
         cluster.waitUntil(10 * SECOND, () -> absent.membership.getHealth(1).isUp());
+        cluster.waitUntilRegistered();
+    }
+
+    @Test
+    void zoneReturnsAtNewAddressesAfterAllOthersHaveMoved() {
+        FakeCluster cluster = FakeCluster.start(9);
+        List<FakeNode> zone = List.of(cluster.getNode(3), cluster.getNode(6), cluster.getNode(9));
+        zone.forEach(FakeNode::kill);
+        moveRunningNodes(cluster);
+        zone.forEach(node -> cluster.moveNode(node, new Address("late" + node.nodeId, 7000)));
+        cluster.isolatedNodes.addAll(zone);
+        zone.forEach(node -> node.hasDatabase = false);
+        zone.forEach(FakeNode::start);
+        cluster.events.runFor(20 * SECOND);
+
+        cluster.isolatedNodes.clear();
+
         cluster.waitUntilRegistered();
     }
 
@@ -147,6 +165,7 @@ class AddressChangeTest {
         cluster.waitUntilStable();
         moveRunningNodes(cluster);
 
+        removed.hasDatabase = false;
         removed.start();
 
         cluster.waitUntil(20 * SECOND, () -> removed.isRemoved);

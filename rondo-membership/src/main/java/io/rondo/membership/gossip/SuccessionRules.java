@@ -52,13 +52,14 @@ record SuccessionRules(Context context, Liveness liveness, AddressHistory histor
                 : "in its cluster, a copy of this node's data directory runs at " + listed.getAddress();
     }
 
-    /** Whether members that {@code newer} has moved or dropped may still run. If it is their state, they pass it on. */
+    /** Whether members that {@code newer} has moved or dropped may still run at their old addresses. If it is their state, they pass it on. */
     boolean isDisputedByLiveNodes(ClusterState newer) {
         ClusterState state = context.getState();
         boolean hasLiveCopy = listCommonNodes(newer).stream()
                 .anyMatch(node -> node.id() != context.getNodeId()
                         && !node.getAddress().isVacated()
                         && !listsAtSameAddress(state, node)
+                        && listsAtSameAddress(context.getRegisteredState(), state.getNode(node.id()))
                         && mayBeUp(node.id()));
         NodeSet replicas = state.getReplicas(state.topology().ranges().getMetadataRange());
         // Lost nodes that return together have a majority, and must stop nevertheless.

@@ -63,7 +63,7 @@ public final class Handshaker {
         return connection
                 .getPeerHandshake()
                 .whenComplete((_, _) -> connection.close())
-                .thenCompose(answer -> hasSameEndpoints(answer)
+                .thenCompose(answer -> answer.nodeId() != peer.id() || hasSameEndpoints(answer)
                         ? CompletableFuture.completedFuture(answer)
                         : new CompletableFuture<Handshake>()
                                 .completeOnTimeout(answer, STATE_FETCH_MILLIS, TimeUnit.MILLISECONDS))
