@@ -141,7 +141,7 @@ final class StateEditor {
     /** Passes the encoded {@link #build} to {@code callback}, on the membership thread. A new plan is computed off that thread. */
     void buildAndEncode(MembershipHost host, Consumer<byte[]> callback) {
         Supplier<byte[]> encoder = () -> ClusterStateCodec.encode(build());
-        if (isPlanStale) {
+        if (isPlanStale && !goalsByOwnerIds.containsKey(listOwnerIds())) {
             CompletableFuture<byte[]> bytes = CompletableFuture.supplyAsync(encoder, host.planner());
             var _ = bytes.whenComplete((_, _) -> host.executor().execute(() -> callback.accept(bytes.join())));
         } else {
@@ -167,15 +167,21 @@ final class StateEditor {
     private Plan createPlan() {
         nodes.replaceAll(
                 (nodeId, node) -> node.state() == NodeState.PENDING ? node.withState(NodeState.JOINING) : node);
-        List<Node> owners =
-                nodes.values().stream().filter(node -> node.state().isOwner()).toList();
+        List<Node> owners = listOwnerIds().stream().map(nodes::get).toList();
         List<NodeSet> goals = goalsByOwnerIds.computeIfAbsent(
-                owners.stream().map(Node::id).toList(),
+                listOwnerIds(),
                 _ -> RingPlanner.computeGoals(
                         owners,
                         base.replicationFactor(),
                         placements.stream().map(this::predictReplicas).toList()));
         return new Plan(goals, Move.countRemaining(placements, goals), clusterMicros);
+    }
+
+    private List<Integer> listOwnerIds() {
+        return nodes.values().stream()
+                .filter(node -> node.state().isOwner())
+                .map(Node::id)
+                .toList();
     }
 
     /** The replicas after the running move, which is cancelled if its joiner is no longer an owner. */
