@@ -78,6 +78,7 @@ final class DatabaseOptions implements AutoCloseable {
                         AbstractEventListener.EnabledEventCallback.ON_BACKGROUND_ERROR,
                         AbstractEventListener.EnabledEventCallback.ON_COMPACTION_COMPLETED,
                         AbstractEventListener.EnabledEventCallback.SHOULD_BE_NOTIFIED_ON_FILE_IO,
+                        AbstractEventListener.EnabledEventCallback.ON_FILE_SYNC_FINISH,
                         AbstractEventListener.EnabledEventCallback.ON_FILE_WRITE_FINISH) {
                     @Override
                     public boolean shouldBeNotifiedOnFileIO() {
@@ -87,9 +88,23 @@ final class DatabaseOptions implements AutoCloseable {
                     /** The files of the memtable are smaller than a slice, and must not wait for compactions. */
                     @Override
                     public void onFileWriteFinish(FileOperationInfo write) {
+                        reportManifestError(write);
                         if (write.getPath().endsWith(".sst")
                                 && write.getOffset() + write.getLength() > CompactionPacer.SLICE_BYTES) {
                             pacer.pauseAfterWrite(write.getLength());
+                        }
+                    }
+
+                    @Override
+                    public void onFileSyncFinish(FileOperationInfo sync) {
+                        reportManifestError(sync);
+                    }
+
+                    /** The Java binding lacks the reason of these background errors, and throws instead of passing them on. */
+                    private void reportManifestError(FileOperationInfo operation) {
+                        if (operation.getStatus().getCode() != Status.Code.Ok
+                                && operation.getPath().contains("MANIFEST")) {
+                            errorListener.accept(operation.getStatus());
                         }
                     }
 
