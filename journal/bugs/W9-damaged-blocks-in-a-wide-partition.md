@@ -12,5 +12,9 @@ which overlaps random intervals with and without a node down.
 
 **Cost.** One message type, of version 6. An older peer still refuses the whole interval.
 
-**Open.** A block of a flush can span keys whose rows lie intact in other files. Those stay unreadable if such a block is damaged on every replica at once
-(`RowDamageTest.intactRowBetweenTheKeysOfADamagedBlockIsReadable`). No replica can tell which keys the lost blocks wrote or deleted, so no slice can be answered. The file's Bloom filter could clear most single keys; that was not tried.
+**Rows between the keys of a block.** A block of a flush spans keys whose rows lie intact in other files. They were unreadable if such a block was damaged on every replica at once.
+The node now keeps a copy of the file's Bloom filter until the repair, and serves each single key that it excludes (`RowDamageTest.intactRowBetweenTheKeysOfADamagedBlockIsReadable`).
+Taking those keys out of the damage instead would have split one repair into thousands. It costs a file for each block, and up to about 32 MiB of heap.
+
+**Open.** No replica can list the keys that the lost blocks wrote, so no slice over them can be answered (`RowDamageTest.sliceBetweenTheKeysOfADamagedBlockIsReadable`).
+Where two damaged blocks of one node overlap, neither filter is kept. `recover-range` still deletes the whole interval, so intact rows must be read out first.

@@ -39,6 +39,11 @@ public interface RowStore {
      */
     KeyIntervals getDamage();
 
+    /** Whether a read of {@code span} may need a lost row. A single key within {@link #getDamage} can be known to be intact. */
+    default boolean isDamaged(Span span) {
+        return getDamage().intersects(span);
+    }
+
     /**
      * Calls {@code onFlushed} later, once the writes up to {@code writePosition} are durable and a replay would skip them.
      *

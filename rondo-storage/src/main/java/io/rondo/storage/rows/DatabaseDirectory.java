@@ -119,6 +119,12 @@ final class DatabaseDirectory {
         return fileNumber;
     }
 
+    /** Pins 0 durably, in place of any other number. */
+    void resetFileNumber() throws IOException {
+        Path marker = path.resolve(FILE_NUMBER_PREFIX + pinFileNumber(0));
+        DurableFiles.move(marker, path.resolve(FILE_NUMBER_PREFIX + 0));
+    }
+
     void unpinFileNumber(long fileNumber) throws IOException {
         if (Files.deleteIfExists(path.resolve(FILE_NUMBER_PREFIX + fileNumber))) {
             DurableFiles.sync(path);

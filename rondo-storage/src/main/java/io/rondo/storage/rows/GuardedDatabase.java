@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.storage.table.TableCatalog;
 import java.io.IOException;
@@ -52,6 +53,7 @@ final class GuardedDatabase implements AutoCloseable {
     private final DatabaseOptions options;
     private final RowStoreHost host;
     private final TableCatalog tables;
+    private final DamageFilters damageFilters;
 
     /** Operations share it, and the removal of damage holds it alone. */
     private final ReadWriteLock lock = new StampedLock().asReadWriteLock();
@@ -63,12 +65,14 @@ final class GuardedDatabase implements AutoCloseable {
     private volatile StoreMetadata metadata;
     private final AtomicLong removalCount = new AtomicLong();
 
-    private long recoveredFileNumber;
+    private volatile long recoveredFileNumber;
+    private boolean isRecovering = true;
 
     private GuardedDatabase(DatabaseDirectory directory, RowStoreOptions storeOptions, RowStoreHost host) {
         this.directory = directory;
         this.host = host;
         metadata = StoreMetadata.createEmpty(storeOptions.loopCount());
+        damageFilters = new DamageFilters(directory.getPath());
         tables = new TableCatalog(host::executeImport);
         options = new DatabaseOptions(storeOptions, this::onBackgroundError, this::refreshTablesLater);
     }
@@ -91,8 +95,9 @@ final class GuardedDatabase implements AutoCloseable {
 
     private synchronized void recover(boolean isNew) throws IOException {
         directory.createDirectories();
+        damageFilters.loadFiles();
         if (!isNew && !directory.hasDatabase()) {
-            replaceUnreadableDatabase("it is missing or incomplete");
+            replaceDatabase("it is missing or incomplete");
             return;
         }
         try {
@@ -109,17 +114,18 @@ final class GuardedDatabase implements AutoCloseable {
             if (!hasCode(e, Status.Code.Corruption) && (database == null || findIncompleteFile() == null)) {
                 throw translateException(e);
             }
-            replaceUnreadableDatabase(String.valueOf(e.getMessage()));
+            replaceDatabase(String.valueOf(e.getMessage()));
         }
         for (SstFileMetaData file = findIncompleteFile(); file != null; file = findIncompleteFile()) {
             removeDamage(file);
         }
+        isRecovering = false;
     }
 
-    /** The new generation may equal the unknown old one, so the file number must show that every import is lost. */
-    private void replaceUnreadableDatabase(String reason) throws IOException {
-        replaceDatabase(reason);
-        recoveredFileNumber = directory.pinFileNumber(0);
+    /** Precedes a new generation at a start. It may equal that of a lost store, so the file number must show that every import is lost. */
+    private void resetRecoveredFileNumber() throws IOException {
+        directory.resetFileNumber();
+        recoveredFileNumber = 0;
     }
 
     private void openDatabase() throws RocksDBException {
@@ -203,6 +209,10 @@ final class GuardedDatabase implements AutoCloseable {
         return losses.get().damage();
     }
 
+    boolean isDamaged(Span span) {
+        return getDamage().intersects(span) && (span.end() != null || !damageFilters.excludesKey(span.start()));
+    }
+
     /** The lowest version of this generation. It changes atomically with {@link #getDamage}. */
     long getBaseVersion() {
         return losses.get().addGeneration(0);
@@ -248,7 +258,7 @@ final class GuardedDatabase implements AutoCloseable {
      * whether it did. One thread at a time may call.
      */
     boolean tryCommit(StoreMetadata oldMetadata, StoreMetadata newMetadata, Update update) throws IOException {
-        return execute(openDatabase -> {
+        boolean isCommitted = execute(openDatabase -> {
             if (!metadata.equals(oldMetadata)) {
                 return false;
             }
@@ -256,11 +266,15 @@ final class GuardedDatabase implements AutoCloseable {
             metadata = newMetadata;
             return true;
         });
+        damageFilters.removeRepaired(metadata.damage());
+        return isCommitted;
     }
 
     /** Declares all rows lost, because the database is older than {@code lostCount}, which it had reported. */
     synchronized void declareRollback(long lostCount) throws IOException {
         LOGGER.error("The row store in {} is older than the journal; all rows must be copied", directory.getPath());
+        resetRecoveredFileNumber();
+        damageFilters.removeIntersecting(StoreMetadata.ALL_ROWS);
         executeAlone(() -> recordLoss(current -> current.withTotalLoss(lostCount)));
     }
 
@@ -357,6 +371,10 @@ final class GuardedDatabase implements AutoCloseable {
                 Keys.getToken(block.start()),
                 Keys.getToken(block.end()));
         executeAlone(() -> {
+            damageFilters.removeIntersecting(KeyIntervals.EMPTY.union(block.start(), block.end()));
+            if (!metadata.damage().intersects(block.start(), block.end())) {
+                damageFilters.addFilter(block);
+            }
             recordLoss(current -> current.withDamage(block.start(), block.end()));
             block.erase(options.getOptions());
         });
@@ -373,6 +391,7 @@ final class GuardedDatabase implements AutoCloseable {
                 Keys.getToken(end),
                 reason);
         executeAlone(() -> {
+            damageFilters.removeIntersecting(KeyIntervals.EMPTY.union(start, end));
             directory.markInvalid();
             getDatabase().abortAllCompactions();
             getDatabase().deleteFilesInRanges(getDatabase().getDefaultColumnFamily(), List.of(start, end), false);
@@ -387,10 +406,14 @@ final class GuardedDatabase implements AutoCloseable {
 
     private void replaceDatabase(String reason) throws IOException {
         executeAlone(() -> {
+            damageFilters.removeIntersecting(StoreMetadata.ALL_ROWS);
             directory.markInvalid();
             closeDatabase();
             Path quarantine = directory.quarantineFiles();
             LOGGER.error("Moved the row store to {}; all rows must be copied: {}", quarantine, reason);
+            if (isRecovering) {
+                resetRecoveredFileNumber();
+            }
             openDatabase();
             enableCompactions(getDatabase());
             recordLoss(current -> current.withTotalLoss(0));

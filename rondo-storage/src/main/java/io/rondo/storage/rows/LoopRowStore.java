@@ -205,6 +205,11 @@ public final class LoopRowStore implements RowStore {
         return database.getDamage();
     }
 
+    @Override
+    public boolean isDamaged(Span span) {
+        return database.isDamaged(span);
+    }
+
     /** A replay repeats the writes at the watermark's own position, so an empty change moves it past {@code writePosition}. */
     @Override
     public void flush(long writePosition, long journalPosition, Runnable onFlushed) {

@@ -71,6 +71,10 @@ final class RowDatabase implements AutoCloseable {
         return guarded.getDamage();
     }
 
+    boolean isDamaged(Span span) {
+        return guarded.isDamaged(span);
+    }
+
     long getBaseVersion() {
         return guarded.getBaseVersion();
     }

@@ -200,7 +200,8 @@ final class RowReader {
     private void deliverPages(List<Span> spans, @Nullable List<Page> pages, Consumer<@Nullable List<Page>> callback) {
         KeyIntervals damage = database.getDamage();
         for (int index = 0; !damage.isEmpty() && pages != null && index < pages.size(); index++) {
-            if (damage.intersects(SpanRead.getCoveredSpan(spans.get(index), pages.get(index)))) {
+            Span span = spans.get(index);
+            if (database.isDamaged(span.end() == null ? span : SpanRead.getCoveredSpan(span, pages.get(index)))) {
                 callback.accept(null);
                 return;
             }

@@ -27,6 +27,7 @@ import org.rocksdb.RocksDBException;
 record StoreMetadata(long generation, KeyIntervals damage, List<Watermark> watermarks) {
     static final byte[] ROWS_START = Keys.getTokenStart(Long.MIN_VALUE);
     static final byte[] ROWS_END = Keys.getTokenEnd(Long.MAX_VALUE);
+    static final KeyIntervals ALL_ROWS = KeyIntervals.EMPTY.union(ROWS_START, ROWS_END);
 
     private static final byte[] FORMAT_VERSION = {1};
     private static final int DAMAGE_INDEX = -2;

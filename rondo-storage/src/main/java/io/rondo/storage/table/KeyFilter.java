@@ -54,6 +54,10 @@ final class KeyFilter {
         return (bytes.get(JAVA_BYTE, lineOffset + bitIndex / Byte.SIZE) >> (bitIndex % Byte.SIZE)) & 1;
     }
 
+    byte[] toArray() {
+        return bytes.toArray(JAVA_BYTE);
+    }
+
     long getSizeBytes() {
         return bytes.byteSize();
     }

@@ -172,6 +172,11 @@ final class TableFile implements AutoCloseable {
         return directDescriptor;
     }
 
+    @Nullable
+    KeyFilter getFilter() {
+        return filter;
+    }
+
     Footer getFooter() {
         return footer;
     }

@@ -144,15 +144,71 @@ class RowDamageTest {
     @Test
     void intactRowBetweenTheKeysOfADamagedBlockIsReadable() throws IOException {
         writeRows(1);
-        List<Path> olderFiles = listTableFiles();
-        writeRows(100);
-        flipBit(findLargestFile(olderFiles), 100);
+        damageSparseBlock();
+
+        assertThat(listDamagedTokens())
+                .hasSizeBetween(15, MAX_TOKENS_PER_BLOCK)
+                .contains(0L, 10L, 100L)
+                .doesNotContain(1L);
         fixture.crash();
-        assertThat(fixture.tryReadPage(Span.ofKey(createKey(0)))).isEmpty();
+        assertThat(listDamagedTokens()).hasSizeBetween(15, MAX_TOKENS_PER_BLOCK);
+        assertCopyRepairsAllDamage();
+        assertThat(listFiles(".*\\.filter")).isEmpty();
+    }
+
+    @Test
+    void sliceBetweenTheKeysOfADamagedBlockIsReadable() throws IOException {
+        writeRows(1);
+        damageSparseBlock();
 
         KnownBug.expectFailure(
                 "W9",
-                () -> assertThat(fixture.tryReadPage(Span.ofKey(createKey(1)))).isPresent());
+                () -> assertThat(fixture.tryReadPage(Span.ofInterval(createKey(1), createKey(10))))
+                        .isPresent());
+    }
+
+    @Test
+    void deletionInADamagedBlockStaysDamaged() throws IOException {
+        writeRows(1);
+        write(List.of(new Write.Delete(createKey(1))));
+        damageSparseBlock();
+
+        assertThat(listDamagedTokens()).contains(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void filterOfOneBlockClearsNoKeyOfAnother(boolean isDenseBlockFirst) throws IOException {
+        writeRows(1);
+        Path denseFile = findLargestFile();
+        if (!isDenseBlockFirst) {
+            damageSparseBlock();
+        }
+        flipBit(denseFile, 20_000);
+        fixture.crash();
+        List<Long> damagedTokens = listDamagedTokens();
+        if (isDenseBlockFirst) {
+            damageSparseBlock();
+        }
+        fixture.crash();
+
+        assertThat(listDamagedTokens()).containsAll(damagedTokens);
+        assertCopyRepairsAllDamage();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void filterIsDiscardedIfItIsDamagedOrAllRowsAreLost(boolean isFilterDamaged) throws IOException {
+        writeRows(1);
+        damageSparseBlock();
+        if (isFilterDamaged) {
+            flipBit(listFiles(".*\\.filter").getFirst(), 50);
+        } else {
+            fixture.store.requireFlushedWriteCount(1_000_000);
+        }
+        fixture.crash();
+
+        assertThat(listDamagedTokens()).contains(1L);
     }
 
     @Test
@@ -336,6 +392,15 @@ class RowDamageTest {
             reader.open(file.toString());
             return reader.getTableProperties().getDataSize();
         }
+    }
+
+    /** Rewrites every 10th row. The first block of that file, with about 19 rows, is then found damaged. */
+    private void damageSparseBlock() throws IOException {
+        List<Path> olderFiles = listTableFiles();
+        writeRows(10);
+        flipBit(findLargestFile(olderFiles), 100);
+        fixture.crash();
+        assertThat(fixture.tryReadPage(Span.ofKey(createKey(0)))).isEmpty();
     }
 
     private void assertCopyRepairsAllDamage() throws IOException {

@@ -148,6 +148,41 @@ class RowImportTest {
         assertThat(fixture.getLoop().getDamage().intersectsToken(1)).isTrue();
     }
 
+    /** The old store gets the same generation as the replacement, and has higher file numbers. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldStoreDoesNotHideAnIngestionOfItsReplacement(boolean crashesBeforeReplay, @TempDir Path otherDirectory)
+            throws IOException {
+        for (int token = 1; token <= 10; token++) {
+            createFinishedFile(token).ingest(token, _ -> {});
+            fixture.flushWrites();
+        }
+        long laterWriteCount = fixture.store.getFlushedWriteCount() + 1;
+        fixture.close();
+        Files.move(directory, otherDirectory.resolve("old"));
+        fixture.reopen();
+        List<Long> versions = new ArrayList<>(List.of(fixture.getLoop().getBaseVersion()));
+        fixture.getLoop().write(20, List.of(ERASURE));
+        fixture.flushWrites();
+        createFinishedFile(1).ingest(30, versions::add);
+        fixture.flushWrites();
+        fixture.close();
+        Files.move(directory, otherDirectory.resolve("replacement"));
+        Files.move(otherDirectory.resolve("old"), directory);
+
+        fixture.reopen();
+        fixture.store.requireFlushedWriteCount(laterWriteCount);
+        if (crashesBeforeReplay) {
+            fixture.crash();
+        }
+        fixture.isReplaying = true;
+        fixture.getLoop().requireVersion(versions.getFirst());
+        fixture.getLoop().write(20, List.of(ERASURE));
+        fixture.getLoop().requireVersion(versions.getLast());
+
+        assertThat(fixture.tryReadPage(Span.ofKey(Keys.allocate(1, 1)))).isEmpty();
+    }
+
     @Test
     void abandonedFileDoesNotReplaceAMissingOneWithEqualSizeAndKeys() throws IOException {
         createFinishedFile(1).ingest(10, _ -> {});
