@@ -1,5 +1,6 @@
 package io.rondo.simulator.run;
 
+import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.OutcomeStored;
 import io.rondo.protocol.row.Keys;
@@ -206,7 +207,12 @@ public final class FaultInjector {
             }
             case ROW_STORE_BACKLOG -> {
                 machine.setBacklogged(true);
-                scheduleRepair(() -> machine.setBacklogged(false));
+                machine.setDiskPressure(
+                        DiskPressure.values()[Math.floorMod(environment.getNowMicros(), DiskPressure.values().length)]);
+                scheduleRepair(() -> {
+                    machine.setBacklogged(false);
+                    machine.setDiskPressure(DiskPressure.NONE);
+                });
             }
             case ROW_DAMAGE -> damageRows(machine);
             case OLD_MESSAGE_VERSION -> {
