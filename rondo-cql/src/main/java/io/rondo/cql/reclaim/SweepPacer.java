@@ -56,6 +56,7 @@ final class SweepPacer {
     private long adjustmentMicros;
     private long adjustmentPutCount;
     private long deletedRowCount;
+    private boolean isCongested;
 
     SweepPacer(int rangeCount, int replicationFactor, long nowMicros) {
         this.rangeCount = rangeCount;
@@ -103,6 +104,11 @@ final class SweepPacer {
         deletedRowCount += rowCount;
     }
 
+    /** Halves the concurrency at the next adjustment, so that the sweep's queue makes no client time out. */
+    synchronized void recordCongestion() {
+        isCongested = true;
+    }
+
     private void updateUrgency(StorageUsage usage, long nowMicros) {
         minTableBytes = Math.min(minTableBytes, usage.tableBytes());
         if (isUrgent) {
@@ -133,7 +139,9 @@ final class SweepPacer {
         }
         boolean isBehind = creditBytes > 0
                 && deletedRowCount * replicationFactor < DELETIONS_PER_PUT * (putCount - adjustmentPutCount);
-        concurrency = Math.clamp(concurrency + (isBehind ? 1L : -1L), 1, MAX_CONCURRENCY);
+        concurrency =
+                Math.clamp(isCongested ? concurrency / 2 : concurrency + (isBehind ? 1L : -1L), 1, MAX_CONCURRENCY);
+        isCongested = false;
         adjustmentMicros = nowMicros;
         adjustmentPutCount = putCount;
         deletedRowCount = 0;

@@ -37,6 +37,8 @@ public final class Sweeper {
     /** Under overload, a large range would otherwise never be read to its end. */
     private static final int MAX_READ_RETRIES = 16;
 
+    private static final long MAX_COMMAND_LATENCY_MICROS = 250_000;
+
     private final Database database;
     private final Ranges ranges;
     private final Clock clock;
@@ -171,12 +173,18 @@ public final class Sweeper {
             long readBytes = page.byteCount();
             List<Command> commands = new ArrayList<>(garbage.createCommands(span, page, ranges.getLastToken(range)));
             DroppedCells.createCommands(schema, page.rows()).forEach(commands::add);
+            int concurrency = pacer.getConcurrency();
+            long deadlineMicros = clock.getMonotonicMicros()
+                    + Math.ceilDiv(commands.size(), concurrency) * MAX_COMMAND_LATENCY_MICROS;
             new ConcurrentCommands(database, commands, successRatio -> {
+                        if (!commands.isEmpty() && clock.getMonotonicMicros() > deadlineMicros) {
+                            pacer.recordCongestion();
+                        }
                         pacer.countPage(
                                 readBytes, (long) (garbageBytes * successRatio), (long) (garbageCount * successRatio));
                         continueOrPause();
                     })
-                    .submitAll(pacer.getConcurrency());
+                    .submitAll(concurrency);
         }
 
         private void continueOrPause() {

@@ -49,6 +49,18 @@ final class SweepRateTest {
         assertThat(maxPendingCount).isOne();
     }
 
+    @Test
+    void staysAtLowConcurrencyWhileCommandsAreSlow() {
+        IntStream.range(0, 5000).forEach(player -> insertItem(player, 0, 1));
+        for (long second = 1; second <= 200; second++) {
+            database.advanceSeconds(1);
+            runStep(new StorageUsage(0, second * 1_000_000, DiskPressure.NONE), 1);
+        }
+
+        assertThat(database.getRowCount()).isLessThan(2500);
+        assertThat(maxPendingCount).isLessThan(20);
+    }
+
     @ParameterizedTest
     @CsvSource({"1300, NONE", "1000, MODERATE", "1000, HIGH"})
     void growthOrPressureStartsAPassWithoutPauses(long tableMebibytes, DiskPressure pressure) {
