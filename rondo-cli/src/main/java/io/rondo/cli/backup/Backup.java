@@ -51,6 +51,9 @@ public final class Backup {
     /** The answers of one node, whose read of the metadata proves that it reaches its peers. */
     private record Survey(ClusterStatus cluster, RingStatus ring, BackupMetadata metadata) {}
 
+    /** The point of each range, and the metadata and time that were read just before. */
+    private record Points(long[] micros, BackupMetadata metadata, long wallClockMicros) {}
+
     private final AdminClient client;
     private final UUID clusterId;
     private final NodeSelector contacts;
@@ -124,19 +127,11 @@ public final class Backup {
         if (copies.size() < rangeCount) {
             return Optional.empty();
         }
+        Points points = contacts.runWithRetries(0, contact -> establishPoints(contact, rangeCount));
         // Registers that are equal before the point is chosen and after barriers have passed it are those at the point.
-        BackupMetadata metadata = surveyCluster().metadata();
+        BackupMetadata metadata = points.metadata();
         Map<Integer, Manifest.RangeFiles> files = new ConcurrentSkipListMap<>();
-        long[] boundMicros = new long[rangeCount];
-        Arrays.setAll(
-                boundMicros,
-                range -> Math.max(
-                        metadata.clusterMicros(),
-                        requireNonNull(copies.get(range)).getBoundMicros()));
-        long wallClockMicros = TimeShift.readWallClockMicros();
-        long[] pointMicros =
-                contacts.runWithRetries(0, contact -> new PointRound(client, contact).establishPoints(boundMicros));
-        finishCopies(pointMicros, files);
+        finishCopies(points.micros(), files);
         if (copies.size() < rangeCount) {
             return Optional.empty();
         }
@@ -146,10 +141,34 @@ public final class Backup {
         }
         return Optional.of(new Manifest(
                 clusterId,
-                Arrays.stream(pointMicros).min().orElseThrow(),
-                wallClockMicros,
+                Arrays.stream(points.micros()).min().orElseThrow(),
+                points.wallClockMicros(),
                 metadata,
                 List.copyOf(files.values())));
+    }
+
+    /** The points of idle ranges come from the time of the metadata, so each round reads that again. */
+    private Points establishPoints(Address contact, int rangeCount) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        BackupMetadata metadata = readMetadata(contact);
+        long wallClockMicros = TimeShift.readWallClockMicros();
+        long[] boundMicros = new long[rangeCount];
+        Arrays.setAll(
+                boundMicros,
+                range -> Math.max(
+                        metadata.clusterMicros(),
+                        requireNonNull(copies.get(range)).getBoundMicros()));
+        long[] pointMicros = new PointRound(client, contact).establishPoints(boundMicros);
+        if (Arrays.stream(pointMicros).distinct().count() > 1
+                && TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos)
+                        > BackupSource.MAX_POINT_LEAD_MICROS / 2) {
+            throw new IOException("the backup's point was chosen too long after the cluster's time was read");
+        }
+        return new Points(pointMicros, metadata, wallClockMicros);
+    }
+
+    private BackupMetadata readMetadata(Address contact) throws IOException {
+        return client.sendRequest(contact, "backup/metadata", null, BackupMetadata.class);
     }
 
     private void finishCopies(long[] pointMicros, Map<Integer, Manifest.RangeFiles> files)
@@ -240,10 +259,8 @@ public final class Backup {
     private Survey surveyCluster() throws IOException, InterruptedException {
         Survey survey = contacts.runWithRetries(
                 0,
-                contact -> new Survey(
-                        client.getClusterStatus(contact),
-                        client.getRing(contact),
-                        client.sendRequest(contact, "backup/metadata", null, BackupMetadata.class)));
+                contact ->
+                        new Survey(client.getClusterStatus(contact), client.getRing(contact), readMetadata(contact)));
         if (survey.metadata().decodeSchema().isRestoring()) {
             throw new IOException(
                     "the cluster's tables are incomplete, because a restore is running or was interrupted");

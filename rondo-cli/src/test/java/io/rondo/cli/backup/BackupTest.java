@@ -19,6 +19,7 @@ import io.rondo.protocol.row.Write;
 import io.rondo.server.admin.ClusterStatus;
 import io.rondo.server.admin.RingStatus;
 import io.rondo.server.backup.BackupMetadata;
+import io.rondo.server.backup.HoldRequest;
 import io.rondo.server.backup.HoldResponse;
 import io.rondo.server.format.Json;
 import java.io.IOException;
@@ -51,6 +52,9 @@ class BackupTest {
     private volatile int partitionedNodeId;
     private volatile int firstRowBytes;
     private volatile boolean isRestoring;
+    private volatile long clusterMicros = 1;
+    private volatile long outageEndMicros;
+    private volatile long refusedHoldId;
 
     @BeforeEach
     void startNodes() throws IOException {
@@ -94,6 +98,15 @@ class BackupTest {
     }
 
     @Test
+    void pointFollowsAnOutageThatDelayedIt(@TempDir Path directory) throws Exception {
+        outageEndMicros = 30_000_000;
+
+        assertThat(writeBackup(directory).ranges())
+                .map(Manifest.RangeFiles::pointMicros)
+                .containsOnly(outageEndMicros);
+    }
+
+    @Test
     void copiesTheLargestRow(@TempDir Path directory) throws Exception {
         firstRowBytes = 16 << 20;
         assertThat(backUpRows(directory).getFirst().getValueBytes()).isEqualTo(firstRowBytes);
@@ -114,9 +127,13 @@ class BackupTest {
                 .withMessageContaining("is incomplete");
     }
 
-    private List<Write> backUpRows(Path directory) throws IOException, InterruptedException {
-        new Backup(new AdminClient(null), members.getFirst().getAdminAddress(), directory, RUNNER, Duration.ZERO)
+    private Manifest writeBackup(Path directory) throws IOException, InterruptedException {
+        return new Backup(new AdminClient(null), members.getFirst().getAdminAddress(), directory, RUNNER, Duration.ZERO)
                 .writeBackup();
+    }
+
+    private List<Write> backUpRows(Path directory) throws IOException, InterruptedException {
+        writeBackup(directory);
         List<Write> rows = new ArrayList<>();
         for (int range = 0; range < RANGE_COUNT; range++) {
             BlockFile.readWrites(Manifest.getRowFile(directory, range), rows::add);
@@ -138,14 +155,23 @@ class BackupTest {
                 nodeId == partitionedNodeId ? AdminResult.refuse("unavailable") : createMetadata();
             case "/admin/backup/chunk" ->
                 createChunk(nodeId, Json.MAPPER.readValue(exchange.getRequestBody(), BackupRequest.class));
-            case "/admin/backup/hold" -> new HoldResponse(List.of());
+            case "/admin/backup/hold" ->
+                createHoldResponse(Json.MAPPER.readValue(exchange.getRequestBody(), HoldRequest.class));
             default -> AdminResult.accept("done");
         };
     }
 
+    private synchronized Object createHoldResponse(HoldRequest request) {
+        if (clusterMicros < outageEndMicros) {
+            clusterMicros = outageEndMicros;
+            refusedHoldId = request.holdId();
+        }
+        return request.holdId() == refusedHoldId ? AdminResult.refuse("unavailable") : new HoldResponse(List.of());
+    }
+
     private BackupMetadata createMetadata() {
         byte[] schema = new SchemaCodec().encode(Schema.EMPTY.toRestored(InheritedHorizon.NONE, isRestoring));
-        return new BackupMetadata(RANGE_COUNT, 1, 1, schema, new byte[0]);
+        return new BackupMetadata(RANGE_COUNT, clusterMicros, 1, schema, new byte[0]);
     }
 
     private BackupChunk createChunk(int nodeId, BackupRequest request) {
