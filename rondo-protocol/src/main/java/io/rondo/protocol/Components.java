@@ -117,7 +117,7 @@ final class Components {
         clock = new CachedClock(host.clock());
         ring = new Ring(topology);
         scheduler = new Scheduler(clock);
-        peers = new Peers(self.getAddress(), settings, scheduler, host.network(), ring::isMember);
+        peers = new Peers(self.getAddress(), settings, scheduler, host.network(), ring::isMember, ring::getMemberCount);
         FailureDetector failureDetector = new FailureDetector(self, settings, scheduler, peers);
         RoundTrips roundTrips = new RoundTrips(self, settings, scheduler, peers, failureDetector);
         FlowControl flowControl = new FlowControl(self, scheduler, peers);

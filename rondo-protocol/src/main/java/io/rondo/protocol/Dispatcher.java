@@ -190,7 +190,10 @@ final class Dispatcher {
             case CommandRows reply ->
                 components.executor.onRows(reply.rows(), reply.commandIndex(), reply.isOversized());
             case RowsTooLarge reply -> components.executor.onRowsTooLarge(reply.id());
-            case OutcomeStored stored -> components.replicator.onStored(sender, stored);
+            case OutcomeStored stored -> {
+                components.replicator.onStored(sender, stored);
+                components.coordinator.onStored(sender, stored.id(), stored.tokens());
+            }
             case NoOutcome reply -> components.outcomeSearch.onNoOutcome(sender, reply);
             case Promise promise -> components.resolver.onPromise(sender, promise);
             case Refusal refusal -> onRefusal(sender, refusal);
@@ -239,7 +242,7 @@ final class Dispatcher {
 
     private void announceDecision(Address sender, Message.ForTransaction decision) {
         components.relay.relayDecision(sender, decision);
-        components.coordinator.onDecision(decision);
+        components.coordinator.onDecision(sender, decision);
         components.resolver.onDecision(decision);
     }
 

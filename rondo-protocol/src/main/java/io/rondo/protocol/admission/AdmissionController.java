@@ -212,7 +212,10 @@ public final class AdmissionController {
             } else if (bottleneck == null) {
                 queue.entries.remove();
                 observer.countEvent(Event.REQUEST_RESUMED);
+                // New requests whose tasks are already deferred must still find the window reserved.
+                scheduler.defer(() -> queue.setWindowReserved(false));
                 waiter.resume();
+                queue.setWindowReserved(true);
                 // The waiter takes its capacity in a deferred task, which must run before the next is examined.
                 queue.isResuming = true;
                 scheduler.defer(() -> {

@@ -21,6 +21,10 @@ import java.util.TreeMap;
 
 /** Encodes the values of the {@code txn} package. */
 public final class TxnCodec {
+    // The flags of each token of a definition. Releases before 0.6.0 know only the first.
+    private static final int MEMBER_FLAG = 1;
+    private static final int MIXED_REPLICA_SETS_FLAG = 2;
+
     private TxnCodec() {}
 
     public static void writeId(ByteWriter buffer, TxnId id) {
@@ -63,8 +67,9 @@ public final class TxnCodec {
     public static void writeDefinition(ByteWriter buffer, Definition definition) {
         writeId(buffer, definition.id());
         buffer.writeLongs(definition.tokens());
+        int sharedFlags = definition.hasMixedReplicaSets() ? MIXED_REPLICA_SETS_FLAG : 0;
         for (boolean isMember : definition.isMember()) {
-            buffer.writeBoolean(isMember);
+            buffer.writeByte(sharedFlags | (isMember ? MEMBER_FLAG : 0));
         }
         buffer.writeByteArrays(definition.commands());
     }
@@ -73,10 +78,13 @@ public final class TxnCodec {
         TxnId id = readId(buffer);
         long[] tokens = buffer.readLongs();
         boolean[] isMember = new boolean[tokens.length];
+        int flags = 0;
         for (int index = 0; index < tokens.length; index++) {
-            isMember[index] = buffer.readBoolean();
+            flags = buffer.readByte();
+            isMember[index] = (flags & MEMBER_FLAG) != 0;
         }
-        return new Definition(id, tokens, isMember, buffer.readList(ByteReader::readBytes));
+        return new Definition(
+                id, tokens, isMember, buffer.readList(ByteReader::readBytes), (flags & MIXED_REPLICA_SETS_FLAG) != 0);
     }
 
     public static void writeDependencies(ByteWriter buffer, Dependencies dependencies) {

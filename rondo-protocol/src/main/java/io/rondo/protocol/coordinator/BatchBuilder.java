@@ -35,9 +35,8 @@ final class BatchBuilder {
                 && (requests.size() == readOnlyCount || request.command.isReadOnly() || !request.hasLimitedRead());
     }
 
-    /** A batch stalls, or is dropped, as a whole. So it must need no replicas that one of its requests does not need. */
     boolean hasReplicaSetsOf(Request request) {
-        return requests.isEmpty() || requests.getFirst().getReplicaSets().equals(request.getReplicaSets());
+        return requests.isEmpty() || requests.getFirst().hasReplicaSetsOf(request);
     }
 
     void add(Request request) {

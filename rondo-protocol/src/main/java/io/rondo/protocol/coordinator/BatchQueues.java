@@ -41,6 +41,10 @@ final class BatchQueues {
         return waitingCount;
     }
 
+    int getClaimedTokenCount() {
+        return claimCounts.size();
+    }
+
     boolean containsQueue(CommandQueue queue) {
         return queues.contains(queue);
     }

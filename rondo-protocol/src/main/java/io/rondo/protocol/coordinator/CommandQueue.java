@@ -73,8 +73,7 @@ final class CommandQueue implements Proposal.Listener {
     }
 
     @Override
-    public void onExecuted(List<Request> batch, Outcome outcome, Event path, long waitMicros) {
-        List<byte[]> results = outcome.results();
+    public void onExecuted(List<Request> batch, Outcome outcome, long waitMicros) {
         batcher.capacity.recordGrowth(getMeanGrowthBytes(batch, outcome));
         lastWaitMicros = waitMicros;
         if (isMultiToken) {
@@ -87,6 +86,10 @@ final class CommandQueue implements Proposal.Listener {
         } else {
             finishTransaction(batch, true);
         }
+    }
+
+    @Override
+    public void onResults(List<Request> batch, List<byte[]> results, Event path) {
         for (int index = 0; index < results.size(); index++) {
             Request request = batch.get(index);
             if (!request.isAnswered) {
@@ -109,7 +112,6 @@ final class CommandQueue implements Proposal.Listener {
             batcher.observer.countEvent(Event.COMMAND_RETRIED);
             request.isRetry = true;
         }
-        requeueUnanswered(batch);
     }
 
     @Override
@@ -121,7 +123,6 @@ final class CommandQueue implements Proposal.Listener {
     public void onEndAfterTimeout(List<Request> batch) {
         lastWaitMicros = batcher.settings.requestTimeoutMicros();
         finishTransaction(batch, false);
-        requeueUnanswered(batch);
     }
 
     private void finishTransaction(List<Request> batch, boolean isExecuted) {
@@ -138,6 +139,7 @@ final class CommandQueue implements Proposal.Listener {
             } else {
                 request.releaseBytes();
                 waiting.addFirst(request);
+                scheduleFlush();
             }
         }
     }
@@ -221,10 +223,10 @@ final class CommandQueue implements Proposal.Listener {
     private List<Request> takeBatch(LongSet excludedTokens) {
         BatchBuilder batch =
                 new BatchBuilder(Math.min(waiting.size(), batcher.settings.maxBatchCommands()), getBatchBudgetMicros());
+        LongSet mixableTokens = null;
         List<Request> excluded = new ArrayList<>(0);
         while (!waiting.isEmpty() && batch.hasRoomFor(waiting.element())) {
             Request request = waiting.remove();
-            long[] tokens = request.command.getTokens();
             Bottleneck bottleneck =
                     batcher.capacity.findWriteBottleneck(request.command, request.encoded.length, !hasExecutedLast);
             if (request.command.getSchemaVersion() < batcher.schemaFence.getAsLong()) {
@@ -233,10 +235,15 @@ final class CommandQueue implements Proposal.Listener {
             } else if (bottleneck != null) {
                 releaseClaims(request);
                 batcher.admission.holdOrRefuse(request, bottleneck);
-            } else if ((isMultiToken && !batch.hasReplicaSetsOf(request))
-                    || (!excludedTokens.isEmpty() && LongStream.of(tokens).anyMatch(excludedTokens::contains))) {
+            } else if (request.hasAnyToken(excludedTokens)
+                    || (mixableTokens != null
+                            && !request.hasAnyToken(mixableTokens)
+                            && !batch.hasReplicaSetsOf(request))) {
                 excluded.add(request);
             } else {
+                if (isMultiToken && mixableTokens == null) {
+                    mixableTokens = collectMixableTokens(request);
+                }
                 request.leaseBytes();
                 batch.add(request);
             }
@@ -245,6 +252,19 @@ final class CommandQueue implements Proposal.Listener {
             waiting.addFirst(excluded.removeLast());
         }
         return batch.getRequests();
+    }
+
+    /**
+     * The tokens whose commands may share a batch with {@code first} although they need other replica sets. A batch stalls as a whole, so
+     * these are only the commands that would queue behind {@code first} anyway, and only once a transaction for each set is too slow.
+     */
+    private LongSet collectMixableTokens(Request first) {
+        boolean hasBacklog = isWaitLong()
+                || batcher.scheduler.getNowMicros() - first.arrivalMicros
+                        >= batcher.settings.limits().longWaitMicros();
+        return hasBacklog && batcher.scheduler.supportsRelease06()
+                ? ConnectedTokens.collectTokens(first, waiting)
+                : LongSets.emptySet();
     }
 
     private static long getMeanGrowthBytes(List<Request> batch, Outcome outcome) {

@@ -27,6 +27,9 @@ final class ConflictScheduler {
     /** The repetitions in a sample of pairs among 170 tokens. With more tokens, single commands are faster. */
     private static final int DENSE_REPEAT_COUNT = 40;
 
+    /** With more claimed tokens, a wait within one timeout shows a busy cluster, and batches of all those tokens would form one chain. */
+    private static final int DENSE_TOKEN_COUNT = 170;
+
     private static final int SMOOTHED_SAMPLE_COUNT = 8;
 
     private final Batcher batcher;
@@ -95,7 +98,9 @@ final class ConflictScheduler {
 
     /** Keeps batching the commands on {@code tokens} if the chain probably continues through other coordinators. */
     void onExecuted(long[] tokens, long waitMicros) {
-        if (waitMicros >= limits.longWaitMicros() && waitMicros >= batcher.getLongWaitMicros(tokens[0])) {
+        if (waitMicros >= limits.longWaitMicros()
+                && (batchQueues.getClaimedTokenCount() < DENSE_TOKEN_COUNT
+                        || waitMicros >= batcher.getLongWaitMicros(tokens[0]))) {
             extendClaims(tokens, batcher.settings.requestTimeoutMicros());
         } else if (isDense()) {
             extendClaims(tokens, 2 * batcher.settings.minRetryMicros());

@@ -114,7 +114,10 @@ public final class Coordinator {
         int epoch = ring.getEpoch(tokens);
         TxnId id = TxnId.create(micros, self.getNodeId(), self.getIncarnation(), epoch, self.createSequence());
         observer.onProposed(id, tokens, batch.size());
-        Proposal proposal = new Proposal(this, new Definition(id, tokens, isMember, encoded), batch, listener);
+        boolean hasMixedReplicaSets =
+                tokens.length > 1 && batch.size() > 1 && !batch.stream().allMatch(batch.getFirst()::hasReplicaSetsOf);
+        Proposal proposal =
+                new Proposal(this, new Definition(id, tokens, isMember, encoded, hasMixedReplicaSets), batch, listener);
         proposals.put(id, proposal);
         proposal.start(program);
     }
@@ -138,6 +141,13 @@ public final class Coordinator {
         }
     }
 
+    public void onStored(Address sender, TxnId id, long[] tokens) {
+        Proposal proposal = proposals.get(id);
+        if (proposal != null) {
+            proposal.onStored(sender.nodeId(), tokens);
+        }
+    }
+
     public void onRefusal(Address sender, Refusal refusal) {
         long fenceMicros = switch (refusal.reason()) {
             case Refusal.Fenced reason -> reason.fenceMicros();
@@ -158,10 +168,14 @@ public final class Coordinator {
     }
 
     /** Handles a {@link Commit}, {@link Invalidate} or {@link Outcome}, whoever made it. */
-    public void onDecision(Message.ForTransaction decision) {
+    public void onDecision(Address sender, Message.ForTransaction decision) {
         Proposal proposal = decision.id().getNodeId() == self.getNodeId() ? proposals.get(decision.id()) : null;
         if (proposal != null) {
             proposal.onDecision(decision);
+        }
+        // With one token, this is the synced answer to a fetch, or a decision of that token's own majority.
+        if (proposal != null && decision instanceof Invalidate && decision.tokens().length == 1) {
+            onStored(sender, decision.id(), decision.tokens());
         }
     }
 }

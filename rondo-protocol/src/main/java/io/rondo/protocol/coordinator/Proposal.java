@@ -14,6 +14,7 @@ import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Outcome;
 import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.Refusal;
+import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.protocol.message.Vote;
 import io.rondo.protocol.recovery.AcceptRound;
 import io.rondo.protocol.ring.NodeSet;
@@ -28,19 +29,23 @@ import io.rondo.protocol.txn.Definition;
 import io.rondo.protocol.txn.TxnId;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to commit a batch, from {@link PreAccept} until the clients can be answered. */
 final class Proposal {
-    /** Receives exactly one of the first three calls. */
+    /** Learns of the end of the transaction from the first three calls, and afterwards gets each request once in {@link #onResults}. */
     interface Listener {
-        /** The requests without a result in {@code outcome} did not run. {@code waitMicros} have passed since the commit. */
-        void onExecuted(List<Request> batch, Outcome outcome, Event path, long waitMicros);
+        /** {@code waitMicros} have passed since the commit. */
+        void onExecuted(List<Request> batch, Outcome outcome, long waitMicros);
 
         void onInvalidated(List<Request> batch);
 
         /** Every request has timed out, and the transaction is left to recovery. */
         void onEndAfterTimeout(List<Request> batch);
+
+        /** The {@code requests} beyond {@code results} have timed out, or did not run. */
+        void onResults(List<Request> requests, List<byte[]> results, Event path);
 
         /** The proposal continues without this request's client. */
         void onTimeout(Request request);
@@ -78,6 +83,7 @@ final class Proposal {
     private final Shards[] shards;
     private final VoteCount votes;
     private final Retransmitter.Retry retry;
+    private final @Nullable DurabilityWait durabilityWait;
     private @Nullable TxnState txn;
 
     private @Nullable AcceptRound acceptRound;
@@ -107,6 +113,9 @@ final class Proposal {
         this.deadlineMicros = oldestMicros + coordinator.settings.requestTimeoutMicros();
         this.shards = coordinator.ring.getShards(definition.tokens(), id.getEpoch());
         this.votes = new VoteCount(definition, shards);
+        this.durabilityWait = definition.hasMixedReplicaSets()
+                ? new DurabilityWait(coordinator.outbox, definition, shards, batch)
+                : null;
         this.startMicros = coordinator.scheduler.getNowMicros();
         this.retry = coordinator.retransmitter.createRetry(this::onTimeout);
     }
@@ -146,6 +155,9 @@ final class Proposal {
         if (index >= 0) {
             isRefusedPermanently |= !(refusal.reason() instanceof Refusal.NotReady);
             hasSeenNoRecord |= refusal.reason() instanceof Refusal.NoRecord;
+            if (durabilityWait != null && refusal.reason() instanceof Refusal.NoRecord) {
+                durabilityWait.markStored(refusal.token());
+            }
             hasSeenStaleSchema |= refusal.reason() instanceof Refusal.StaleSchema;
             if (!isMajorityPossible(index)) {
                 coordinator.capacity.recordRefusal(refusal);
@@ -169,17 +181,64 @@ final class Proposal {
             commitMicros = coordinator.scheduler.getNowMicros();
         }
         advanceTo(Phase.DECIDED);
-        if (decision instanceof Invalidate) {
+        if (durabilityWait != null && decision instanceof Outcome && !(decision instanceof StoreOutcome)) {
+            // Only a replicated outcome has another form.
+            LongStream.of(definition.tokens()).forEach(durabilityWait::markStored);
+        }
+        if (durabilityWait != null && durabilityWait.hasStarted()) {
+            releaseStoredRequests();
+        } else if (decision instanceof Invalidate) {
             // A replica may have told only this coordinator, and the transaction blocks its other tokens until they
             // know.
-            coordinator.outbox.broadcast(new Invalidate(id, definition.tokens()));
-            finish();
+            Invalidate invalidation = new Invalidate(id, definition.tokens());
+            coordinator.outbox.broadcast(invalidation);
             listener.onInvalidated(batch);
+            deliverOrHoldResults(invalidation, List.of());
         } else if (decision instanceof Outcome outcome
                 && (hasTimedOut || !outcome.results().isEmpty())) {
-            finish();
-            listener.onExecuted(batch, outcome, path, coordinator.scheduler.getNowMicros() - commitMicros);
+            listener.onExecuted(batch, outcome, coordinator.scheduler.getNowMicros() - commitMicros);
+            deliverOrHoldResults(outcome, outcome.results());
         }
+    }
+
+    /** Notes that {@code nodeId} has synced the outcome or the invalidation on {@code tokens}. */
+    void onStored(int nodeId, long[] tokens) {
+        if (durabilityWait != null) {
+            durabilityWait.countReply(nodeId, tokens);
+            releaseStoredRequests();
+        }
+    }
+
+    private void deliverOrHoldResults(Message.ForTransaction decision, List<byte[]> results) {
+        if (durabilityWait == null || hasTimedOut) {
+            finish();
+            listener.onResults(batch, results, path);
+            return;
+        }
+        durabilityWait.start(decision);
+        retry.cancel();
+        retry.markSent();
+        scheduleTimeout();
+        releaseStoredRequests();
+    }
+
+    private void releaseStoredRequests() {
+        if (durabilityWait != null && durabilityWait.hasStarted() && !predatesLoss()) {
+            durabilityWait.releaseRequests((requests, results) -> listener.onResults(requests, results, path));
+            if (durabilityWait.getHeldRequests().isEmpty()) {
+                finish();
+            }
+        }
+    }
+
+    /** The requests that the listener has not received back. */
+    private List<Request> getHeldRequests() {
+        return durabilityWait == null ? batch : durabilityWait.getHeldRequests();
+    }
+
+    /** Whether the replicas may hold the outcome of a drop, and not the one that this proposal has. */
+    private boolean predatesLoss() {
+        return coordinator.ring.predatesLoss(id, definition.tokens());
     }
 
     private IntSet getMissingVoters() {
@@ -330,6 +389,10 @@ final class Proposal {
         if (!hasTimedOut && coordinator.scheduler.getNowMicros() >= deadlineMicros) {
             expireRequests();
         }
+        if (durabilityWait != null && durabilityWait.hasStarted()) {
+            continueWait(durabilityWait);
+            return;
+        }
         boolean hasLiveMajority = votes.holdsOnEveryToken(this::hasLiveMajority);
         if (hasTimedOut
                 && (coordinator.scheduler.getNowMicros() >= deadlineMicros
@@ -338,6 +401,7 @@ final class Proposal {
                                 index -> !coordinator.failureDetector.isMajorityLost(shards[index], startMicros)))) {
             finish();
             listener.onEndAfterTimeout(batch);
+            listener.onResults(batch, List.of(), path);
             return;
         }
         scheduleTimeout();
@@ -361,19 +425,32 @@ final class Proposal {
         }
     }
 
+    private void continueWait(DurabilityWait wait) {
+        if (hasTimedOut) {
+            finish();
+            listener.onResults(wait.getHeldRequests(), List.of(), path);
+            return;
+        }
+        scheduleTimeout();
+        if (!predatesLoss()) {
+            wait.resendDecision(retry);
+        }
+        releaseStoredRequests();
+    }
+
     private void scheduleTimeout() {
         retry.schedule(
                 coordinator.roundTrips.getTimeoutMicros(shards), deadlineMicros - coordinator.scheduler.getNowMicros());
     }
 
-    /** Requests that are within a tenth of their timeout expire too, which bounds the number of these calls. */
+    /** Requests that are within a hundredth of their timeout expire too, which bounds the number of these calls. */
     private void expireRequests() {
         long timeoutMicros = coordinator.settings.requestTimeoutMicros();
         long nowMicros = coordinator.scheduler.getNowMicros();
         deadlineMicros = startMicros + coordinator.settings.getProposalLifetimeMicros();
         hasTimedOut = true;
-        for (Request request : batch) {
-            if (nowMicros - request.arrivalMicros < timeoutMicros * 9 / 10) {
+        for (Request request : getHeldRequests()) {
+            if (nowMicros - request.arrivalMicros < timeoutMicros * 99 / 100) {
                 deadlineMicros = Math.min(deadlineMicros, request.arrivalMicros + timeoutMicros);
                 hasTimedOut = false;
             } else if (!request.isAnswered) {

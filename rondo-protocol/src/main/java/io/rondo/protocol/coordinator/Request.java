@@ -8,6 +8,7 @@ import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +80,21 @@ final class Request implements Waiter {
         return false;
     }
 
+    boolean hasAnyToken(LongSet tokens) {
+        for (long token : command.getTokens()) {
+            if (tokens.contains(token)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean hasReplicaSetsOf(Request other) {
+        return getReplicaSets().equals(other.getReplicaSets());
+    }
+
     /** The distinct shards of the command's tokens in the current epoch. */
-    Set<Shards> getReplicaSets() {
+    private Set<Shards> getReplicaSets() {
         if (replicaSetEpoch != batcher.ring.getEpoch()) {
             replicaSetEpoch = batcher.ring.getEpoch();
             replicaSets = Set.copyOf(Arrays.asList(batcher.ring.getShards(command.getTokens(), replicaSetEpoch)));

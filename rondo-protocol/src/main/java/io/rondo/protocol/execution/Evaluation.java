@@ -39,7 +39,7 @@ final class Evaluation {
     private long resultBytes;
     private int nextIndex;
 
-    /** @param isDropping whether the commands only record their loss, on the tokens that have not lost data, without results */
+    /** @param isDropping whether a range has lost its data, so that no command has a result */
     Evaluation(Program program, Commit commit, Ring ring, boolean isDropping) {
         this.program = program;
         this.commit = commit;
@@ -55,12 +55,22 @@ final class Evaluation {
         for (int count = 0; count < commandCount && !isComplete(); count++) {
             Command command = program.getCommands().get(nextIndex++);
             if (isDropping) {
-                for (long token : ring.getRetainedTokens(commit.id(), command.getTokens())) {
-                    command.recordLoss(workspace, token, commit.micros());
-                }
+                dropOrRunCommand(command);
             } else {
                 results.add(command.execute(workspace, commit.micros()));
                 resultBytes += results.getLast().length;
+            }
+        }
+    }
+
+    /** Records the loss of {@code command} on its tokens that have kept their data, unless it is independent of the lost range. */
+    private void dropOrRunCommand(Command command) {
+        long[] retainedTokens = ring.getRetainedTokens(commit.id(), command.getTokens());
+        if (commit.definition().hasMixedReplicaSets() && retainedTokens.length == command.getTokens().length) {
+            command.execute(workspace, commit.micros());
+        } else {
+            for (long token : retainedTokens) {
+                command.recordLoss(workspace, token, commit.micros());
             }
         }
     }

@@ -50,6 +50,7 @@ final class Execution {
     private final TxnId id;
     private final Program program;
     private final Role role;
+    private final int initialLossCount;
     /** Before the commit, early rows that may prove outdated; after it, exact rows. */
     private final @Nullable TokenRows[] inputs;
 
@@ -94,6 +95,7 @@ final class Execution {
         this.id = id;
         this.program = program;
         this.role = role;
+        this.initialLossCount = executor.ring.getLossCount();
         this.inputs = new TokenRows[program.getTokens().length];
         this.isReadingLocally = new boolean[inputs.length];
         this.triedMasks = new int[inputs.length];
@@ -462,7 +464,8 @@ final class Execution {
     }
 
     private void evaluate(Commit decision) {
-        if (role != Role.DROPPER && executor.ring.predatesLoss(id, decision.tokens())) {
+        if ((role != Role.DROPPER || executor.ring.getLossCount() != initialLossCount)
+                && executor.ring.predatesLoss(id, decision.tokens())) {
             executor.cancel(id);
             return; // This engine may have answered an OutcomeQuery since it read the rows.
         }

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  * the real outcome may be at one replica alone, which would then differ from the others for good.
  */
 public final class OutcomeSearch {
-    private record Search(Commit commit, Tally answered) {}
+    private record Search(Commit commit, Tally answered, int lossCount) {}
 
     private final Settings settings;
     private final Ring ring;
@@ -57,7 +57,9 @@ public final class OutcomeSearch {
 
     /** Asks the replicas that have not answered. The caller repeats the call while it waits for the transaction. */
     public void start(Commit commit) {
-        Search search = searches.computeIfAbsent(commit.id(), _ -> createSearch(commit));
+        Search search = searches.compute(
+                commit.id(),
+                (_, previous) -> previous != null && isCurrent(previous) ? previous : createSearch(commit));
         int epoch = ring.getEpoch(commit.tokens());
         outbox.sendToEach(getAwaitedNodes(search), new OutcomeQuery(commit.id(), commit.tokens(), epoch));
     }
@@ -78,7 +80,7 @@ public final class OutcomeSearch {
 
     public void onNoOutcome(Address sender, NoOutcome reply) {
         Search search = searches.get(reply.id());
-        if (search == null) {
+        if (search == null || !isCurrent(search)) {
             return;
         }
         for (long token : reply.tokens()) {
@@ -96,11 +98,16 @@ public final class OutcomeSearch {
         return range != null && (ring.predatesLoss(id, token) || !state.hasNoRecord(range, id, token));
     }
 
+    /** A further loss changes which commands are dropped, so the answers before it do not count. */
+    private boolean isCurrent(Search search) {
+        return search.lossCount() == ring.getLossCount();
+    }
+
     private Search createSearch(Commit commit) {
         Shards[] shards = Arrays.stream(commit.tokens())
                 .mapToObj(token -> ring.getBarrierShards(ring.getRange(token)))
                 .toArray(Shards[]::new);
-        Search search = new Search(commit, new Tally(commit.tokens(), shards));
+        Search search = new Search(commit, new Tally(commit.tokens(), shards), ring.getLossCount());
         scheduler.schedule(settings.requestTimeoutMicros(), () -> searches.remove(commit.id(), search));
         return search;
     }

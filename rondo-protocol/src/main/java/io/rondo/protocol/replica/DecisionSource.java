@@ -53,7 +53,8 @@ public final class DecisionSource {
                     && !ring.predatesLoss(id, token);
         }
         if (isInvalid) {
-            outbox.send(receiver, new Invalidate(id, tokens));
+            // The coordinator of a batch with mixed replica sets counts this answer as durable.
+            outbox.runAfterSync(() -> outbox.send(receiver, new Invalidate(id, tokens)));
         }
         return isInvalid;
     }

@@ -115,11 +115,25 @@ public final class VoteDeferral {
         return null;
     }
 
-    /** On a blocked token the vote is refused instead. A batch waits only once the token is late, since every link of its chain would pay. */
+    /** On a blocked token the vote is refused instead. A batch, and a command behind a chain, wait only once the token is late, since every link would pay. */
     private boolean mayDefer(Definition definition, TokenState token) {
         return token.getRange().isCurrent()
-                && (definition.commands().size() == 1 || stalls.isLate(token))
+                && ((definition.commands().size() == 1 && !hasChain(token)) || stalls.isLate(token))
                 && !stalls.isBlocked(token.getToken(), true);
+    }
+
+    /** Whether several multi-token transactions are pending on {@code token}, and one of them is committed. */
+    private static boolean hasChain(TokenState token) {
+        int pendingCount = 0;
+        boolean hasCommitted = false;
+        for (TokenEntry entry = token.getFirstPending(); entry != null; entry = entry.getNextPending()) {
+            Definition definition = entry.getTxn().getDefinition();
+            if (definition != null && definition.tokens().length > 1) {
+                pendingCount++;
+                hasCommitted |= entry.getTxn().isCommitted();
+            }
+        }
+        return pendingCount > 1 && hasCommitted;
     }
 
     /** A transaction that commits in the same microsecond can have {@code definition} as a dependency, so the bound excludes it. */

@@ -40,12 +40,20 @@ public final class Ring {
 
     /** Whether {@code nodeId} holds a range. */
     public boolean isMember(int nodeId) {
+        return getHolderIds().get(nodeId);
+    }
+
+    public int getMemberCount() {
+        return getHolderIds().cardinality();
+    }
+
+    private BitSet getHolderIds() {
         if (holderIds.isEmpty()) {
             for (Placement placement : topology.placements()) {
                 placement.source().union(placement.target()).stream().forEach(holderIds::set);
             }
         }
-        return holderIds.get(nodeId);
+        return holderIds;
     }
 
     public int getEpoch() {
@@ -124,6 +132,11 @@ public final class Ring {
     public long getLossMicros(long token) {
         Loss loss = topology.findLoss(getRange(token));
         return loss == null ? 0 : loss.micros();
+    }
+
+    /** The number of recoveries with data loss so far. */
+    public int getLossCount() {
+        return topology.losses().size();
     }
 
     public boolean isLost(int nodeId) {

@@ -9,7 +9,8 @@ import java.util.List;
 
 /** Suspects the peers that owe a response for longer than their timeout. No safety rule depends on it. */
 public final class FailureDetector {
-    private static final int LONG_SILENCE_IN_MAX_TIMEOUTS = 4;
+    static final int LONG_SILENCE_IN_MAX_TIMEOUTS = 4;
+    private static final int REPORTED_SILENCE_IN_TIMEOUTS = 4;
 
     private final Identity self;
     private final Scheduler scheduler;
@@ -48,12 +49,11 @@ public final class FailureDetector {
         }
         long confirmationMicros = 0;
         for (int index = 0; index < shards.voters().size(); index++) {
+            Peer peer = peers.getPeer(shards.voters().get(index));
             confirmationMicros = Math.max(
                     confirmationMicros,
-                    (Peers.PING_INTERVAL_IN_TIMEOUTS + 2)
-                            * peers.getPeer(shards.voters().get(index))
-                                    .roundTrip
-                                    .getTimeoutMicros());
+                    (Peers.PING_INTERVAL_IN_TIMEOUTS + 2) * peer.roundTrip.getTimeoutMicros()
+                            + peers.getMaxPingBackoffMicros());
         }
         return !shards.hasMajority(getResponsiveMask(shards, maxTimeoutMicros))
                 && scheduler.getNowMicros() - sinceMicros >= Math.min(confirmationMicros, 3 * maxTimeoutMicros / 2);
@@ -79,11 +79,16 @@ public final class FailureDetector {
                         .anyMatch(second -> reportsSilence(first, second) && reportsSilence(second, first)));
     }
 
-    /** The suspected nodes that have been silent for more than {@code minSilenceMicros}. */
+    /** The suspected nodes that have been silent for more than {@code minSilenceMicros}, and for longer than their queue explains. */
     List<Integer> listSilentNodes(long minSilenceMicros) {
         return peers.streamPeers()
                 .map(peer -> peer.nodeId)
-                .filter(nodeId -> isSilent(nodeId, minSilenceMicros))
+                .filter(nodeId -> isSilent(
+                        nodeId,
+                        Math.max(
+                                minSilenceMicros,
+                                REPORTED_SILENCE_IN_TIMEOUTS
+                                        * peers.getPeer(nodeId).roundTrip.getTimeoutMicros())))
                 .toList();
     }
 

@@ -9,6 +9,7 @@ import io.rondo.protocol.txn.Notice;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +25,17 @@ public final class Peers {
     private final Scheduler scheduler;
     private final Network network;
     private final IntPredicate isRingMember;
+    private final IntSupplier memberCount;
     private @Nullable Peer[] peersByNodeId = {};
 
-    public Peers(Address self, Settings settings, Scheduler scheduler, Network network, IntPredicate isRingMember) {
+    public Peers(
+            Address self,
+            Settings settings,
+            Scheduler scheduler,
+            Network network,
+            IntPredicate isRingMember,
+            IntSupplier memberCount) {
+        this.memberCount = memberCount;
         this.self = self;
         this.settings = settings;
         this.scheduler = scheduler;
@@ -80,7 +89,8 @@ public final class Peers {
         Peer peer = getPeer(notice.nodeId());
         peer.incarnation = Math.max(peer.incarnation, notice.incarnation());
         if (peer.unansweredSinceMicros != Peer.NEVER) {
-            pingUrgently(peer.nodeId);
+            advanceNextPing(peer, 0);
+            pingIfDue(peer.nodeId);
         }
     }
 
@@ -96,6 +106,10 @@ public final class Peers {
         Peer peer = getPeer(nodeId);
         advanceNextPing(peer);
         pingIfDue(nodeId);
+    }
+
+    long getMaxPingBackoffMicros() {
+        return settings.getMaxTimeoutMicros() / 2;
     }
 
     @Nullable
@@ -115,7 +129,7 @@ public final class Peers {
     private Peer addPeer(int nodeId) {
         Peer peer = new Peer(
                 nodeId,
-                new RequestWindow(settings.limits().windowRequests(), settings.getMaxTimeoutMicros()),
+                new RequestWindow(settings.limits().windowRequests(), settings.getMaxTimeoutMicros(), memberCount),
                 new RoundTripEstimator(settings.minRetryMicros(), settings.getMaxTimeoutMicros()));
         peersByNodeId = Arrays.copyOf(peersByNodeId, Math.max(peersByNodeId.length, nodeId + 1));
         peersByNodeId[nodeId] = peer;
@@ -124,7 +138,23 @@ public final class Peers {
 
     /** The interval starts at the last ping sent. From the ping answered, every late or duplicate pong would cause a new ping. */
     private void advanceNextPing(Peer peer) {
-        long dueMicros = peer.lastPingMicros + PING_INTERVAL_IN_TIMEOUTS * settings.minRetryMicros();
+        advanceNextPing(peer, getPingBackoffMicros(peer));
+    }
+
+    /** Unanswered pings are usually queued, and the pings of many engines at the shortest interval would keep that queue full.
+     * After a long silence, requests are refused without a wait, so the return of the peer must be noticed at once.
+     */
+    private long getPingBackoffMicros(Peer peer) {
+        long ageMicros = peer.window.getPingAgeMicros(peer.lastPingMicros);
+        long maxTimeoutMicros = settings.getMaxTimeoutMicros();
+        return ageMicros >= (FailureDetector.LONG_SILENCE_IN_MAX_TIMEOUTS - 1) * maxTimeoutMicros
+                ? 0
+                : Math.min(ageMicros / 2, getMaxPingBackoffMicros());
+    }
+
+    private void advanceNextPing(Peer peer, long backoffMicros) {
+        long dueMicros =
+                peer.lastPingMicros + Math.max(PING_INTERVAL_IN_TIMEOUTS * settings.minRetryMicros(), backoffMicros);
         if (dueMicros < peer.nextPingMicros) {
             peer.nextPingMicros = dueMicros;
             peer.pingTimer.cancel();
@@ -133,9 +163,11 @@ public final class Peers {
 
     private void pingIfDue(Peer peer, long nowMicros) {
         if (nowMicros >= peer.nextPingMicros) {
-            peer.nextPingMicros = nowMicros + PING_INTERVAL_IN_TIMEOUTS * peer.roundTrip.getTimeoutMicros();
             peer.unansweredSinceMicros = Math.min(peer.unansweredSinceMicros, nowMicros);
             peer.lastPingMicros = nowMicros;
+            peer.nextPingMicros = nowMicros
+                    + Math.max(
+                            PING_INTERVAL_IN_TIMEOUTS * peer.roundTrip.getTimeoutMicros(), getPingBackoffMicros(peer));
             peer.window.addPing(nowMicros);
             network.send(peer.nodeId, Network.ROUTED, new Ping(self.loopIndex(), nowMicros));
         }

@@ -1,6 +1,7 @@
 package io.rondo.protocol.runtime;
 
 import java.util.ArrayDeque;
+import java.util.function.IntSupplier;
 
 /**
  * The requests that may still be queued at one peer. A ping travels behind them, so its answer acknowledges all that were
@@ -17,6 +18,7 @@ final class RequestWindow {
     private record PendingPing(long sentMicros, long requestCount) {}
 
     private final long overdueMicros;
+    private final IntSupplier memberCount;
     private final ArrayDeque<PendingPing> pings = new ArrayDeque<>(2);
     private final int maxCapacity;
     private final int minCapacity;
@@ -30,7 +32,8 @@ final class RequestWindow {
     private long acknowledgedCount;
 
     /** A ping that takes {@code overdueMicros} closes the window, and one that takes half of it shrinks the window. */
-    RequestWindow(int maxCapacity, long overdueMicros) {
+    RequestWindow(int maxCapacity, long overdueMicros, IntSupplier memberCount) {
+        this.memberCount = memberCount;
         this.maxCapacity = maxCapacity;
         this.minCapacity = Math.min(MIN_CAPACITY, maxCapacity);
         this.capacity = maxCapacity;
@@ -62,7 +65,7 @@ final class RequestWindow {
         } else if (sentMicros >= lastDecreaseMicros) {
             // Earlier pings describe the queue before the last decrease.
             lastDecreaseMicros = nowMicros;
-            capacity = (int) Math.max(minCapacity, usedCount / 2);
+            capacity = (int) Math.max(Math.min(capacity, getFairCapacity()), usedCount / 2);
         }
     }
 
@@ -94,5 +97,10 @@ final class RequestWindow {
             return pendingCount >= maxCapacity;
         }
         return isClosed || pendingCount >= capacity || getPingAgeMicros(nowMicros) > overdueMicros;
+    }
+
+    /** With this capacity on every node, the windows together are too small to be the cause of a slow peer. */
+    private int getFairCapacity() {
+        return Math.max(minCapacity, maxCapacity / (2 * memberCount.getAsInt()));
     }
 }

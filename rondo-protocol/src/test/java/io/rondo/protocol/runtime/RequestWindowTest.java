@@ -9,7 +9,8 @@ class RequestWindowTest {
     private static final long OVERDUE_MICROS = 500_000;
     private static final int MAX_CAPACITY = 1024;
 
-    private final RequestWindow window = new RequestWindow(MAX_CAPACITY, OVERDUE_MICROS);
+    private int memberCount = 100;
+    private final RequestWindow window = new RequestWindow(MAX_CAPACITY, OVERDUE_MICROS, () -> memberCount);
     private long nowMicros;
 
     @Test
@@ -26,6 +27,15 @@ class RequestWindowTest {
             runRoundTrip(1_000);
         }
         assertThat(runRoundTrip(1_000)).isEqualTo(MAX_CAPACITY);
+    }
+
+    @Test
+    void capacityInASmallClusterStaysAtTheShareOfOneNode() {
+        memberCount = 8;
+        for (int round = 0; round < 10; round++) {
+            runRoundTrip(OVERDUE_MICROS / 2);
+        }
+        assertThat(runRoundTrip(OVERDUE_MICROS / 2)).isEqualTo(64);
     }
 
     @Test

@@ -18,7 +18,8 @@ class RoundTripsTest {
     private final ManualClock clock = new ManualClock(10_000_000);
     private final Identity self = new Identity(new Address(1, 0), 1, 1);
     private final Scheduler scheduler = new Scheduler(clock);
-    private final Peers peers = new Peers(self.getAddress(), SETTINGS, scheduler, new DiscardingNetwork(), _ -> true);
+    private final Peers peers =
+            new Peers(self.getAddress(), SETTINGS, scheduler, new DiscardingNetwork(), _ -> true, () -> 3);
     private final RoundTrips roundTrips =
             new RoundTrips(self, SETTINGS, scheduler, peers, new FailureDetector(self, SETTINGS, scheduler, peers));
 

@@ -138,6 +138,11 @@ public final class StaticRing implements ControlPlane {
         }
 
         @Override
+        public boolean supportsRelease06() {
+            return true;
+        }
+
+        @Override
         public long getTtlDelayMicros() {
             return process.getMachine().getTtlDelayMicros();
         }

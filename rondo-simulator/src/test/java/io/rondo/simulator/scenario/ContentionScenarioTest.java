@@ -184,7 +184,7 @@ class ContentionScenarioTest {
         scenario.finish();
     }
 
-    private static void delayPackets(Scenario scenario, Predicate<Packet> selector, long delayMicros) {
+    static void delayPackets(Scenario scenario, Predicate<Packet> selector, long delayMicros) {
         scenario.getNetwork()
                 .addRule((packet, delivery) ->
                         scenario.getNetwork().delay(selector.test(packet) ? delayMicros : 0, delivery));

@@ -1,0 +1,131 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Packets.ofType;
+import static io.rondo.simulator.scenario.Packets.sentBy;
+import static io.rondo.simulator.scenario.Packets.sentTo;
+import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
+import static io.rondo.simulator.scenario.Scenario.SECOND;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A2;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Ping;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Rows;
+import io.rondo.protocol.ring.NodeSet;
+import io.rondo.simulator.core.SeededRandom;
+import io.rondo.simulator.workload.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** All nodes are up, but every message takes long, as it does on saturated CPUs. Requests time out after 3 s. */
+class SlowClusterScenarioTest {
+    private static final int NODE_COUNT = 7;
+
+    private final Scenario scenario = new Scenario(NODE_COUNT, NodeSet.of(1, 2, 3), NodeSet.of(4, 5, 6));
+
+    @Test
+    void tradesWithinAGroupOfTokensAllSucceed() {
+        delayAllPackets(60 * MILLISECOND);
+        SeededRandom random = new SeededRandom(1);
+        List<Operation> trades = new ArrayList<>();
+        for (int index = 0; index < 600; index++) {
+            trades.add(scenario.append(1 + index % NODE_COUNT, ContentionScenarioTest.chooseTokens(random, 3, 6)));
+            scenario.runFor(20 * MILLISECOND);
+        }
+
+        trades.forEach(scenario::awaitSuccess);
+    }
+
+    @Test
+    void waitShorterThanATimeoutMarksTokensAsContended() {
+        delayAllPackets(80 * MILLISECOND);
+        scenario.append(1, TOKEN_A, TOKEN_B);
+        scenario.runFor(50 * MILLISECOND);
+        scenario.awaitSuccess(scenario.append(2, TOKEN_A, TOKEN_B));
+
+        assertThat(scenario.getEngine(2).isContended(new long[] {TOKEN_B})).isTrue();
+    }
+
+    @Test
+    void voteBehindAnAdvancingChainIsNotDeferred() {
+        delayAllPackets(80 * MILLISECOND);
+        Interception rows = scenario.block(ofType(Rows.class));
+        scenario.append(1, TOKEN_A, TOKEN_B);
+        scenario.runFor(10 * MILLISECOND);
+        scenario.append(2, TOKEN_A, TOKEN_B);
+        scenario.runFor(180 * MILLISECOND);
+        Operation write = scenario.append(7, TOKEN_A, TOKEN_A2);
+        scenario.runFor(100 * MILLISECOND);
+        rows.release();
+        scenario.awaitSuccess(write);
+
+        assertThat(scenario.getEventCount(Event.VOTE_DEFERRED)).isZero();
+    }
+
+    @Test
+    void silenceOfTwoTimeoutsStartsNoRelay() {
+        delayAllPackets(80 * MILLISECOND);
+        Interception queued = scenario.block(sentBy(1).and(sentTo(2)));
+        long initialCount = scenario.getEventCount(Event.DECISION_RELAYED);
+        for (int index = 0; index < 150; index++) {
+            scenario.append(1 + index % 3, TOKEN_A + index);
+            scenario.runFor(10 * MILLISECOND);
+            if (index == 70) {
+                queued.release();
+            }
+        }
+
+        assertThat(scenario.getEventCount(Event.DECISION_RELAYED)).isEqualTo(initialCount);
+    }
+
+    @Test
+    void pingsToAPeerWithALongQueueBackOff() {
+        scenario.awaitSuccess(scenario.append(7, TOKEN_A));
+        Interception pings = scenario.observe(ofType(Ping.class).and(sentBy(7)).and(sentTo(1)));
+        Interception queued = scenario.block(sentBy(7));
+        List<Operation> writes = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            writes.add(scenario.append(7, TOKEN_A + index));
+            scenario.runFor(9 * MILLISECOND);
+        }
+        assertThat(pings.getPayloads()).hasSizeLessThan(20);
+
+        queued.release();
+        writes.forEach(scenario::awaitSuccess);
+    }
+
+    @Test
+    void requestDoesNotTimeOutWithASlightlyOlderOneOfItsBatch() {
+        Interception proposals = scenario.block(ofType(PreAccept.class));
+        for (int index = 0; index < 2; index++) {
+            scenario.append(7, TOKEN_A);
+            scenario.runFor(MILLISECOND);
+        }
+        Operation older = scenario.append(7, TOKEN_A);
+        scenario.runFor(250 * MILLISECOND);
+        Operation younger = scenario.append(7, TOKEN_A);
+        scenario.block(packet -> packet.payload() instanceof PreAccept request
+                && request.definition().commands().size() > 1);
+        proposals.release();
+
+        assertThat(scenario.awaitAnswer(older)).isEqualTo(new Operation.Answer.Failed(Failure.TIMEOUT));
+        scenario.runFor(200 * MILLISECOND);
+        assertThat(younger.isAnswered()).isFalse();
+    }
+
+    /** Returns once the timeouts of all nodes have adapted to {@code delayMicros}. */
+    private void delayAllPackets(long delayMicros) {
+        ContentionScenarioTest.delayPackets(
+                scenario, packet -> !packet.sender().equals(packet.receiver()), delayMicros);
+        for (int index = 0; index < 50 * NODE_COUNT; index++) {
+            scenario.append(1 + index % NODE_COUNT, TOKEN_A + 1000 + index, TOKEN_B + 1000 + index);
+            scenario.runFor(10 * MILLISECOND);
+        }
+        scenario.runFor(SECOND);
+    }
+}
