@@ -91,7 +91,11 @@ final class Operators {
             throw invalid("A value of type " + operand.type() + " cannot be negated");
         }
         byte[] minusOne = Numbers.convert(NativeType.INT, Values.ofInt(-1), type);
-        return NumericTerms.compileOperator(operand, type, '*', Term.ofConstant(type, minusOne), type);
+        // The product of two counters is a bigint, but a negation keeps its type.
+        return new Term(
+                type,
+                NumericTerms.compileOperator(operand, type, '*', Term.ofConstant(type, minusOne), type)
+                        .evaluator());
     }
 
     static Term selectField(Term target, String fieldName) {

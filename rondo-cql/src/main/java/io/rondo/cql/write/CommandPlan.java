@@ -59,7 +59,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                 .submit(
                         execution,
                         requestId,
-                        bound.tokens(),
+                        getSubmitter().addStatusToken(execution, bound.tokens()),
                         context == null ? bound.program() : bound.program().withResultContext(context),
                         result -> result.context() == null || Arrays.equals(result.context(), context)
                                 ? bound.formatter().apply(result)

@@ -132,4 +132,15 @@ class EdgeCaseAnswersTest {
 
         assertThat(session.run("SELECT " + selector + " FROM t")).containsExactly(expected);
     }
+
+    @Test
+    void negatedCounterIsACounter() {
+        session.define("CREATE TABLE visits (k int PRIMARY KEY, n counter)");
+
+        assertThat(session.prepare("SELECT -n FROM visits")
+                        .getResultColumns()
+                        .getFirst()
+                        .type())
+                .hasToString("counter");
+    }
 }
