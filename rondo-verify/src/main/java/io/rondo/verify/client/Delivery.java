@@ -26,7 +26,7 @@ final class Delivery {
         int percentile = random.nextInt(100);
         if (percentile < 20 && request.fitsLibrary()) {
             request.sendWithLibrary();
-        } else if (percentile < 35) {
+        } else if (percentile < 35 || request.isIdempotent()) {
             request.sendWithDriver(Attempt.ANY_NODE);
         } else if (percentile < 76 || !request.hasRequestId()) {
             sendToRandomNode();

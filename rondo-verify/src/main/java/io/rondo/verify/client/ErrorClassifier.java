@@ -38,6 +38,12 @@ final class ErrorClassifier {
         return Answer.createWithoutRows(result, error.toString());
     }
 
+    /** A refusal says nothing about the driver's earlier copies of the write. */
+    static Answer classifyErrorOfLastCopy(RuntimeException error) {
+        Answer answer = classifyDriverError(error);
+        return answer.result() == Result.REJECTED ? answer : Answer.createWithoutRows(Result.UNKNOWN, error.toString());
+    }
+
     /** The library promises that a write that fails with any exception but one was not applied. */
     static Answer classifyLibraryError(RuntimeException error) {
         if (error instanceof TransactionAbortedException) {

@@ -49,6 +49,10 @@ final class RecordedRequest {
         return write != null;
     }
 
+    boolean isIdempotent() {
+        return call.isIdempotent();
+    }
+
     boolean hasFinalResult() {
         return attempts.stream().anyMatch(attempt -> attempt.result().isFinal());
     }
@@ -66,7 +70,7 @@ final class RecordedRequest {
         return recordAttempt(
                 Attempt.Type.DRIVER,
                 node,
-                ErrorClassifier::classifyDriverError,
+                call.isIdempotent() ? ErrorClassifier::classifyErrorOfLastCopy : ErrorClassifier::classifyDriverError,
                 () -> parseRows(call.parser(), context.connection().executeAt(node, attachRequestId())));
     }
 

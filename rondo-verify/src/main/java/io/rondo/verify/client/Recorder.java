@@ -75,6 +75,7 @@ public final class Recorder {
                 context.timeline().sleepUntil(startMicros + TimeUnit.SECONDS.toMicros(step) / stepsPerSecond);
                 for (Call call : workloads.get(random.nextInt(workloads.size())).createCalls(random)) {
                     boolean withRequestId = !call.written().isEmpty()
+                            && !call.isIdempotent()
                             && (call.needsRequestId() || random.nextInt(100) < REQUEST_ID_PERCENT);
                     Delivery delivery = createDelivery(addRequest(call, phase, withRequestId));
                     deliveries.add(Tasks.submitWithPermit(clients, permits, delivery::deliverRequest));

@@ -98,6 +98,7 @@ public record Scenario(
             createFixed("kill", 3, GENERAL, List.of(KILLS)),
             createFixed("restart", 3, GENERAL, List.of(List.of(ProcessFaults::restartNodeGracefully))),
             createFixed("pause", 3, GENERAL, List.of(PAUSES)),
+            createFixed("resend", 3, List.of(WorkloadType.RESEND), List.of(PROCESS, NETWORK)),
             createFixed("network", 3, GENERAL, List.of(NETWORK)),
             createFixed("skew", 4, WITH_EXPIRY, List.of(CLOCKS)),
             createFixed("skew-restart", 6, WITH_EXPIRY, List.of(CLOCKS_WITH_RESTARTS)),

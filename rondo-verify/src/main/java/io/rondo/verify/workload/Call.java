@@ -24,6 +24,9 @@ public record Call(
         BoundStatement statement,
         Function<List<Row>, Answer> parser) {
 
+    /** The driver's execution profile with speculative executions. */
+    public static final String SPECULATIVE_PROFILE = "speculative";
+
     static Call createRead(
             long id,
             Model model,
@@ -38,5 +41,10 @@ public record Call(
     /** Arithmetic is refused without a request ID. */
     public boolean needsRequestId() {
         return model == Model.BALANCE;
+    }
+
+    /** Whether the driver may send several copies of the statement. */
+    public boolean isIdempotent() {
+        return Boolean.TRUE.equals(statement.isIdempotent());
     }
 }

@@ -16,7 +16,7 @@ final class ClaimWorkload implements Workload {
 
     ClaimWorkload(Keyspace keyspace) {
         this.keyspace = keyspace;
-        table = new RegisterTable(keyspace);
+        table = new RegisterTable(keyspace, false);
     }
 
     @Override

@@ -21,6 +21,7 @@ final class RegisterTable {
     private static final int TAIL_LENGTH = 200;
 
     private final Keyspace keyspace;
+    private final boolean hasIdempotentWrites;
     private final PreparedStatement select;
     private final PreparedStatement insert;
     private final PreparedStatement update;
@@ -28,7 +29,8 @@ final class RegisterTable {
     private final PreparedStatement updateIfEqual;
     private final Map<Long, Long> seenVersions = new ConcurrentHashMap<>();
 
-    RegisterTable(Keyspace keyspace) {
+    RegisterTable(Keyspace keyspace, boolean hasIdempotentWrites) {
+        this.hasIdempotentWrites = hasIdempotentWrites;
         this.keyspace = keyspace;
         keyspace.createTable(TABLE, "version bigint, sparse bigint, tail text, PRIMARY KEY (id)");
         select = keyspace.prepareStatement("SELECT version, sparse, tail FROM $.registers WHERE id = ?");
@@ -51,12 +53,13 @@ final class RegisterTable {
 
     Call createPlainWrite(long partition, RandomGenerator random) {
         long version = keyspace.allocateId();
-        return createWrite(
-                "write",
-                partition,
-                version,
-                Map.of(),
-                bindRow(random.nextBoolean() ? insert : update, partition, version));
+        BoundStatement statement = bindRow(random.nextBoolean() ? insert : update, partition, version);
+        if (hasIdempotentWrites) {
+            statement = statement
+                    .setIdempotent(true)
+                    .setExecutionProfileName(random.nextBoolean() ? Call.SPECULATIVE_PROFILE : null);
+        }
+        return createWrite("write", partition, version, Map.of(), statement);
     }
 
     /** A write that expects the version that the last answer showed. */

@@ -16,9 +16,9 @@ final class RegisterWorkload implements Workload {
     private final RegisterTable table;
     private final List<Long> partitions;
 
-    RegisterWorkload(Keyspace keyspace) {
+    RegisterWorkload(Keyspace keyspace, boolean hasIdempotentWrites) {
         this.keyspace = keyspace;
-        table = new RegisterTable(keyspace);
+        table = new RegisterTable(keyspace, hasIdempotentWrites);
         partitions = new ArrayList<>(keyspace.allocateIds(HOT_ROW_COUNT));
     }
 

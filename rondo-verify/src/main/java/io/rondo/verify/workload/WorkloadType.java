@@ -5,6 +5,8 @@ import java.time.Duration;
 /** The workloads that a scenario can combine. */
 public enum WorkloadType {
     REGISTER,
+    /** Registers whose plain writes have no request ID, and are resent by the driver. */
+    RESEND,
     CLAIM,
     DELETION,
     EXPIRY,
@@ -17,7 +19,7 @@ public enum WorkloadType {
     /** Creates the workload and its tables. */
     public Workload createWorkload(Keyspace keyspace) {
         return switch (this) {
-            case REGISTER -> new RegisterWorkload(keyspace);
+            case REGISTER, RESEND -> new RegisterWorkload(keyspace, this == RESEND);
             case CLAIM -> new ClaimWorkload(keyspace);
             case DELETION -> new DeletionWorkload(keyspace);
             case EXPIRY -> new ExpiryWorkload(keyspace, Duration.ofSeconds(1));
