@@ -14,3 +14,8 @@
 
 **Regression, fixed.** The window was always four tokens, so a request on 1,000 partitions took 250 round trips and timed out. A tester (a model) found it.
 It now takes 16: `LargeInputScenarioTest.commandWithManyTokensGathersThemInFewRoundTrips`.
+
+**Reads and reclamation, fixed.** Each span returns a row whatever its limit. So `LIMIT 1` over 16 rows of 15 MB loaded them all, timed out as a transaction, and blocked its partitions.
+A read of one token, and a merged read, now ends at a common limit (`BoundedQuery`). A snapshot of several reads only those that a measurement has found to fit. A small snapshot's
+command gives up above 1 MiB, and any other read, reclaim or prune above 192 MiB (`BoundedCommand`, tag 12). Tests: `LargeRowReadTest` and `BoundedReadScenarioTest`.
+It costs a further fetch for such rows, and a measurement for each later page of a snapshot.

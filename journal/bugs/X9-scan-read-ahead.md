@@ -6,3 +6,4 @@
 - **Fix:** `ParallelReads` discards results after the first 4 MiB as they arrive, and bounds the snapshot of several partitions in the same way. That alone failed on real nodes: a finished `GroupScan` stayed reachable with its rows while an older read was pending, and now releases them. On six nodes such scans then timed out, since replicas still sent every row, so at most 64 reads are in flight, and none starts once the fetch is full.
 - **Tests:** `ScanTest.fetchKeepsOnlyTheFirstLargeRowsOfItsRanges`.
 - **Cost:** Discarded rows are read again. A scan of 4,096 empty ranges takes about 64 round trips in a row instead of 11.
+- **Timeouts, fixed:** Replicas still sent up to 64 large rows for each fetch, and concurrent scans timed out. Once every node runs 0.6.0, a range that is read ahead returns nothing if it exceeds its limit by 256 KiB (`LargeRowReadTest.readAheadOfAScanFetchesNoLargeRows`). A scan of such rows reads one range for each round trip.

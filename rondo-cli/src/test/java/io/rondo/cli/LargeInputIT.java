@@ -44,10 +44,12 @@ class LargeInputIT {
                 for (int firstRow : List.of(0, -1024)) {
                     List<Integer> rows =
                             IntStream.range(firstRow, ROW_COUNT).boxed().toList();
-                    for (String prefix : List.of("UPDATE ks.t SET n = 1", "SELECT n FROM ks.t")) {
-                        assertThat(findError(session, prefix + " WHERE k = 0 AND c IN ?", rows))
-                                .contains("that the request names");
-                    }
+                    assertThat(findError(session, "UPDATE ks.t SET n = 1 WHERE k = 0 AND c IN ?", rows))
+                            .contains("that the request names");
+                    assertThat(findError(session, "SELECT count(*) FROM ks.t WHERE k = 0 AND c IN ?", rows))
+                            .contains("for one snapshot");
+                    assertThat(findError(session, "SELECT n FROM ks.t WHERE k = 0 AND c IN ?", rows))
+                            .isEmpty();
                 }
                 assertThat(findError(session, "UPDATE ks.t SET n = 1 WHERE k = 0 AND c = 0"))
                         .isEmpty();

@@ -4,11 +4,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import io.rondo.cql.auth.AccessControl;
+import io.rondo.cql.command.BoundedDatabase;
 import io.rondo.cql.priority.LowPriorityService;
 import io.rondo.cql.reclaim.CoveredSchema;
 import io.rondo.cql.reclaim.Sweeper;
 import io.rondo.cql.request.RequestProcessor;
 import io.rondo.cql.request.RoleCommands;
+import io.rondo.cql.row.Limits;
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.protocol.api.Database;
@@ -74,8 +76,9 @@ final class ClientService {
                 : new AccessControl(membership.getRegister(RegisterName.ROLES), executor, lowPriority::executeHash);
 
         handshakeExecutor = lowPriority.getMetadataScheduler().createExecutor();
+        Database boundedDatabase = new BoundedDatabase(database, view::supportsRelease06, Limits.MAX_INPUT_BYTES);
         processor = new RequestProcessor(
-                database,
+                boundedDatabase,
                 membership.getRegister(RegisterName.SCHEMA),
                 view,
                 membership.getClock(),
@@ -84,7 +87,7 @@ final class ClientService {
                 accessControl);
         initializer = new ClientInitializer(processor, limits, view::getJoinProgress);
         sweeper = new Sweeper(
-                database,
+                boundedDatabase,
                 view.getRanges(),
                 view.getReplicationFactor(),
                 membership.getClock(),

@@ -180,7 +180,7 @@ public final class Restore {
                 return;
             }
             // The largest row fills a request by itself.
-            if (row.value().length >= MAX_BYTES_PER_REQUEST) {
+            if (row.key().length + row.value().length >= MAX_BYTES_PER_REQUEST) {
                 flushRows();
             }
             rows.add(shift.applyTo(row));

@@ -18,6 +18,8 @@ public final class Commands {
     /** A {@link #WRITE} with limits on its work, which releases before 0.6.0 do not know. */
     static final int BOUNDED_WRITE = 11;
 
+    static final int BOUNDED = 12;
+
     static final int STAMPED_WRITE = 20;
     static final int METADATA_RECEIPT = 21;
 
@@ -31,6 +33,7 @@ public final class Commands {
             case WRITE, BOUNDED_WRITE -> WriteCommand.read(reader, encoded);
             case STAMPED_WRITE -> StampedWriteCommand.read(reader, encoded);
             case METADATA_RECEIPT -> new MetadataReceiptCommand(reader.readLong(), reader.readLong());
+            case BOUNDED -> BoundedCommand.read(reader);
             case READ -> ReadCommand.read(reader);
             case STATUS_BEFORE_UPGRADE -> StatusCommand.readBeforeUpgrade(reader);
             case UNRECORDED_RECLAIM -> UnrecordedReclaimCommand.read(reader);

@@ -1,6 +1,6 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.bytes.Writers;
+import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Requester;
 import io.rondo.cql.plan.Requester.Owner;
 import io.rondo.protocol.api.Workspace;
@@ -21,6 +21,14 @@ import org.jspecify.annotations.Nullable;
 record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
     /** In place of the format version of an {@link Outcome}. */
     private static final int LIST_FORMAT = 0x40;
+
+    /** Above this size, a row takes no abort, and no further scope or large result. It must fit the request of a restore. */
+    private static final int MAX_ROW_BYTES = 24 << 20;
+
+    private static final int MAX_SMALL_RESULT_BYTES = 1 << 10;
+
+    /** A role stores a further abort only after it has gained a grant. */
+    private static final int MAX_ABORTS_PER_ROLE = 4;
 
     /** What an entry means to a status query, in the order of precedence. */
     private enum Relevance {
@@ -80,14 +88,37 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
         return outcome.status() == Status.ABORTED && getRelation(requester) == Relevance.OWN_REQUEST;
     }
 
-    /** Adds this entry to the row of each of {@code keys}. */
+    /** Adds this entry to the row of each of {@code keys}. Only an abort can be refused, with a {@code CqlException}. */
     void appendTo(Workspace workspace, List<byte[]> keys) {
         byte[] newRow = keys.isEmpty() ? new byte[0] : encodeRow(List.of(this));
         for (byte[] key : keys) {
             List<OwnedOutcome> entries = new ArrayList<>(readRow(workspace, key));
-            entries.add(this);
+            entries.add(entries.isEmpty() ? this : fitIntoRow(entries, newRow.length));
             workspace.write(new Write.Put(key, entries.size() == 1 ? newRow : encodeRow(entries)));
         }
+    }
+
+    private OwnedOutcome fitIntoRow(List<OwnedOutcome> entries, int entryBytes) {
+        boolean isFull = encodeRow(entries).length + entryBytes > MAX_ROW_BYTES;
+        Owner roleOnly = owner == null ? null : new Owner(owner.role(), List.of());
+        if (roleOnly != null && outcome.status() == Status.ABORTED) {
+            Requester role = new Requester(roleOnly, List.of());
+            if (isFull
+                    || entries.stream()
+                                    .filter(entry -> entry.isAbortOfRole(role))
+                                    .count()
+                            >= MAX_ABORTS_PER_ROLE) {
+                throw CqlException.invalid("The request ID has too many outcomes; query its status as a superuser");
+            }
+        }
+        if (!isFull) {
+            return this;
+        }
+        return new OwnedOutcome(
+                roleOnly,
+                outcome.result().length <= MAX_SMALL_RESULT_BYTES
+                        ? outcome
+                        : new Outcome(outcome.status(), outcome.fingerprint(), new byte[0]));
     }
 
     /** An abort answers a query only if it has the effect that the query's own would have. */
@@ -118,7 +149,7 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
     private static byte[] encodeRow(List<OwnedOutcome> entries) {
         return entries.size() == 1 && entries.getFirst().owner == null
                 ? entries.getFirst().outcome.encode()
-                : Writers.create(128)
+                : new ByteWriter()
                         .writeByte(LIST_FORMAT)
                         .writeList(entries, OwnedOutcome::write)
                         .toArray();

@@ -7,6 +7,7 @@ import io.rondo.cql.row.Limits;
 import io.rondo.cql.row.Partition;
 import io.rondo.cql.row.Slice;
 import io.rondo.cql.row.StoredRow;
+import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.ReadResult;
@@ -28,38 +29,65 @@ import java.util.TreeMap;
  * committed time of the token.
  */
 final class ConsistentReads {
+    /** A static row and one further span need no common limit. */
+    private static final int MAX_UNBOUNDED_SPANS = 2;
+
     private ConsistentReads() {}
+
+    /** Reads spans of one token, without settling their expiry. The result ends with the page that exceeds {@code maxBytes}. */
+    static void readPrefix(Database database, List<Span> spans, int maxBytes, Callback<ReadResult> callback) {
+        if (spans.size() <= MAX_UNBOUNDED_SPANS) {
+            database.read(spans, callback);
+        } else {
+            BoundedQuery query = new BoundedQuery(spans, maxBytes, false);
+            database.read(query.encodeSpans(), Callbacks.map(callback, query::trimResult));
+        }
+    }
 
     /**
      * Reads a span of one range. Each row of {@code tableId} is read linearizably, but not all at one instant.
      *
      * @param readsStaticRows whether the rows of one partition must be of one instant, because each result row combines two
+     * @param maxBytes above this size the result has no page
      */
     static void scan(
-            Database database, Span span, int tableId, boolean readsStaticRows, Callback<ReadResult> callback) {
-        database.read(List.of(span), Callbacks.then(callback, result -> {
-            Page page = result.pages().getFirst();
-            List<Span> unsettled = new ArrayList<>();
-            for (Row row : page.rows()) {
-                if (Partition.getTableId(row.key()) == tableId
-                        && isUnsettled(row, result)
-                        && (unsettled.isEmpty() || !containsKey(unsettled.getLast(), row.key()))) {
-                    unsettled.add(
-                            readsStaticRows
-                                    ? getPartitionSpan(
-                                            row.key(), span.start(), page.getEndKey(requireNonNull(span.end())))
-                                    : Span.ofKey(row.key()));
-                }
-            }
-            if (unsettled.isEmpty()) {
-                callback.onSuccess(result);
-            } else {
-                readByCommand(
-                        database,
-                        unsettled,
-                        Callbacks.map(callback, settled -> replaceRows(result, unsettled, settled)));
-            }
-        }));
+            Database database,
+            Span span,
+            int maxBytes,
+            int tableId,
+            boolean readsStaticRows,
+            Callback<ReadResult> callback) {
+        BoundedQuery query = new BoundedQuery(List.of(span), maxBytes, true);
+        database.read(
+                maxBytes == Span.UNLIMITED ? query.spans() : query.encodeSpans(),
+                Callbacks.then(callback, untrimmed -> {
+                    ReadResult result = query.trimResult(untrimmed);
+                    if (result.pages().isEmpty()) {
+                        callback.onSuccess(result);
+                        return;
+                    }
+                    Page page = result.pages().getFirst();
+                    List<Span> unsettled = new ArrayList<>();
+                    for (Row row : page.rows()) {
+                        if (Partition.getTableId(row.key()) == tableId
+                                && isUnsettled(row, result)
+                                && (unsettled.isEmpty() || !containsKey(unsettled.getLast(), row.key()))) {
+                            unsettled.add(
+                                    readsStaticRows
+                                            ? getPartitionSpan(
+                                                    row.key(), span.start(), page.getEndKey(requireNonNull(span.end())))
+                                            : Span.ofKey(row.key()));
+                        }
+                    }
+                    if (unsettled.isEmpty()) {
+                        callback.onSuccess(result);
+                    } else {
+                        readByCommand(
+                                database,
+                                unsettled,
+                                Callbacks.map(callback, settled -> replaceRows(result, unsettled, settled)));
+                    }
+                }));
     }
 
     /** Reads spans of one partition at one instant. The result may lack the pages of the last spans. */

@@ -11,6 +11,7 @@ import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.txn.Timestamp;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -102,7 +103,9 @@ final class OptimisticSnapshot {
                 (token, result) -> pagesByToken.put(token, result.pages().iterator()));
         callback.onSuccess(new ReadResult(
                 spans.stream()
-                        .takeWhile(span -> pagesByToken.containsKey(span.getFirstToken()))
+                        .takeWhile(span -> pagesByToken
+                                .getOrDefault(span.getFirstToken(), Collections.emptyIterator())
+                                .hasNext())
                         .map(span -> requireNonNull(pagesByToken.get(span.getFirstToken()))
                                 .next())
                         .toList(),
@@ -130,7 +133,8 @@ final class OptimisticSnapshot {
                 selected.size(),
                 SnapshotReader.MAX_PARTITION_BYTES,
                 rowBytes,
-                (index, next) -> database.read(getSpans.apply(selected.get(index)), next),
+                (index, next) -> ConsistentReads.readPrefix(
+                        database, getSpans.apply(selected.get(index)), SnapshotReader.MAX_PARTITION_BYTES, next),
                 Callbacks.then(callback, consumer));
     }
 }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins concurrent reads whose results are used in order. A read returns at least one row whatever its limit, so results that
- * follow the first {@code maxBytes} are discarded as they arrive, and later reads do not start. Thread-safe.
+ * follow the first {@code maxBytes} are discarded as they arrive, and later reads do not start. A result without pages, which
+ * the first must not be, also ends them. Thread-safe.
  */
 final class ParallelReads {
     /** Bounds the rows that replicas load and send in vain. */
@@ -77,12 +78,15 @@ final class ParallelReads {
     }
 
     private synchronized boolean tryAddResult(int index, ReadResult result) {
-        if (index < keptCount) {
+        if (result.pages().isEmpty()) {
+            while (keptCount > index) {
+                discardLastResult();
+            }
+        } else if (index < keptCount) {
             results[index] = result;
             keptBytes += countBytes(result);
             while (keptBytes - countBytes(results[keptCount - 1]) >= maxBytes) {
-                keptBytes -= countBytes(results[--keptCount]);
-                results[keptCount] = null;
+                discardLastResult();
             }
         }
         try {
@@ -94,6 +98,11 @@ final class ParallelReads {
             keptBytes = 0;
             return false;
         }
+    }
+
+    private void discardLastResult() {
+        keptBytes -= countBytes(results[--keptCount]);
+        results[keptCount] = null;
     }
 
     private void finishRead(@Nullable Failure failure) {

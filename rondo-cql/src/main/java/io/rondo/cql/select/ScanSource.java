@@ -32,6 +32,9 @@ final class ScanSource {
     static final int MAX_SPAN_BYTES = 1 << 20;
     private static final int MIN_SPAN_ROWS = 64;
 
+    /** A range that is read ahead returns nothing if its last row exceeds its limit by more than this. */
+    private static final int MAX_READ_AHEAD_EXCESS_BYTES = 256 << 10;
+
     /** Bounds the tokens of the command that settles the expiry of a page. */
     private static final int MAX_SPAN_ROWS = Limits.MAX_REQUEST_PARTITIONS;
 
@@ -40,6 +43,7 @@ final class ScanSource {
     private final int tableId;
     private final int group;
     private final boolean readsStaticRows;
+    private final boolean boundsReadAhead;
     private final long lastToken;
     private final byte[] end;
     private final List<Span> fetched = new ArrayList<>();
@@ -60,6 +64,7 @@ final class ScanSource {
         this.tableId = query.layout().table().id();
         this.group = execution.isUpgradeComplete() ? tableId : Keys.NO_GROUP;
         this.readsStaticRows = query.readsStaticRow();
+        this.boundsReadAhead = execution.supportsRelease06();
         this.lastToken = tokens.last();
         end = Keys.getTokenEnd(tokens.last());
         position = Keys.getTokenStart(tokens.first());
@@ -114,7 +119,13 @@ final class ScanSource {
                 spans.size(),
                 FETCH_BYTES,
                 rowBytes,
-                (index, next) -> ConsistentReads.scan(database, spans.get(index), tableId, readsStaticRows, next),
+                (index, next) -> ConsistentReads.scan(
+                        database,
+                        spans.get(index),
+                        index > 0 && boundsReadAhead ? byteLimit + MAX_READ_AHEAD_EXCESS_BYTES : Span.UNLIMITED,
+                        tableId,
+                        readsStaticRows,
+                        next),
                 callback);
     }
 

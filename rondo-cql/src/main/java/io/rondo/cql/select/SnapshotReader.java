@@ -1,6 +1,7 @@
 package io.rondo.cql.select;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.command.BoundedDatabase;
 import io.rondo.cql.command.InputSizeCheck;
 import io.rondo.cql.command.ReclaimCommand;
 import io.rondo.cql.plan.Execution;
@@ -31,6 +32,12 @@ final class SnapshotReader implements Callback<ReadResult> {
     private static final int MEDIUM_FETCH_BYTES = 1 << 20;
     private static final int LARGE_FETCH_BYTES = 8 << 20;
     private static final int MIN_SPAN_BYTES = 4 << 10;
+
+    /** A small fetch ends at this size if its rows exceed the limits of their spans. */
+    private static final int MAX_UNRESERVED_BYTES = 1 << 20;
+
+    /** A measurement starts with so many tokens if their rows are known to be large. */
+    private static final int FIRST_LARGE_TOKEN_COUNT = 2;
     /** Also bounds the transactions that read many tokens. Dozens at a time would all time out, and be recovered. */
     private static final int RESERVED_BYTES_PER_TOKEN = 128 << 10;
 
@@ -63,6 +70,15 @@ final class SnapshotReader implements Callback<ReadResult> {
     private int fetchCount;
     private int reclaimCount;
     private boolean hasReservation;
+
+    /** Set once a fetch has met far more bytes than the limits of its spans allow for. */
+    private boolean hasLargeRows;
+
+    /** The common limit of the spans of a fetch that is not small. */
+    private int maxFetchBytes = Limits.MAX_REQUEST_BYTES;
+
+    /** Whether that limit has removed spans from the current fetch. */
+    private boolean isFetchTruncated;
 
     /** Set by the first snapshot that yields no row. */
     private long deadlineMicros = Long.MAX_VALUE;
@@ -140,7 +156,7 @@ final class SnapshotReader implements Callback<ReadResult> {
                         ExpiredRows.createCommands(fetchedSpans, result, ReclaimCommand.MIN_INTERVAL_ROWS);
                 ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), _ -> {});
             }
-        } else if (fetchCount == MAX_FETCH_COUNT) {
+        } else if (fetchCount >= MAX_FETCH_COUNT) {
             onFailure(Failure.TIMEOUT);
         } else {
             reclaimAndFetch(result);
@@ -186,23 +202,36 @@ final class SnapshotReader implements Callback<ReadResult> {
 
     @Override
     public void onFailure(Failure failure) {
-        execution.fail(CqlException.ofReadFailure(failure));
+        if (failure == Failure.RESULT_MEMORY && !hasLargeRows) {
+            hasLargeRows = true;
+            fetch(List.of());
+        } else {
+            execution.fail(CqlException.ofReadFailure(failure));
+        }
     }
 
     private void fetch(List<Page> previousPages) {
+        if (isFetchTruncated && !isSmallFetch()) {
+            maxFetchBytes = MAX_PARTITION_BYTES;
+        }
+        isFetchTruncated = false;
         fetchCount++;
         fetchedSpans = query.query().where().getClustering().namesRows() ? spans : limitSpans(previousPages);
         if (isSmallFetch()) {
             checkSizeAndRead();
             return;
         }
+        hasReservation = true;
+        execution.reserveReadBytes(
+                Math.max(estimateFetchBytes(), hasLargeRows ? maxFetchBytes : 0), this::checkSizeAndRead);
+    }
+
+    private long estimateFetchBytes() {
         long byteCount = 0;
         for (Span span : fetchedSpans) {
             byteCount += span.end() == null ? MIN_SPAN_BYTES : span.byteLimit();
         }
-        byteCount = Math.max(byteCount, (long) countTokens() * RESERVED_BYTES_PER_TOKEN);
-        hasReservation = true;
-        execution.reserveReadBytes(byteCount, this::checkSizeAndRead);
+        return Math.max(byteCount, (long) countTokens() * RESERVED_BYTES_PER_TOKEN);
     }
 
     /** The spans of a partition are adjacent. */
@@ -238,20 +267,57 @@ final class SnapshotReader implements Callback<ReadResult> {
 
     private void checkSizeAndRead() {
         // Each span can return a row of the largest size, whatever its limit.
-        if (fetchedSpans.size() > MAX_SMALL_FETCH_SPANS || InputSizeCheck.isNeeded(fetchedSpans)) {
+        boolean hasManySpans = fetchedSpans.size() > MAX_SMALL_FETCH_SPANS || InputSizeCheck.isNeeded(fetchedSpans);
+        if (!ConsistentReads.isSingleToken(fetchedSpans) && (hasManySpans || hasLargeRows || query.state() != null)) {
+            new SpanPrefix(execution.getDatabase(), fetchedSpans, maxFetchBytes, Callbacks.then(this, this::readPrefix))
+                    .measureTokens(hasLargeRows ? FIRST_LARGE_TOKEN_COUNT : MAX_SMALL_FETCH_SPANS);
+        } else if (hasManySpans && !execution.supportsRelease06()) {
             InputSizeCheck.run(execution, fetchedSpans, this::readSpans);
         } else {
             readSpans();
         }
     }
 
+    private void readPrefix(SpanPrefix prefix) {
+        truncateFetch(prefix.getSpanCount());
+        if (hasReservation) {
+            execution.reserveReadBytes(Math.max(prefix.getByteCount(), estimateFetchBytes()), this::readSpans);
+        } else {
+            readSpans();
+        }
+    }
+
+    private void truncateFetch(int spanCount) {
+        if (spanCount < fetchedSpans.size()) {
+            fetchedSpans = fetchedSpans.subList(0, spanCount);
+            isFetchTruncated = true;
+            hasLargeRows = true;
+        }
+    }
+
+    private void readToken() {
+        ConsistentReads.readPrefix(
+                execution.getDatabase(),
+                fetchedSpans,
+                isSmallFetch() ? MAX_UNRESERVED_BYTES : maxFetchBytes,
+                Callbacks.then(this, result -> {
+                    truncateFetch(result.pages().size());
+                    onSuccess(result);
+                }));
+    }
+
     private void readSpans() {
         execution.expectCost(estimateKnownCost());
-        if (ConsistentReads.isSingleToken(fetchedSpans)) {
+        if (fetchedSpans.size() == 1) {
             execution.getDatabase().read(fetchedSpans, this);
+        } else if (ConsistentReads.isSingleToken(fetchedSpans)) {
+            readToken();
         } else if (isSmallFetch() || !execution.isUpgradeComplete()) {
             // That takes one round trip, and a small result delays no other transaction.
-            ConsistentReads.readByCommand(execution.getDatabase(), fetchedSpans, this);
+            ConsistentReads.readByCommand(
+                    new BoundedDatabase(execution.getDatabase(), execution::supportsRelease06, MAX_UNRESERVED_BYTES),
+                    fetchedSpans,
+                    this);
         } else {
             OptimisticSnapshot.read(execution.getDatabase(), fetchedSpans, rowBytes, this);
         }
@@ -279,6 +345,10 @@ final class SnapshotReader implements Callback<ReadResult> {
         }
         if (result.pages().size() < fetchedSpans.size()) {
             return builder.buildShortPage(Limits.MAX_REQUEST_BYTES);
+        }
+        if (isFetchTruncated) {
+            boolean canFetchMore = isSmallFetch() || maxFetchBytes < MAX_PARTITION_BYTES;
+            return canFetchMore && !builder.isFull() ? null : builder.buildShortPage(maxFetchBytes);
         }
         return fetchedSpans.size() < spans.size() ? tryEndPage(builder, byteCount) : builder.build(true);
     }

@@ -1,7 +1,6 @@
 package io.rondo.cql.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.cql.row.Limits;
@@ -31,9 +30,9 @@ final class InputSizeCheckTest {
         session.getDatabase().getCommands().clear();
 
         session.assertInvalid(UPDATE, "that the request names");
-        session.assertInvalid(SELECT, "that the request names");
         session.assertInvalid("BEGIN TRANSACTION " + SELECT + "; COMMIT TRANSACTION", "that the request names");
         assertThat(session.getDatabase().getCommands()).isEmpty();
+        session.assertInvalid(SELECT, "for one snapshot");
     }
 
     @Test
@@ -73,9 +72,7 @@ final class InputSizeCheckTest {
         String select = "SELECT id FROM documents WHERE id IN " + formatKeys(LARGE_ROW_COUNT) + " LIMIT 1";
         writeRowsAboveTheInputLimit();
 
-        KnownBug.expectFailure(
-                "U22 paged IN of 17 to 64 large rows is refused",
-                () -> assertThatCode(() -> session.run(select)).doesNotThrowAnyException());
+        assertThat(session.run(select)).hasSize(1);
     }
 
     @Test

@@ -3,11 +3,13 @@ package io.rondo.cql.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.cql.command.Commands;
+import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.SizeQuery;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
@@ -44,6 +46,7 @@ public final class CheckedDatabase implements Database, Clock {
     private long timestampLeadMicros;
     private long lossMicros;
     private int readCount;
+    private long fetchedBytes;
     private IntConsumer readListener = _ -> {};
     private Runnable beforeNextCommand = () -> {};
     private Failure failure;
@@ -126,6 +129,11 @@ public final class CheckedDatabase implements Database, Clock {
         return readCount;
     }
 
+    /** The size of the rows that replicas would have sent for all reads and read-only commands. */
+    public long getFetchedBytes() {
+        return fetchedBytes;
+    }
+
     public List<Command> getCommands() {
         return commands;
     }
@@ -159,6 +167,12 @@ public final class CheckedDatabase implements Database, Clock {
             assertThat(command.getTokens()).contains(span.getFirstToken());
             assertThat(span.getLastToken()).isEqualTo(span.getFirstToken());
         }
+        if (command.isReadOnly()) {
+            long inputBytes = command.getReads().stream()
+                    .mapToLong(span -> span.readFrom(rows).byteCount())
+                    .sum();
+            fetchedBytes += Math.min(inputBytes, command.getMaxInputBytes());
+        }
         long timestampMicros = ++nowMicros + timestampLeadMicros;
         Arrays.stream(command.getTokens()).forEach(token -> committedMicrosByToken.put(token, timestampMicros));
         if (isNextCommandDropped) {
@@ -183,15 +197,21 @@ public final class CheckedDatabase implements Database, Clock {
         boolean isOneToken = spans.stream()
                 .allMatch(span -> span.getFirstToken() == firstToken && span.getLastToken() == firstToken);
         if (!isOneToken) {
-            assertThat(spans).hasSize(1);
+            assertThat(spans).hasSize(BoundedQuery.tryDecode(spans) == null ? 1 : 2);
             assertThat(RANGES.getRange(spans.getFirst().getLastToken())).isEqualTo(RANGES.getRange(firstToken));
         }
         long committedMicros = isOneToken ? committedMicrosByToken.getOrDefault(firstToken, 0L) : 0;
-        callback.onSuccess(new ReadResult(
+        ReadResult whole = new ReadResult(
                 spans.stream().map(span -> span.readFrom(rows)).toList(),
                 committedMicros,
                 nowMicros + timestampLeadMicros,
-                isOneToken ? Timestamp.createBound(committedMicros) : null));
+                isOneToken ? Timestamp.createBound(committedMicros) : null);
+        BoundedQuery query = BoundedQuery.tryDecode(spans);
+        ReadResult result = query == null ? whole : query.trimResult(whole);
+        if (!SizeQuery.isSizeQuery(spans)) {
+            fetchedBytes += result.pages().stream().mapToLong(Page::byteCount).sum();
+        }
+        callback.onSuccess(result);
     }
 
     private final class CheckedWorkspace implements Workspace {

@@ -28,9 +28,10 @@ public interface RowStore {
     /** Like {@link #read(List, Consumer)}, but passes no pages, and stops loading, if they would hold more than {@code maxBytes}. */
     void read(List<Span> spans, long maxBytes, Consumer<@Nullable List<Page>> callback);
 
-    /** Like {@link #read(List, Consumer)}, but may skip the disk and pass null after {@code cancellation}. */
-    default void read(List<Span> spans, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
-        read(spans, callback);
+    /** Like {@link #read(List, long, Consumer)}, but may skip the disk and pass null after {@code cancellation}. */
+    default void read(
+            List<Span> spans, long maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
+        read(spans, maxBytes, callback);
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.rondo.protocol.read;
 
+import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.api.SizeQuery;
@@ -143,10 +144,17 @@ final class LocalRead extends Read {
     }
 
     private void readPages(Consumer<@Nullable List<Page>> consumer) {
-        if (!SizeQuery.isSizeQuery(spans)) {
-            reader.state.readRows(replica, spans, this, consumer);
-            return;
+        BoundedQuery query = BoundedQuery.tryDecode(spans);
+        if (query != null) {
+            new BoundedRead(reader, replica, query, this, consumer).start();
+        } else if (SizeQuery.isSizeQuery(spans)) {
+            measurePages(consumer);
+        } else {
+            reader.state.readRows(replica, spans, Long.MAX_VALUE, this, consumer);
         }
+    }
+
+    private void measurePages(Consumer<@Nullable List<Page>> consumer) {
         ChunkedRead.Receiver receiver = new ChunkedRead.Receiver() {
             @Override
             public void onEnd(long byteCount) {

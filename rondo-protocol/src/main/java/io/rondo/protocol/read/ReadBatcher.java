@@ -1,6 +1,7 @@
 package io.rondo.protocol.read;
 
 import io.rondo.protocol.admission.AdmissionController;
+import io.rondo.protocol.api.BoundedQuery;
 import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.ReadResult;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadBatcher {
     private static final int MAX_BATCH_READS = 32;
+
+    /** The reads beyond this size start again, each by itself. */
+    private static final int MAX_BATCH_BYTES = 8 << 20;
 
     /** A read of one span, with the {@code count - 1} earlier ones of its batch. */
     private record Request(
@@ -86,7 +90,9 @@ public final class ReadBatcher {
         batchedCount += last.count();
         if (admission.tryAccept(batchedCount - 1, batch)) {
             observer.onEvent(Event.READ_MERGED, last.count() - 1);
-            reader.read(batch.distinctSpans, batch);
+            List<Span> spans = batch.distinctSpans;
+            reader.read(
+                    spans.size() == 1 ? spans : new BoundedQuery(spans, MAX_BATCH_BYTES, false).encodeSpans(), batch);
         }
     }
 
@@ -109,6 +115,10 @@ public final class ReadBatcher {
         public void onSuccess(ReadResult result) {
             batchedCount -= callbacks.size();
             for (int index = 0; index < callbacks.size(); index++) {
+                if (spanIndexes[index] >= result.pages().size()) {
+                    reader.read(List.of(distinctSpans.get(spanIndexes[index])), callbacks.get(index));
+                    continue;
+                }
                 callbacks
                         .get(index)
                         .onSuccess(new ReadResult(

@@ -262,11 +262,15 @@ public final class ReplicaState {
         readRows(range, spans, Long.MAX_VALUE, callback);
     }
 
-    /** The same, but may pass null after {@code cancellation}. */
+    /** The same, but may pass no pages above {@code maxBytes}, and null after {@code cancellation}. */
     public void readRows(
-            RangeState range, List<Span> spans, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
+            RangeState range,
+            List<Span> spans,
+            long maxBytes,
+            Cancellation cancellation,
+            Consumer<@Nullable List<Page>> callback) {
         if (range.isCurrent()) {
-            rowStore.read(spans, cancellation, discardIfOutdated(range, callback));
+            rowStore.read(spans, maxBytes, cancellation, discardIfOutdated(range, callback));
         } else {
             callback.accept(null);
         }

@@ -16,8 +16,8 @@ import java.util.concurrent.Semaphore;
  * event, and discards the rest of the connection's input.
  */
 final class BodyLimiter extends ChannelInboundHandlerAdapter {
-    /** Fits the largest row of a restore. */
-    static final int MAX_BODY_BYTES = 32 << 20;
+    /** Fits the largest row of a restore: 16 MiB each of key and value, in Base64. */
+    static final int MAX_BODY_BYTES = 48 << 20;
 
     private final Semaphore nodeBytes;
     private int reservedBytes;

@@ -1,11 +1,14 @@
 package io.rondo.server.client;
 
 import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants.Version;
+import com.datastax.oss.protocol.internal.response.result.Prepared;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.request.RowsMessage;
+import io.rondo.protocol.api.Failure;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +37,21 @@ final class ResponseBacklog {
     CqlException findRefusal(Channel channel, Message response) {
         long usedBytes = byteCount.get();
         // The second half is for connections without a backlog, so that a stalled client does not starve the others.
-        return usedBytes >= maxBytes / 2
-                        && (usedBytes >= maxBytes || hasBacklog(channel))
-                        && response instanceof RowsMessage rows
-                        && rows.countValueBytes() > MAX_EXEMPT_RESULT_BYTES
-                ? rows.createOverloadError()
-                : null;
+        if (usedBytes < maxBytes / 2 || (usedBytes < maxBytes && !hasBacklog(channel))) {
+            return null;
+        }
+        return switch (response) {
+            case RowsMessage rows when rows.countValueBytes() > MAX_EXEMPT_RESULT_BYTES -> rows.createOverloadError();
+            case Prepared prepared
+            when countMetadataBytes(prepared) > MAX_EXEMPT_RESULT_BYTES ->
+                CqlException.ofWriteFailure(Failure.RESULT_MEMORY);
+            default -> null;
+        };
+    }
+
+    private static int countMetadataBytes(Prepared prepared) {
+        return prepared.variablesMetadata.encodedSize(true, Version.V4)
+                + prepared.resultMetadata.encodedSize(false, Version.V4);
     }
 
     /** Counts {@code buffer} against the limit. The caller must {@link #write} it. */

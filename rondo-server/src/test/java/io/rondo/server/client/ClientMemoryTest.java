@@ -7,6 +7,7 @@ import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.request.Options;
+import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.result.Rows;
@@ -216,6 +217,20 @@ class ClientMemoryTest {
         }
 
         assertThat(channel.isOpen()).isTrue();
+    }
+
+    @Test
+    void largePrepareResponseIsDiscardedAtTheLimit() throws IOException {
+        Message small = client.call(new Prepare(SELECT));
+        Message large = client.call(new Prepare("SELECT " + "v, ".repeat(1000) + "v FROM ks.t"));
+        ResponseBacklog backlog = new ResponseBacklog(1024);
+        EmbeddedChannel channel = new EmbeddedChannel();
+        assertThat(backlog.findRefusal(channel, large)).isNull();
+
+        backlog.add(Unpooled.wrappedBuffer(new byte[1024]));
+
+        assertThat(backlog.findRefusal(channel, small)).isNull();
+        assertThat(backlog.findRefusal(channel, large)).hasMessageContaining("result_memory");
     }
 
     private List<Runnable> takeOperations(int count) throws InterruptedException {

@@ -116,6 +116,26 @@ class RequestOwnerTest extends LoginTestBase {
         assertError(shop.query(credit), ErrorCode.INVALID, "ABORTED");
     }
 
+    @Test
+    void largeResultsOfSeveralRolesFitOneRow() throws IOException {
+        runStatement(admin, "CREATE TABLE ks.images (k int, c int, v text, PRIMARY KEY (k, c))");
+        for (int index = 0; index < 5; index++) {
+            runStatement(
+                    admin,
+                    "INSERT INTO ks.images (k, c, v) VALUES (1, %d, '%s')".formatted(index, "x".repeat(3_000_000)));
+        }
+
+        for (int index = 0; index < 5; index++) {
+            String read = "BEGIN TRANSACTION SELECT c FROM ks.images WHERE k = 1 AND c < %d; COMMIT TRANSACTION";
+            RawClient reader = createRole("reader" + index, "MODIFY ON ks.t", "SELECT ON ks.images");
+            assertThat(reader.query(read.formatted(5 + index), id)).isInstanceOf(Rows.class);
+        }
+
+        runStatement(shop, credit);
+        runStatement(shop, credit);
+        assertThat(readCoins()).isEqualTo(1);
+    }
+
     private Message queryStatus(RawClient client, String query) throws IOException {
         return client.query(query.formatted(Murmur3Partitioner.getToken(Values.ofInt(1)), id));
     }

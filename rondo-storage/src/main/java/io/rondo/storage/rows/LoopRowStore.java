@@ -187,11 +187,12 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
-    public void read(List<Span> spans, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
+    public void read(
+            List<Span> spans, long maxBytes, Cancellation cancellation, Consumer<@Nullable List<Page>> callback) {
         if (spans.getFirst().getFirstToken() == spans.getFirst().getLastToken()) {
-            reader.read(spans, Long.MAX_VALUE, cancellation, callback);
+            reader.read(spans, maxBytes, cancellation, callback);
         } else {
-            read(spans, callback);
+            read(spans, maxBytes, callback);
         }
     }
 

@@ -84,7 +84,11 @@ class RowStoreTest {
         List<Boolean> hasPages = new ArrayList<>();
 
         fixture.getLoop()
-                .read(List.of(createTokenSpan(7, 100)), isCancelled::get, pages -> hasPages.add(pages != null));
+                .read(
+                        List.of(createTokenSpan(7, 100)),
+                        Long.MAX_VALUE,
+                        isCancelled::get,
+                        pages -> hasPages.add(pages != null));
         isCancelled.set(true);
         fixture.runTasks();
 

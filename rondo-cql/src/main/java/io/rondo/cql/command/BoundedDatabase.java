@@ -1,0 +1,47 @@
+package io.rondo.cql.command;
+
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
+import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.row.Span;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Submits reads and reclamations as {@link BoundedCommand}s, because their rows can grow before they execute. Above
+ * {@code maxInputBytes} they fail with {@link Failure#RESULT_MEMORY}.
+ */
+public record BoundedDatabase(Database database, BooleanSupplier supportsRelease06, int maxInputBytes)
+        implements Database {
+    @Override
+    public void submit(Command command, Callback<byte[]> callback) {
+        boolean needsLimit =
+                command instanceof ReadCommand || command instanceof ReclaimCommand || command instanceof PruneCommand;
+        if (!needsLimit || !supportsRelease06.getAsBoolean()) {
+            database.submit(command, callback);
+            return;
+        }
+        database.submit(new BoundedCommand(command, maxInputBytes), new Callback<>() {
+            @Override
+            public void onSuccess(byte[] result) {
+                if (result.length == 0) {
+                    callback.onFailure(Failure.RESULT_MEMORY);
+                } else {
+                    callback.onSuccess(result);
+                }
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                callback.onFailure(failure);
+            }
+        });
+    }
+
+    @Override
+    public void read(List<Span> spans, Callback<ReadResult> callback) {
+        database.read(spans, callback);
+    }
+}

@@ -1,0 +1,95 @@
+package io.rondo.protocol.read;
+
+import io.rondo.protocol.api.BoundedQuery;
+import io.rondo.protocol.host.Cancellation;
+import io.rondo.protocol.replica.ChunkedRead;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.state.RangeState;
+import io.rondo.protocol.txn.Timestamp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the pages of a {@link BoundedQuery} from this replica, at one instant. */
+final class BoundedRead implements ChunkedRead.Receiver {
+    private final Reader reader;
+    private final RangeState replica;
+    private final BoundedQuery query;
+    private final Cancellation cancellation;
+    private final Consumer<@Nullable List<Page>> consumer;
+    private final List<Page> chunkPages = new ArrayList<>();
+    private Timestamp startFrontier = Timestamp.ZERO;
+
+    /** {@code consumer} gets null if the read was cancelled, or the rows are damaged or outdated. */
+    BoundedRead(
+            Reader reader,
+            RangeState replica,
+            BoundedQuery query,
+            Cancellation cancellation,
+            Consumer<@Nullable List<Page>> consumer) {
+        this.reader = reader;
+        this.replica = replica;
+        this.query = query;
+        this.cancellation = cancellation;
+        this.consumer = consumer;
+    }
+
+    void start() {
+        readAtOnce(query.spans().size(), query.maxBytes());
+    }
+
+    @Override
+    public void onPages(List<Page> pages) {
+        chunkPages.addAll(pages);
+    }
+
+    /** If a transaction was applied between the chunks, they show only how many spans fit. */
+    @Override
+    public void onEnd(long byteCount) {
+        List<Page> pages = List.copyOf(chunkPages);
+        chunkPages.clear();
+        if (getFrontier().equals(startFrontier)) {
+            consumer.accept(pages);
+        } else {
+            readAtOnce(pages.size(), 2 * byteCount);
+        }
+    }
+
+    @Override
+    public void onAbort() {
+        consumer.accept(null);
+    }
+
+    private void readAtOnce(int spanCount, long maxBytes) {
+        reader.state.readRows(replica, query.spans().subList(0, spanCount), maxBytes, cancellation, pages -> {
+            if (pages != null && query.isStrict()) {
+                consumer.accept(pages.stream().mapToLong(Page::byteCount).sum() > maxBytes ? List.of() : pages);
+            } else if (pages == null || !pages.isEmpty()) {
+                consumer.accept(pages);
+            } else {
+                readInChunks();
+            }
+        });
+    }
+
+    private void readInChunks() {
+        startFrontier = getFrontier();
+        int copyCount = replica.getCopyCount();
+        Cancellation chunkCancellation =
+                () -> cancellation.isCancelled() || !replica.isCurrent() || replica.getCopyCount() != copyCount;
+        new ChunkedRead(
+                        reader.state,
+                        reader.scheduler,
+                        replica,
+                        query.spans(),
+                        query.maxBytes(),
+                        chunkCancellation,
+                        this)
+                .start();
+    }
+
+    private Timestamp getFrontier() {
+        return reader.state.getFrontier(replica, query.spans().getFirst().getFirstToken());
+    }
+}

@@ -1,0 +1,73 @@
+package io.rondo.simulator.scenario;
+
+import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.cql.StoredValue;
+import io.rondo.protocol.api.BoundedQuery;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
+import io.rondo.simulator.workload.Statement;
+import io.rondo.simulator.workload.TestRows;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BoundedReadScenarioTest {
+    private static final int ROW_BYTES = 3_000_000;
+
+    private final Scenario scenario = Scenario.withThreeReplicas(4);
+    private final List<Span> spans = IntStream.rangeClosed(1, 5)
+            .mapToObj(row -> Span.ofKey(TestRows.getKey(TOKEN_A, row)))
+            .toList();
+
+    @BeforeEach
+    void writeRows() {
+        for (int row = 1; row <= spans.size(); row++) {
+            scenario.awaitSuccess(scenario.submit(1, new Statement(Statement.Kind.PUT, TOKEN_A, row, ROW_BYTES)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void replicaReturnsNoPagesBeyondTheLimit(int nodeId) {
+        assertThat(readPages(nodeId, new BoundedQuery(spans, ROW_BYTES * 3 / 2, false)))
+                .hasSize(2);
+        assertThat(readPages(nodeId, new BoundedQuery(spans, ROW_BYTES * 3 / 2, true)))
+                .isEmpty();
+        assertThat(readPages(nodeId, new BoundedQuery(spans, ROW_BYTES * 6, true)))
+                .hasSize(5);
+    }
+
+    @Test
+    void mergedReadsBeyondTheLimitGetTheirOwnRows() {
+        List<CompletableFuture<ReadResult>> results =
+                spans.stream().map(span -> startRead(1, List.of(span))).toList();
+
+        scenario.runUntil(() -> results.stream().allMatch(CompletableFuture::isDone));
+
+        assertThat(results)
+                .map(result ->
+                        result.join().pages().getFirst().rows().getFirst().key())
+                .containsExactlyElementsOf(spans.stream().map(Span::start).toList());
+    }
+
+    private List<Page> readPages(int nodeId, BoundedQuery query) {
+        CompletableFuture<ReadResult> result = startRead(nodeId, query.encodeSpans());
+        scenario.runUntil(result::isDone);
+        return result.join().pages();
+    }
+
+    private CompletableFuture<ReadResult> startRead(int nodeId, List<Span> readSpans) {
+        CompletableFuture<ReadResult> result = new CompletableFuture<>();
+        scenario.getLoop(nodeId)
+                .execute(engine -> engine.read(readSpans, StoredValue.createCallback(result, Failure.TIMEOUT)));
+        return result;
+    }
+}
