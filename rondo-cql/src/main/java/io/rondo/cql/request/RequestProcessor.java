@@ -191,13 +191,12 @@ public final class RequestProcessor {
                         text,
                         new StatementSource(request.parseStatement(text), request.getKeyspace()),
                         getSchema(),
-                        request.getSession()::awaitsPreparation);
-        if (statement == null) {
+                        candidate -> request.getSession().findAwaitedId(candidate) != null);
+        byte[] id = statement == null ? null : request.getSession().findAwaitedId(statement);
+        if (statement == null || id == null) {
             request.respondWithError(refusal);
         } else {
-            request.respond(statement
-                    .getPlanned()
-                    .toPrepared(statement.getId(request.getSession().getDriver())));
+            request.respond(statement.getPlanned().toPrepared(id));
         }
     }
 

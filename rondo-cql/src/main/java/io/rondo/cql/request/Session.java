@@ -105,10 +105,14 @@ public final class Session {
         return !unknownIds.isEmpty();
     }
 
-    /** Whether an execution of {@code statement} may be waiting for its preparation. */
-    boolean awaitsPreparation(PreparedStatement statement) {
+    /** The ID with which to answer the preparation of {@code statement} if an execution may be waiting for it, otherwise null. */
+    byte @Nullable [] findAwaitedId(PreparedStatement statement) {
         byte[] id = unknownIds.get(statement.getKey());
-        return id != null && !statement.isObsoleteId(id, driver);
+        // These drivers insist on their ID, and keep the variables that belong to it.
+        if (id == null || driver.isJava() || driver.isPython()) {
+            return id;
+        }
+        return statement.isObsoleteId(id, driver) ? null : statement.getId(driver);
     }
 
     synchronized void recordPreparation(PreparedStatement statement) {

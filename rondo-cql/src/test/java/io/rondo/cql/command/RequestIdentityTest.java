@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.testing.TestSession;
+import io.rondo.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
@@ -106,8 +107,10 @@ final class RequestIdentityTest {
                 .hasMessageContaining(OTHER_STATEMENT);
     }
 
-    @Test
-    void resendOfAFilterOnTheTimeGetsTheFirstRows() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resendOfAFilterOnTheTimeGetsTheFirstRows(boolean isUpgraded) {
+        session.setSupportsRelease06(isUpgraded);
         session.run("INSERT INTO wide (k, c, expiry) VALUES (1, 1, '2027-01-01T00:01:00Z')");
         String transaction =
                 "BEGIN TRANSACTION SELECT c FROM wide WHERE k = 1 AND expiry > current_timestamp() ALLOW FILTERING;"
@@ -117,7 +120,11 @@ final class RequestIdentityTest {
 
         List<String> rows = session.runWithPayload(transaction, id);
 
-        assertThat(rows).containsExactly("1");
+        if (isUpgraded) {
+            assertThat(rows).containsExactly("1");
+        } else {
+            KnownBug.expectFailure("W35", () -> assertThat(rows).containsExactly("1"));
+        }
     }
 
     private String getStatus(int key) {

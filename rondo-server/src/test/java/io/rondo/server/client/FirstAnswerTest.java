@@ -23,6 +23,7 @@ import com.datastax.oss.protocol.internal.util.Bytes;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.request.RequestFrame;
 import io.rondo.cql.type.Values;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -157,6 +158,35 @@ class FirstAnswerTest {
                     ErrorCode.INVALID,
                     "does not exist");
         }
+    }
+
+    @Test
+    void invalidStatementIsPreparedUnderTheIdThatPythonExecuted() throws IOException {
+        Prepare update = new Prepare("UPDATE ks.w USING REQUEST_ID ? SET item = ? WHERE k = 1 AND c = 1");
+        byte[] id = ((Prepared) client.call(update)).preparedQueryId;
+        Execute execute = createExecute(id, Values.ofUuid(Uuids.timeBased()), Values.ofInt(-1));
+        client.call(execute);
+        runStatements("ALTER TYPE ks.item RENAME kind TO category");
+
+        try (RawClient python = new RawClient(cluster.nodes.getLast().address)) {
+            python.call(new Startup(Map.of("DRIVER_NAME", "DataStax Python Driver")));
+            python.query("DROP TABLE ks.w");
+            assertError(python.call(execute), ErrorCode.UNPREPARED, "prepare");
+
+            assertThat(((Prepared) python.call(update)).preparedQueryId).isEqualTo(id);
+            assertThat(python.call(execute)).isInstanceOf(Result.class);
+        }
+    }
+
+    @Test
+    void resendToATableWithAnotherPartitionKeyGetsTheFirstAnswer() throws IOException {
+        UUID id = Uuids.timeBased();
+        Object answer = describeResult(client.query(REQUESTS.get(1), id));
+        runStatements("DROP TABLE ks.w; CREATE TABLE ks.w (k bigint, c int, v int, PRIMARY KEY (k, c))");
+
+        Object repeated = describeResult(client.query(REQUESTS.get(1), id));
+
+        KnownBug.expectFailure("W18", () -> assertThat(repeated).isEqualTo(answer));
     }
 
     @Test
