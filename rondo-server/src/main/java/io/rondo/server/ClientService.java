@@ -14,6 +14,7 @@ import io.rondo.cql.row.Limits;
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
@@ -33,6 +34,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The CQL side of a member: request processing, the client port, and the reclamation of expired rows. */
@@ -52,6 +54,7 @@ final class ClientService {
     private final RequestProcessor processor;
     private final ClientInitializer initializer;
     private final Sweeper sweeper;
+    private final Supplier<StorageUsage> storageUsage;
     private final Executor handshakeExecutor;
     private final UnauthenticatedConnections unauthenticatedConnections = new UnauthenticatedConnections();
     private @Nullable Channel listener;
@@ -61,11 +64,13 @@ final class ClientService {
     ClientService(
             LoopGroup loops,
             Database database,
+            Supplier<StorageUsage> storageUsage,
             Membership membership,
             DriverView view,
             ClientLimits limits,
             @Nullable SslContext sslContext) {
         this.loops = loops;
+        this.storageUsage = storageUsage;
         this.membership = membership;
         this.hasTakenAddress = membership.hasTakenAddress();
         this.sslContext = sslContext;
@@ -91,7 +96,7 @@ final class ClientService {
                 view.getRanges(),
                 view.getReplicationFactor(),
                 membership.getClock(),
-                range -> view.isSweeper(range, false),
+                range -> view.isSweeper(range, storageUsage.get().pressure() != DiskPressure.NONE),
                 new CoveredSchema(processor::getSchema, view::checkSchemaCoverage));
     }
 
@@ -190,7 +195,7 @@ final class ClientService {
         if (upgradeRecord.isDone()) {
             upgradeRecord = processor.recordUpgrade();
         }
-        sweeper.runStep(StorageUsage.EMPTY);
+        sweeper.runStep(storageUsage.get());
     }
 
     private static void awaitBriefly(CompletableFuture<?> future) {

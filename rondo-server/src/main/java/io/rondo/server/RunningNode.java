@@ -371,6 +371,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         ClientService service = new ClientService(
                 loops,
                 database,
+                storage::getUsage,
                 membership,
                 requireNonNull(driverView),
                 ClientLimits.createDefault(
