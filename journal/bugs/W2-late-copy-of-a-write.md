@@ -45,6 +45,7 @@ The tester's script sold 18 items twice before, and none in two runs after. Test
 | Of a Node.js batch | That driver renews its timestamp after `UNPREPARED`. Leaving the timestamp out of the hash hid copies behind equal batches. | The connection remembers the first timestamp. |
 | Of a write with a TTL | An expiry changes no stored byte, so the copy revived the row. | A late copy that starts a TTL is refused. |
 | Of a batch with a generated partition key | Each copy had another first token. | Such a batch stores a receipt in each token. |
+| Of a write that calls `uuid()` or `now()` | It counted as repeatable, and added a second element to a map. | It gets `WriteTimeout`. If all of its partition keys are generated, it still applies twice. |
 | Behind a refused one | Any lower timestamp on that connection counted as the application's, but threads reorder frames. | Only one that is lower by 250 ms does. `timestampsThatDoNotAdvanceAreRefusedAtMostOnce` therefore steps back by 1 s, not 1 µs. |
 | None: equal writes of gocql in one microsecond | They were taken for copies, and got `WriteTimeout`. | They get `UNPREPARED`, and are resent. |
 

@@ -49,7 +49,7 @@ public final class Backup {
     private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(60);
 
     /** The answers of one node, whose read of the metadata proves that it reaches its peers. */
-    private record Survey(ClusterStatus cluster, RingStatus ring, BackupMetadata metadata) {}
+    private record Survey(ClusterStatus cluster, RingStatus ring, RingStatus plannedRing, BackupMetadata metadata) {}
 
     /** The point of each range, and the metadata and time that were read just before. */
     private record Points(long[] micros, BackupMetadata metadata, long wallClockMicros) {}
@@ -187,8 +187,7 @@ public final class Backup {
         Survey survey = surveyCluster();
         RangeRunner.RangeTask copyRows = range -> {
             if (!copies.containsKey(range)) {
-                List<ClusterStatus.Member> sources =
-                        findSources(survey.cluster(), survey.ring(), ranges.getFirstToken(range));
+                List<ClusterStatus.Member> sources = findSources(survey, ranges.getFirstToken(range));
                 Collections.rotate(sources, range + attempt);
                 copyRows(range, sources);
             }
@@ -205,19 +204,26 @@ public final class Backup {
         });
     }
 
-    /** The live replicas of {@code token} that no move is adding or removing, or if there is none, the other live ones. */
-    private static List<ClusterStatus.Member> findSources(ClusterStatus cluster, RingStatus ring, long token) {
-        RingStatus.Run run = ring.runs().stream()
-                .filter(candidate -> candidate.firstToken() <= token && token <= candidate.lastToken())
-                .findFirst()
-                .orElseThrow();
-        List<ClusterStatus.Member> replicas = cluster.nodes().stream()
+    /** The live replicas of {@code token} that no running or planned move adds or removes, or if there is none, the other live ones. */
+    private static List<ClusterStatus.Member> findSources(Survey survey, long token) {
+        RingStatus.Run run = findRun(survey.ring(), token);
+        List<ClusterStatus.Member> sources = survey.cluster().nodes().stream()
                 .filter(member -> member.isUp() && run.replicas().contains(member.id()))
                 .toList();
-        List<ClusterStatus.Member> remaining = replicas.stream()
-                .filter(member -> run.targetReplicas().contains(member.id()))
-                .toList();
-        return new ArrayList<>(remaining.isEmpty() ? replicas : remaining);
+        for (RingStatus.Run later : List.of(run, findRun(survey.plannedRing(), token))) {
+            List<ClusterStatus.Member> remaining = sources.stream()
+                    .filter(member -> later.targetReplicas().contains(member.id()))
+                    .toList();
+            sources = remaining.isEmpty() ? sources : remaining;
+        }
+        return new ArrayList<>(sources);
+    }
+
+    private static RingStatus.Run findRun(RingStatus ring, long token) {
+        return ring.runs().stream()
+                .filter(run -> run.firstToken() <= token && token <= run.lastToken())
+                .findFirst()
+                .orElseThrow();
     }
 
     private void copyRows(int range, List<ClusterStatus.Member> sources) throws IOException {
@@ -259,8 +265,11 @@ public final class Backup {
     private Survey surveyCluster() throws IOException, InterruptedException {
         Survey survey = contacts.runWithRetries(
                 0,
-                contact ->
-                        new Survey(client.getClusterStatus(contact), client.getRing(contact), readMetadata(contact)));
+                contact -> new Survey(
+                        client.getClusterStatus(contact),
+                        client.getRing(contact),
+                        client.sendRequest(contact, "backup/planned-ring", null, RingStatus.class),
+                        readMetadata(contact)));
         if (survey.metadata().decodeSchema().isRestoring()) {
             throw new IOException(
                     "the cluster's tables are incomplete, because a restore is running or was interrupted");

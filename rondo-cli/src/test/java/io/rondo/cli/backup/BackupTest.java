@@ -52,6 +52,7 @@ class BackupTest {
     private volatile int partitionedNodeId;
     private volatile int firstRowBytes;
     private volatile boolean isRestoring;
+    private volatile List<Integer> plannedReplicas = REPLICAS;
     private volatile long clusterMicros = 1;
     private volatile long outageEndMicros;
     private volatile long refusedHoldId;
@@ -107,6 +108,13 @@ class BackupTest {
     }
 
     @Test
+    void copiesNoRangeFromAReplicaThatIsPlannedToLoseIt(@TempDir Path directory) throws Exception {
+        plannedReplicas = List.of(1, 2, 4);
+
+        assertThat(backUpRows(directory)).map(row -> (int) row.key()[0]).containsOnly(1, 2);
+    }
+
+    @Test
     void copiesTheLargestRow(@TempDir Path directory) throws Exception {
         firstRowBytes = 16 << 20;
         assertThat(backUpRows(directory).getFirst().getValueBytes()).isEqualTo(firstRowBytes);
@@ -146,11 +154,8 @@ class BackupTest {
             case "/admin/status" ->
                 new ClusterStatus(
                         new UUID(0, nodeId == foreignNodeId ? 1 : 0), 1, 3, true, 0, 0, 0, 0, 0, members, List.of());
-            case "/admin/ring" ->
-                new RingStatus(
-                        1,
-                        List.of(new RingStatus.Run(
-                                Long.MIN_VALUE, Long.MAX_VALUE, Placement.Phase.STABLE, REPLICAS, REPLICAS)));
+            case "/admin/ring" -> createRing(REPLICAS);
+            case "/admin/backup/planned-ring" -> createRing(plannedReplicas);
             case "/admin/backup/metadata" ->
                 nodeId == partitionedNodeId ? AdminResult.refuse("unavailable") : createMetadata();
             case "/admin/backup/chunk" ->
@@ -167,6 +172,13 @@ class BackupTest {
             refusedHoldId = request.holdId();
         }
         return request.holdId() == refusedHoldId ? AdminResult.refuse("unavailable") : new HoldResponse(List.of());
+    }
+
+    private static RingStatus createRing(List<Integer> replicas) {
+        return new RingStatus(
+                1,
+                List.of(new RingStatus.Run(
+                        Long.MIN_VALUE, Long.MAX_VALUE, Placement.Phase.STABLE, replicas, replicas)));
     }
 
     private BackupMetadata createMetadata() {

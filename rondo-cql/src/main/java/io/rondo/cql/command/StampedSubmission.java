@@ -13,7 +13,7 @@ import io.rondo.protocol.api.Failure;
 public final class StampedSubmission implements Callback<byte[]> {
     private final Execution execution;
     private final WriteCommand write;
-    private final boolean hasGeneratedToken;
+    private final Volatility volatility;
     private final StampedFrame frame;
     private final Callback<byte[]> callback;
     private boolean readsDeletedSpans;
@@ -23,10 +23,10 @@ public final class StampedSubmission implements Callback<byte[]> {
     public StampedSubmission(
             Execution execution,
             WriteCommand write,
-            boolean hasGeneratedToken,
+            Volatility volatility,
             StampedFrame frame,
             Callback<byte[]> callback) {
-        this.hasGeneratedToken = hasGeneratedToken;
+        this.volatility = volatility;
         this.execution = execution;
         this.write = write;
         this.frame = frame;
@@ -36,8 +36,7 @@ public final class StampedSubmission implements Callback<byte[]> {
     public void start() {
         InputSizeCheck.submit(
                 execution,
-                StampedWriteCommand.create(
-                        write, frame.getStamp(), hasGeneratedToken, readsDeletedSpans, earlierResponse),
+                StampedWriteCommand.create(write, frame.getStamp(), volatility, readsDeletedSpans, earlierResponse),
                 this);
     }
 

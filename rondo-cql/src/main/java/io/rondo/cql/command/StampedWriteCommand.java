@@ -92,6 +92,7 @@ final class StampedWriteCommand implements Command {
 
     private final WriteCommand write;
     private final WriteStamp stamp;
+    private final Volatility volatility;
     private final boolean readsDeletedSpans;
     private final EarlierResponse earlierResponse;
     private final byte[] encoded;
@@ -101,17 +102,19 @@ final class StampedWriteCommand implements Command {
     private StampedWriteCommand(
             WriteCommand write,
             WriteStamp stamp,
-            boolean hasGeneratedToken,
+            Volatility volatility,
             boolean readsDeletedSpans,
             EarlierResponse earlierResponse,
             byte[] encoded) {
         this.earlierResponse = earlierResponse;
         this.write = write;
         this.stamp = stamp;
+        this.volatility = volatility;
         this.readsDeletedSpans = readsDeletedSpans;
         this.encoded = encoded;
         reads = new ArrayList<>(write.getReads());
-        for (int index = 0; index < (hasGeneratedToken ? write.getTokens().length : 1); index++) {
+        // Which of the tokens all copies have in common is unknown if one is generated.
+        for (int index = 0; index < (volatility.hasGeneratedToken() ? write.getTokens().length : 1); index++) {
             receiptKeys.add(WriteReceipt.getKey(write.getTokens()[index], stamp.hash()));
             reads.add(Span.ofKey(receiptKeys.getLast()));
         }
@@ -120,11 +123,10 @@ final class StampedWriteCommand implements Command {
         }
     }
 
-    /** If {@code hasGeneratedToken}, some tokens differ between copies, so each gets a receipt. */
     static StampedWriteCommand create(
             WriteCommand write,
             WriteStamp stamp,
-            boolean hasGeneratedToken,
+            Volatility volatility,
             boolean readsDeletedSpans,
             EarlierResponse earlierResponse) {
         ByteWriter writer =
@@ -132,21 +134,22 @@ final class StampedWriteCommand implements Command {
         byte[] encoded = Writers.releaseToArray(WriteReceipt.writeOrigin(writer, stamp.origin())
                 .writeBoolean(stamp.isUnique())
                 .writeByte(stamp.renewal().ordinal())
-                .writeBoolean(hasGeneratedToken)
+                .writeBoolean(volatility.hasGeneratedValue())
+                .writeBoolean(volatility.hasGeneratedToken())
                 .writeBoolean(readsDeletedSpans)
                 .writeByte(earlierResponse.ordinal())
                 .writeRaw(write.encode()));
-        return new StampedWriteCommand(write, stamp, hasGeneratedToken, readsDeletedSpans, earlierResponse, encoded);
+        return new StampedWriteCommand(write, stamp, volatility, readsDeletedSpans, earlierResponse, encoded);
     }
 
     static StampedWriteCommand read(ByteReader reader, byte[] encoded) {
         WriteStamp stamp = new WriteStamp(
                 reader.readLong(), WriteReceipt.readOrigin(reader), reader.readBoolean(), RENEWALS[reader.readByte()]);
-        boolean hasGeneratedToken = reader.readBoolean();
+        Volatility volatility = new Volatility(reader.readBoolean(), reader.readBoolean());
         boolean readsDeletedSpans = reader.readBoolean();
         EarlierResponse earlierResponse = EarlierResponse.VALUES[reader.readByte()];
         WriteCommand write = (WriteCommand) Commands.decode(reader.readRaw(reader.getRemaining()));
-        return new StampedWriteCommand(write, stamp, hasGeneratedToken, readsDeletedSpans, earlierResponse, encoded);
+        return new StampedWriteCommand(write, stamp, volatility, readsDeletedSpans, earlierResponse, encoded);
     }
 
     @Override
@@ -280,6 +283,7 @@ final class StampedWriteCommand implements Command {
     private boolean isRepeatable() {
         WriteProgram program = write.getProgram();
         return program.checks().isEmpty()
+                && !volatility.hasGeneratedValue()
                 && !program.alwaysReturnsRows()
                 && program.mutations().stream()
                         .flatMap(mutation -> mutation instanceof Mutation.Update update

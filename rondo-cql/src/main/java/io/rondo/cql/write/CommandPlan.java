@@ -61,6 +61,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                         requestId,
                         getSubmitter().addStatusToken(execution, bound.tokens()),
                         context == null ? bound.program() : bound.program().withResultContext(context),
+                        !volatileValues.getValues().isEmpty(),
                         result -> result.context() == null || Arrays.equals(result.context(), context)
                                 ? bound.formatter().apply(result)
                                 : formatFirstAnswer(execution, result));

@@ -13,6 +13,7 @@ import io.rondo.cql.command.RequestGuard;
 import io.rondo.cql.command.RequestId;
 import io.rondo.cql.command.ResultCallback;
 import io.rondo.cql.command.StampedSubmission;
+import io.rondo.cql.command.Volatility;
 import io.rondo.cql.command.WriteCommand;
 import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
@@ -74,6 +75,7 @@ final class Submitter {
             @Nullable RequestId requestId,
             long[] tokens,
             WriteProgram program,
+            boolean hasVolatileValue,
             Function<CommandResult, Result> formatter) {
         execution.checkStatusToken(tokens);
         if (requestId == null && hasArithmetic) {
@@ -96,9 +98,9 @@ final class Submitter {
         callback.setResultContext(program.resultContext());
         if (execution.predictExpensive(tokens[0], knownNanos)) {
             execution.runAtLowPriority(
-                    () -> submitCommand(execution, tokens, program, requestId, knownNanos, callback));
+                    () -> submitCommand(execution, tokens, program, hasVolatileValue, requestId, knownNanos, callback));
         } else {
-            submitCommand(execution, tokens, program, requestId, knownNanos, callback);
+            submitCommand(execution, tokens, program, hasVolatileValue, requestId, knownNanos, callback);
         }
     }
 
@@ -177,6 +179,7 @@ final class Submitter {
             Execution execution,
             long[] tokens,
             WriteProgram program,
+            boolean hasVolatileValue,
             @Nullable RequestId requestId,
             long knownNanos,
             ResultCallback callback) {
@@ -187,7 +190,13 @@ final class Submitter {
             if (frame == null) {
                 InputSizeCheck.submit(execution, command, callback);
             } else {
-                new StampedSubmission(execution, command, hasVolatilePartitionKey, frame, callback).start();
+                new StampedSubmission(
+                                execution,
+                                command,
+                                new Volatility(hasVolatileValue, hasVolatilePartitionKey),
+                                frame,
+                                callback)
+                        .start();
             }
         } else {
             GuardedSubmission.submit(

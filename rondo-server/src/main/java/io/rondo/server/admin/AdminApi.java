@@ -111,6 +111,7 @@ public final class AdminApi {
                 stepClock(parseBody(body, StepClockRequest.class), StepMode.WITHOUT_MAJORITY);
             case "POST /admin/superuser" -> setSuperuser(parseBody(body, SuperuserRequest.class));
             case "POST /admin/reload-faults" -> reloadFaults();
+            case "GET /admin/backup/planned-ring" -> reportIfMember(membership.getState(), RingStatus::fromPlan);
             case "GET /admin/backup/metadata" -> runBackupOperation(BackupService::readMetadata);
             case "POST /admin/backup/chunk" ->
                 runBackupOperation(service -> service.readChunk(parseBody(body, BackupRequest.class)));

@@ -1,10 +1,12 @@
 package io.rondo.server.admin;
 
+import io.rondo.membership.state.ClusterState;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** The body of {@code GET /admin/ring}: runs of adjacent ranges with the same replicas, the metadata range last. */
 public record RingStatus(int epoch, List<Run> runs) {
@@ -22,12 +24,24 @@ public record RingStatus(int epoch, List<Run> runs) {
             List<Integer> targetReplicas) {}
 
     static RingStatus fromTopology(Topology topology) {
+        return fromPlacements(topology, topology::getPlacement);
+    }
+
+    /** The ring after all planned moves. */
+    static RingStatus fromPlan(ClusterState state) {
+        return fromPlacements(
+                state.topology(),
+                range -> Placement.createStable(
+                        state.getEpoch(), state.plan().goals().get(range)));
+    }
+
+    private static RingStatus fromPlacements(Topology topology, IntFunction<Placement> placements) {
         Ranges ranges = topology.ranges();
         List<Run> runs = new ArrayList<>();
         int firstRange = 0;
         for (int range = 0; range < ranges.getCount(); range++) {
-            Placement placement = topology.getPlacement(range);
-            if (range + 1 >= ranges.getMetadataRange() || !isSame(placement, topology.getPlacement(range + 1))) {
+            Placement placement = placements.apply(range);
+            if (range + 1 >= ranges.getMetadataRange() || !isSame(placement, placements.apply(range + 1))) {
                 runs.add(new Run(
                         ranges.getFirstToken(firstRange),
                         ranges.getLastToken(range),

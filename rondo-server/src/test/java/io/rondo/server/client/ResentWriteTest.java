@@ -202,13 +202,14 @@ class ResentWriteTest {
             strings = {
                 "UPDATE ks.t SET l = l + [3] WHERE k = 1",
                 "DELETE l[0] FROM ks.t WHERE k = 1",
+                "UPDATE ks.t SET s = s + {uuid()} WHERE k = 1",
                 "BEGIN TRANSACTION SELECT v FROM ks.t WHERE k = 1; " + SET_B + "; COMMIT TRANSACTION",
                 "BEGIN TRANSACTION LET a = (SELECT v FROM ks.t WHERE k = 1); UPDATE ks.t SET v = a.v WHERE k = 2; "
                         + SET_B + "; COMMIT TRANSACTION"
             })
     void copyThatDependsOnStoredValuesDoesNotRunAgain(String statement) throws IOException {
         connectDriver(NODE);
-        healthy.query("ALTER TABLE ks.t ADD l list<int>");
+        healthy.query("ALTER TABLE ks.t ADD (l list<int>, s set<uuid>)");
         applyWrite("INSERT INTO ks.t (k, v, l) VALUES (1, 'a', [1, 2])", 5);
         applyWrite(statement, 10);
 
