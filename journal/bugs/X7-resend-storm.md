@@ -10,7 +10,11 @@ before they send a large decision or recover a large definition. With turns of o
 
 **Test.** `SlowTransferScenarioTest` counts the copies.
 
-**Cost.** After its coordinator fails, a transaction of several tokens and 128 KiB or more is finished later, by 0.2 to 0.4 s for each MB. If only another loop than that of its first token needs it, each loop in between adds 1 s for each MB.
+**Cost.** After its coordinator fails, a transaction of several tokens and 128 KiB or more is finished later, by 0.2 to 0.4 s for each MB.
 On three real nodes with 8 or 16 loops, the partitions of an 8 MB batch were readable 5 to 7 s after its coordinator was killed, and one of a 14 MB batch after 10 s.
 
 **Journal.** Each loop also journaled the whole definition and outcome: with 16 loops, 15 MB became over 240 MB, and writes failed for up to 8 s. [X26](X26-large-batch-on-a-small-heap.md) has the fix.
+
+**Regression, fixed.** The turns of a node began at the loop of the first token, whether or not that waited for the transaction. A developer (a model) once saw the partitions of a 14 MB batch
+stay unreadable for 62 s after its coordinator was killed. The turns now begin at the loop that asks first (`LoopLeasesTest`), and five such kills took at most 6.5 s.
+One loop at a time executes such a transaction as a substitute, because each holds its own outcome.

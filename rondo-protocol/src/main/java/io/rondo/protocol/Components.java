@@ -136,7 +136,13 @@ final class Components {
         watermarks = new Watermarks(self, settings, ring, scheduler, failureDetector, outbox, observer, state);
         handshake = new RestartHandshake(
                 self, ring, scheduler, failureDetector, roundTrips, retransmitter, outbox, observer, state, watermarks);
-        TransferThrottle throttle = new TransferThrottle(self, settings, ring, scheduler, flowControl);
+        TransferThrottle throttle = new TransferThrottle(
+                self,
+                settings,
+                ring,
+                scheduler,
+                flowControl,
+                host.largeInputLocks().leases());
         decisions = new DecisionSource(ring, throttle, outbox, state);
         replicator = new OutcomeReplicator(
                 self, settings, ring, scheduler, roundTrips, retransmitter, throttle, outbox, observer);

@@ -1,7 +1,6 @@
 package io.rondo.protocol;
 
 import io.rondo.protocol.api.Command;
-import io.rondo.protocol.backup.VoteHold;
 import io.rondo.protocol.execution.Program;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Accepted;
@@ -55,18 +54,11 @@ import io.rondo.protocol.runtime.Address;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.TxnState;
 import io.rondo.protocol.txn.Definition;
-import java.util.ArrayDeque;
-import java.util.List;
 
 /** Passes each message to the components that handle it, or parks it until they may. */
 final class Dispatcher {
-    private static final int MAX_PARKED_MESSAGES = 16_384;
-
-    /** A message that names an epoch which this engine does not know yet, or that waits for a {@link VoteHold}. */
-    private record Parked(Address sender, Message message) {}
-
     private final Components components;
-    private final ArrayDeque<Parked> parked = new ArrayDeque<>();
+    private final ParkedMessages parked = new ParkedMessages();
 
     Dispatcher(Components components) {
         this.components = components;
@@ -79,27 +71,18 @@ final class Dispatcher {
         components.scheduler.finishStep();
     }
 
-    private void parkMessage(Address sender, Message message) {
-        if (parked.size() == MAX_PARKED_MESSAGES) {
-            parked.remove();
-        }
-        parked.add(new Parked(sender, message));
-    }
-
     void dispatchParked() {
-        List<Parked> waiting = List.copyOf(parked);
-        parked.clear();
-        waiting.forEach(element -> runStep(element.sender(), element.message()));
+        parked.removeAll().forEach(element -> runStep(element.sender(), element.message()));
     }
 
     void dispatch(Address sender, Message message) {
         if (message.epoch() > components.ring.getEpoch()) {
             components.outbox.requestEpoch(sender.nodeId(), message.epoch());
-            parkMessage(sender, message);
+            parked.addMessage(sender, message);
             return;
         }
         if (components.voteHold.isActive() && (message instanceof PreAccept || message instanceof Accept)) {
-            parkMessage(sender, message);
+            parked.addMessage(sender, message);
             return;
         }
         switch (message) {

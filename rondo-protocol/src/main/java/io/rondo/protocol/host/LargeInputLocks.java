@@ -8,8 +8,9 @@ import java.util.SequencedSet;
  *
  * @param execution for gathering the rows of several tokens
  * @param tokenRead for reading those of one token. Its holder waits only for the disk.
+ * @param leases for sending, recovering and executing a large transaction
  */
-public record LargeInputLocks(PolledLock execution, PolledLock tokenRead) {
+public record LargeInputLocks(PolledLock execution, PolledLock tokenRead, LoopLeases leases) {
     /** A fair lock that never blocks a thread. Any thread may call. */
     public static final class PolledLock {
         /** The interval at which a waiter repeats {@link #tryAcquire}. */
@@ -34,6 +35,6 @@ public record LargeInputLocks(PolledLock execution, PolledLock tokenRead) {
     }
 
     public LargeInputLocks() {
-        this(new PolledLock(), new PolledLock());
+        this(new PolledLock(), new PolledLock(), new LoopLeases());
     }
 }

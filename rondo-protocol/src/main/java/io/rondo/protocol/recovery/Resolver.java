@@ -303,11 +303,10 @@ public final class Resolver {
                                 && nowMicros - resolution.lastBallotMicros >= getBallotDelayMicros(resolution.id)));
     }
 
-    /** Each ballot sends the definition to all replicas. */
     private long getBallotDelayMicros(TxnId id) {
         TxnState txn = state.findTxn(id);
         Definition definition = txn == null ? null : txn.getDefinition();
-        return definition == null ? 0 : throttle.getDelayMicros(definition.countBytes(), definition.tokens());
+        return definition == null ? 0 : throttle.getBallotDelayMicros(definition);
     }
 
     /** Returns the time in which the answers should arrive. */
@@ -322,8 +321,9 @@ public final class Resolver {
             sendFetch(shards, new Fetch(resolution.token, List.of(resolution.id), Timestamp.ZERO, Timestamp.ZERO));
         }
         if (txn != null && txn.getCommit() != null) {
-            if (++resolution.executableCount > ATTEMPTS_BEFORE_SUBSTITUTING
-                    || !takeover.isCoordinatorExecuting(resolution.id, resolution.token)) {
+            boolean isOverdue = ++resolution.executableCount > ATTEMPTS_BEFORE_SUBSTITUTING
+                    || !takeover.isCoordinatorExecuting(resolution.id, resolution.token);
+            if (isOverdue && throttle.tryStartExecution(txn.getCommit().definition())) {
                 executor.accept(txn.getCommit());
             }
         } else if ((txn == null || !txn.isDecided()) && isRecoveryDue(resolution)) {

@@ -1,11 +1,14 @@
 package io.rondo.protocol.runtime;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.host.LoopLeases;
+import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Apply;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.PreAccept;
+import io.rondo.protocol.message.Recover;
 import io.rondo.protocol.message.StoreOutcome;
-import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Definition;
@@ -29,6 +32,15 @@ public final class TransferThrottle {
 
     private record ReplyKey(Address receiver, TxnId id, Class<?> type, long firstToken) {}
 
+    private enum Work {
+        REPLICATION,
+        BALLOT,
+        REPLY,
+        EXECUTION
+    }
+
+    private record LeaseKey(TxnId id, Work work) {}
+
     private static final class Reply {
         long dueMicros;
         long requestedMicros;
@@ -39,10 +51,20 @@ public final class TransferThrottle {
     private final Ring ring;
     private final Scheduler scheduler;
     private final FlowControl flowControl;
+    private final LoopLeases leases;
+    private final long executionLeaseMicros;
     private final long lifetimeMicros;
     private final Map<ReplyKey, Reply> replies = new HashMap<>();
 
-    public TransferThrottle(Identity self, Settings settings, Ring ring, Scheduler scheduler, FlowControl flowControl) {
+    public TransferThrottle(
+            Identity self,
+            Settings settings,
+            Ring ring,
+            Scheduler scheduler,
+            FlowControl flowControl,
+            LoopLeases leases) {
+        this.leases = leases;
+        this.executionLeaseMicros = settings.requestTimeoutMicros();
         this.self = self;
         this.ring = ring;
         this.scheduler = scheduler;
@@ -52,15 +74,38 @@ public final class TransferThrottle {
 
     /** How long this engine leaves the sending of {@code decision} to others. */
     public long getDelayMicros(Message.ForTransaction decision) {
-        return getDelayMicros(countBytes(decision), decision.tokens());
+        return getDelayMicros(new LeaseKey(decision.id(), Work.REPLICATION), countBytes(decision), decision.tokens());
     }
 
-    /** The engines of {@code tokens} take turns of one transfer's duration. On each node, the owner of its first token begins. */
-    public long getDelayMicros(long byteCount, long[] tokens) {
-        if (byteCount < MIN_LARGE_BYTES || tokens.length == 1) {
+    /** The same for a ballot, which sends {@code definition} to all replicas. */
+    public long getBallotDelayMicros(Definition definition) {
+        return getDelayMicros(new LeaseKey(definition.id(), Work.BALLOT), definition.countBytes(), definition.tokens());
+    }
+
+    /** Whether this engine may execute {@code definition} as a substitute. Each execution holds its own outcome. */
+    public boolean tryStartExecution(Definition definition) {
+        return !isLarge(definition.countBytes(), definition.tokens())
+                || acquireLease(new LeaseKey(definition.id(), Work.EXECUTION), executionLeaseMicros)
+                        == self.getLoopIndex();
+    }
+
+    /** The engines of {@code tokens} take turns of one transfer's duration. On each node, the event loop that asks first begins. */
+    private long getDelayMicros(LeaseKey key, long byteCount, long[] tokens) {
+        if (!isLarge(byteCount, tokens)) {
             return 0;
         }
-        return (1 + getRank(tokens)) * byteCount / ASSUMED_BYTES_PER_MICRO;
+        long turnMicros = byteCount / ASSUMED_BYTES_PER_MICRO;
+        int firstLoopIndex = acquireLease(key, TURNS_PER_LOOP * turnMicros);
+        int loopRank = Math.floorMod(self.getLoopIndex() - firstLoopIndex, self.getLoopCount());
+        return (1 + getVoterIndex(tokens) + TURNS_PER_LOOP * loopRank) * turnMicros;
+    }
+
+    private static boolean isLarge(long byteCount, long[] tokens) {
+        return byteCount >= MIN_LARGE_BYTES && tokens.length > 1;
+    }
+
+    private int acquireLease(LeaseKey key, long durationMicros) {
+        return leases.acquireLease(key, self.getLoopIndex(), scheduler.getNowMicros(), durationMicros);
     }
 
     /** Whether to answer a request with {@code decision} now. A large one waits for its delay, and for the arrival of its last copy. */
@@ -82,7 +127,7 @@ public final class TransferThrottle {
         Reply reply = replies.get(key);
         if (reply == null) {
             reply = new Reply();
-            reply.dueMicros = nowMicros + getDelayMicros(byteCount, tokens);
+            reply.dueMicros = nowMicros + getDelayMicros(new LeaseKey(id, Work.REPLY), byteCount, tokens);
             replies.put(key, reply);
             scheduleExpiry(key, reply);
         }
@@ -110,21 +155,25 @@ public final class TransferThrottle {
         });
     }
 
-    private int getRank(long[] tokens) {
+    private int getVoterIndex(long[] tokens) {
         for (long token : tokens) {
             int range = ring.getRange(token);
             int voterIndex = ring.getShards(range).voters().indexOf(self.getNodeId());
             if (voterIndex >= 0) {
-                int firstLoopIndex = Ranges.getLoopIndex(range, self.getLoopCount());
-                return voterIndex
-                        + TURNS_PER_LOOP * Math.floorMod(self.getLoopIndex() - firstLoopIndex, self.getLoopCount());
+                return voterIndex;
             }
         }
         return 0;
     }
 
-    private static long countBytes(Message.ForTransaction decision) {
-        return switch (decision) {
+    /** The size of the definition or outcome in {@code message}, or 0. */
+    public static long countBytes(Message message) {
+        return switch (message) {
+            case PreAccept request -> request.definition().countBytes();
+            case Accept request ->
+                request.definition() == null ? 0 : request.definition().countBytes();
+            case Recover request ->
+                request.definition() == null ? 0 : request.definition().countBytes();
             case Commit commit -> commit.definition().countBytes();
             case StoreOutcome whole -> whole.countBytes() + sumLengths(whole.results());
             case Apply apply -> Write.countBytes(apply.part().effect().writes()) + sumLengths(apply.results());
