@@ -21,6 +21,7 @@ restore, as one bad time source does. Calendar time and the command's clock then
 
 Every reading of every clock is equal in both, so no further record would tell them apart. A cell with 25 minutes left has expired in A, and is alive in B.
 The restore keeps it, because deleting it loses data in B. `TimeShiftTest` has both histories, and A is expected to fail.
+Likewise, a slow clock of the restoring command reads the same as a right one beside a target that was founded with fast clocks.
 
 A tester (a model) revived a cell with only the command's clock 35 s slow. Every reading is then that of a right command and a new cluster whose clocks are all 35 s fast, where the cell is alive.
 

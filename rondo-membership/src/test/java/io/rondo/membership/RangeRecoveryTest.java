@@ -126,7 +126,7 @@ class RangeRecoveryTest {
         cluster.getNode(1).start();
         cluster.waitUntilStable();
 
-        assertThat(cluster.getNewestState().nodes()).map(Node::id).containsExactly(3, 4, 5);
+        assertThat(cluster.getNewestState().nodes()).map(Node::id).containsExactly(3, 4, 1005);
         assertThat(cluster.getNewestState().topology().placements())
                 .allMatch(placement -> placement.source().size() == 3);
         assertThat(cluster.getNode(1)
@@ -135,6 +135,41 @@ class RangeRecoveryTest {
                         .getCached()
                         .bytes())
                 .containsExactly(2);
+    }
+
+    @Test
+    void memberThatTheSurvivorNeverKnewStopsAndChangesNoRegister() {
+        FakeCluster cluster = FakeCluster.start(3);
+        FakeNode survivor = cluster.getNode(1);
+        survivor.kill();
+        FakeNode unknown = cluster.addNodes(1, 3).getFirst();
+        cluster.waitUntil(30 * SECOND, unknown::isReady);
+        writeSchema(cluster, 4, 1);
+        writeSchema(cluster, 4, 2);
+        cluster.nodes.forEach(FakeNode::kill);
+        cluster.events.runFor(SECOND);
+        cluster.database.rows.clear();
+        survivor.start();
+        loseNodes(cluster);
+        assertThat(recover(cluster, 1, AcceptedLoss.RECENT_WRITES, 2, 3)
+                        .result()
+                        .isAccepted())
+                .isTrue();
+        cluster.addNodes(2, 3);
+        cluster.waitUntilStable();
+
+        unknown.hasDatabase = false;
+        unknown.isDraining = true;
+        unknown.start();
+        cluster.events.runFor(20 * SECOND);
+
+        assertThat(survivor.membership
+                        .getRegister(RegisterName.SCHEMA)
+                        .getCached()
+                        .version())
+                .isZero();
+        assertThat(unknown.isRemoved).isTrue();
+        assertThat(cluster.getNewestState().findNode(unknown.nodeId)).isNull();
     }
 
     @ParameterizedTest

@@ -32,6 +32,9 @@ public final class RangeRecovery {
     /** A state that is forced without consensus skips the epochs that only the lost nodes may have seen. */
     private static final int SKIPPED_EPOCH_COUNT = 10_000;
 
+    /** It also skips the IDs of the nodes that may have joined in those epochs. */
+    private static final int SKIPPED_NODE_ID_COUNT = 1000;
+
     private record Survey(
             long requestId,
             int epoch,
@@ -147,6 +150,7 @@ public final class RangeRecovery {
                     context.getRegisteredState(),
                     context.clock.getClusterMicros(),
                     rules.state().getEpoch() + SKIPPED_EPOCH_COUNT);
+            editor.skipNodeIds(SKIPPED_NODE_ID_COUNT);
             AdminResult result = forceRanges(editor, finished, losses);
             if (result.isAccepted()) {
                 registers.installState(editor.build());

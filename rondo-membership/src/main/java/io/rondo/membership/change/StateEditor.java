@@ -85,6 +85,10 @@ final class StateEditor {
         return nextNodeId <= TxnId.MAX_NODE_ID;
     }
 
+    void skipNodeIds(int count) {
+        nextNodeId += count;
+    }
+
     void addNode(UUID hostId, NodeDescriptor descriptor) {
         putNode(new Node(nextNodeId++, hostId, descriptor, NodeState.PENDING));
     }

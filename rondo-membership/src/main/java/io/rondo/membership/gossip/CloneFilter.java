@@ -96,7 +96,9 @@ public final class CloneFilter {
             return true;
         }
         if (senderState.getEpoch() > state.getEpoch()) {
-            return rules.keepsMostAddresses(senderState) || checkMovedCluster(sender, senderState, senderVersions);
+            return rules.keepsMostAddresses(senderState)
+                    ? checkOwnCluster(senderState)
+                    : checkMovedCluster(sender, senderState, senderVersions);
         }
         // Only the sender can tell whether this state continues its own. It is admitted once it has taken it.
         if (!senderVersions.isEmpty() || !liveness.isUp(sender.nodeId())) {
@@ -107,6 +109,15 @@ public final class CloneFilter {
             }
         }
         return false;
+    }
+
+    /** A recovery from a survivor that never knew this node reuses the versions of its registers. With that state, it would pass them on. */
+    private boolean checkOwnCluster(ClusterState newer) {
+        boolean knowsThisNode = newer.findNode(context.identity.hostId()) != null || rules.excludesThisNode(newer);
+        if (!knowsThisNode) {
+            onRemoval.run();
+        }
+        return knowsThisNode;
     }
 
     private boolean checkMovedCluster(Sender sender, ClusterState newer, List<Long> senderVersions) {
