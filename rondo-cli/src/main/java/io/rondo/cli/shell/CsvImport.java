@@ -39,11 +39,11 @@ final class CsvImport {
     private final Map<List<ColumnMetadata>, PreparedStatement> inserts = new HashMap<>();
 
     /** By ordering key, oldest first. Writes with one key run one at a time. */
-    private final LinkedHashMap<List<@Nullable ByteBuffer>, PendingWrite> pendingWrites = new LinkedHashMap<>();
+    private final LinkedHashMap<List<Object>, PendingWrite> pendingWrites = new LinkedHashMap<>();
 
     private long pendingBytes;
 
-    private record Insert(BoundStatement statement, List<@Nullable ByteBuffer> orderingKey, long lineNumber) {}
+    private record Insert(BoundStatement statement, List<Object> orderingKey, long lineNumber) {}
 
     private record PendingWrite(CompletableFuture<?> result, long lineNumber, int byteCount) {}
 
@@ -89,7 +89,7 @@ final class CsvImport {
                 }
                 // A partition with static values and no rows is exported with an empty clustering key.
                 boolean isStaticOnly = hasStaticColumn && partitionColumns.containsAll(values.keySet());
-                List<@Nullable ByteBuffer> key = new ArrayList<>();
+                List<Object> key = new ArrayList<>();
                 for (ColumnMetadata column : isStaticOnly ? target.table().getPartitionKey() : primaryKey) {
                     ByteBuffer value = values.get(column);
                     if (value == null
@@ -97,10 +97,10 @@ final class CsvImport {
                                     && target.table().getPartitionKey().equals(List.of(column)))) {
                         throw rows.createError("the primary key column " + column.getName() + " is empty");
                     }
-                    key.add(value);
+                    key.add(KeyValues.decodeCanonical(column.getType(), value));
                 }
                 // All rows of a partition write its static columns, so they must keep their order.
-                List<@Nullable ByteBuffer> orderingKey = hasStaticColumn
+                List<Object> orderingKey = hasStaticColumn
                         ? key.subList(0, target.table().getPartitionKey().size())
                         : key;
                 action.accept(new Insert(

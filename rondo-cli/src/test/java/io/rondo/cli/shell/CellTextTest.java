@@ -67,6 +67,16 @@ class CellTextTest {
     }
 
     @Test
+    void spellingsOfOneKeyHaveOneCanonicalValue() {
+        DataType type = DataTypes.tupleOf(DataTypes.setOf(DataTypes.DECIMAL), DataTypes.INT);
+
+        assertThat(Stream.of("({9.5, 1})", "({1.0, 9.50}, null)", "({9.6, 1})")
+                        .map(text -> KeyValues.decodeCanonical(type, requireNonNull(new CellText(type).parse(text))))
+                        .distinct())
+                .hasSize(2);
+    }
+
+    @Test
     void readsCollectionsBeyondTheLimitsOfAStatement() {
         assertRoundTrip(DataTypes.listOf(DataTypes.INT), "[" + "-1,".repeat(200_000) + "1]");
         assertRoundTrip(DataTypes.listOf(DataTypes.TEXT), "['" + "a".repeat(5 << 20) + "']");

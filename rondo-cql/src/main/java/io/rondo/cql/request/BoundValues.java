@@ -69,7 +69,7 @@ final class BoundValues {
             checkHasAllFields(subtypes.get(partCount++ % subtypes.size()), reader, partBytes, renamedFields);
         }
         if (type instanceof UserType userType && partCount < subtypes.size()) {
-            throw CqlException.invalid(
+            throw new MissingFieldException(
                     "Type %s has gained the field %s since the statement was prepared, and the driver would drop its value; prepare the statement again"
                             .formatted(userType.name(), userType.fieldNames().get(partCount)));
         }

@@ -8,23 +8,23 @@ import io.rondo.cql.syntax.Identifiers;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.UserType;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
  * The changes of a statement's variables after which the old encoding is still valid, but can lack a part of the application's value.
  *
+ * <p>Each former type counts separately, so that an ID does not return with an earlier definition. Node.js may have paired it with other types since.
+ *
  * @param widenings describes the widened types; empty if there are none
  */
-record EncoderChanges(Set<RenamedField> renamedFields, String widenings) {
+record EncoderChanges(List<RenamedField> renamedFields, String widenings) {
     /** {@code nameFilter} matches the columns that the statement may name. */
     static EncoderChanges findChanges(PlannedStatement planned, SchemaHistory history, Predicate<String> nameFilter) {
-        Set<RenamedField> fields = new HashSet<>();
-        Set<String> widenings = new TreeSet<>();
+        List<RenamedField> fields = new ArrayList<>();
+        List<String> widenings = new ArrayList<>();
         for (Table table : planned.getTables()) {
             history.findCompatibleChanges(table)
                     .filter(former -> nameFilter.test(former.column().name()))
@@ -42,7 +42,7 @@ record EncoderChanges(Set<RenamedField> renamedFields, String widenings) {
                                         Identifiers.quoteString(former.column().name()) + type));
                     });
         }
-        return new EncoderChanges(Set.copyOf(fields), String.join(",", widenings));
+        return new EncoderChanges(fields, widenings.stream().sorted().collect(Collectors.joining(",")));
     }
 
     /** Empty if no field was renamed. */

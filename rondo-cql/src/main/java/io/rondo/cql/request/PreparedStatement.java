@@ -90,7 +90,7 @@ final class PreparedStatement {
         id = computeId(text, planned, schema);
         EncoderChanges changes =
                 EncoderChanges.findChanges(planned, schema.history(), name -> containsName(text, name));
-        renamedFields = changes.renamedFields();
+        renamedFields = Set.copyOf(changes.renamedFields());
         pythonId = appendHash(id, changes.describeRenames());
         widenedId = appendHash(id, changes.widenings());
         nodeJsId = appendHash(widenedId, changes.describeRenames());
@@ -119,9 +119,9 @@ final class PreparedStatement {
         return usesMetadataId(driver) ? metadataId : driver.isPython() ? pythonId : driver.isNodeJs() ? nodeJsId : id;
     }
 
-    /** Whether {@code requestedId} is an earlier ID that {@code driver} does not replace after UNPREPARED. */
+    /** Whether {@code requestedId} is from another schema, and {@code driver} does not replace it after UNPREPARED. */
     boolean isObsoleteId(byte[] requestedId, Driver driver) {
-        return !driver.isGocql() && !Arrays.equals(requestedId, getId(driver));
+        return !Arrays.equals(requestedId, getId(driver)) && !driver.isGocql();
     }
 
     boolean mayNameRequestId() {
@@ -143,7 +143,7 @@ final class PreparedStatement {
         Driver driver = request.getSession().getDriver();
         // Node.js prepares on a restarted node in the background, and takes new metadata only after UNPREPARED.
         if (mayHaveChangedFields && driver.isNodeJs() && request.getSession().discardInitialPreparation(this)) {
-            throw new UnpreparedException(requestedId);
+            throw createUnpreparedError(request.getSession(), requestedId);
         }
         boolean precedesRename = precedesRename(requestedId, driver);
         // After UNPREPARED, Python reports a changed ID as an error but sends the write again, so it must never be
@@ -158,7 +158,7 @@ final class PreparedStatement {
         if (usesMetadataId(driver)
                 ? !hasCurrentId
                 : preparedVersion < metadataVersion && (!hasCurrentId || dependsOnMetadata)) {
-            throw new UnpreparedException(requestedId);
+            throw createUnpreparedError(request.getSession(), requestedId);
         }
         if (!hasCurrentId) {
             throw CqlException.invalid(
@@ -168,6 +168,13 @@ final class PreparedStatement {
             BoundValues.checkHasAllFields(planned.getVariables(), values, precedesRename ? renamedFields : Set.of());
         }
         return planned;
+    }
+
+    private UnpreparedException createUnpreparedError(Session session, byte[] requestedId) {
+        if (isObsoleteId(requestedId, session.getDriver())) {
+            session.recordUnknownId(requestedId);
+        }
+        return new UnpreparedException(requestedId);
     }
 
     /** These drivers encode exactly the fields of their metadata, and silently drop any others of the application's value. */

@@ -178,6 +178,12 @@ public final class RequestProcessor {
         if (request.getMessage() instanceof Prepare prepare
                 && request.getSession().hasUnknownIds()) {
             request.runAtLowPriority(JobKind.METADATA, () -> prepareForLookup(request, prepare.cqlQuery, refusal));
+        } else if (refusal instanceof MissingFieldException
+                && request.getMessage() instanceof StatementMessage execute
+                && request.getSession().getDriver().isNodeJs()
+                && request.getSession().countMissingField()) {
+            // A lagging node may have replaced the driver's metadata since this connection prepared the statement.
+            request.respondWithError(new UnpreparedException(requireNonNull(execute.id)));
         } else {
             ResendLookup.answerRefusal(request, refusal, preparedStatements, environment.schema());
         }
@@ -204,6 +210,10 @@ public final class RequestProcessor {
         PreparedStatement statement = preparedStatements.find(id);
         if (statement == null) {
             request.getSession().recordUnknownId(id);
+            // A concurrent PREPARE either sees that ID, or has added the statement by now.
+            statement = preparedStatements.find(id);
+        }
+        if (statement == null) {
             throw new UnpreparedException(id);
         }
         request.recordPreparedId(id, statement.getPlanned());
@@ -215,7 +225,15 @@ public final class RequestProcessor {
         PreparedStatement statement = getPreparedStatement(request, id);
         long preparedVersion = request.getPreparedVersion(statement);
         request.setPredictor(statement.getPlanned().getCostPredictor());
-        if (statement.getPlanned().getSchemaVersion() == environment.schema().getVersion()) {
+        if (statement.isObsoleteId(id, request.getSession().getDriver())) {
+            // The ID may be from a newer schema, which a refusal fetches.
+            request.resolve(
+                    schema -> preparedStatements
+                            .replan(statement, schema)
+                            .checkCurrent(request, id, preparedVersion, values),
+                    planned -> execute(request, planned));
+        } else if (statement.getPlanned().getSchemaVersion()
+                == environment.schema().getVersion()) {
             execute(request, statement.checkCurrent(request, id, preparedVersion, values));
         } else {
             request.resolve(
@@ -230,15 +248,24 @@ public final class RequestProcessor {
                     + " characters; the limit for a prepared statement is " + PreparedStatements.MAX_TEXT_LENGTH);
         }
         ParsedStatement parsed = request.parseStatement(text);
-        request.resolve(
-                schema -> preparedStatements.add(
-                        text, new PlannedStatement(parsed, request.getKeyspace(), schema), schema.value()),
-                statement -> {
-                    request.getSession().recordPreparation(statement);
-                    request.respond(statement
-                            .getPlanned()
-                            .toPrepared(statement.getId(request.getSession().getDriver())));
-                });
+        Function<StoredValue.Snapshot<Schema>, PreparedStatement> planner = schema -> preparedStatements.add(
+                text, new PlannedStatement(parsed, request.getKeyspace(), schema), schema.value());
+        request.resolve(planner, statement -> {
+            // Node.js keeps its ID but takes the types of this answer, and other nodes would trust that ID.
+            if (request.getSession().mayHaveNewerId(statement)) {
+                request.continueAfter(
+                        environment.schema().refresh(), schema -> respondPrepared(request, planner.apply(schema)));
+            } else {
+                respondPrepared(request, statement);
+            }
+        });
+    }
+
+    private static void respondPrepared(Request request, PreparedStatement statement) {
+        request.getSession().recordPreparation(statement);
+        request.respond(statement
+                .getPlanned()
+                .toPrepared(statement.getId(request.getSession().getDriver())));
     }
 
     private void executeText(Request request, StatementMessage query) {

@@ -61,7 +61,11 @@ final class SchemaCommands {
                                 com.datastax.oss.protocol.internal.response.result.Void.INSTANCE, warnings));
                 return;
             }
-            SchemaChangeEvent event = events.getFirst();
+            // ALTER TYPE also changes the types that contain its target, and drivers refresh only the named one.
+            SchemaChangeEvent event = events.stream()
+                    .filter(candidate -> statement.getTarget().name().equals(candidate.object))
+                    .findFirst()
+                    .orElse(events.getFirst());
             var grantReset = resetGrants(event, request.getSession()).handle((_, error) -> error == null);
             request.continueAfter(grantReset, areGrantsReset -> {
                 if (!areGrantsReset) {

@@ -47,6 +47,8 @@ public final class Session {
     private volatile Driver driver = Driver.UNKNOWN;
     private volatile @Nullable Identity identity;
     private volatile boolean isClosed;
+    private boolean hasDiscardedSuffix;
+    private boolean hasRefusedMissingField;
     private long nextRefusedTimestamp = StatementMessage.NO_TIMESTAMP;
 
     public Session(Responder responder) {
@@ -91,14 +93,28 @@ public final class Session {
                 : -1;
     }
 
-    /** Records that this connection has executed {@code id}, which the node does not have, so the driver will prepare it again. */
-    void recordUnknownId(byte[] id) {
+    /** Records that this connection has executed {@code id}, which is not current on this node, so the driver may prepare it again. */
+    synchronized void recordUnknownId(byte[] id) {
         if (unknownIds.size() >= MAX_UNKNOWN_ID_COUNT) {
+            hasDiscardedSuffix |=
+                    unknownIds.values().stream().anyMatch(other -> other.length > PreparedStatement.Key.BYTE_COUNT);
             unknownIds.clear();
         }
         if (id.length >= PreparedStatement.Key.BYTE_COUNT && id.length <= PreparedStatement.MAX_ID_BYTE_COUNT) {
             unknownIds.put(PreparedStatement.Key.of(id), id);
         }
+    }
+
+    /** Whether the driver may have an ID of {@code statement} from a newer schema than this node's. */
+    synchronized boolean mayHaveNewerId(PreparedStatement statement) {
+        byte[] id = unknownIds.get(statement.getKey());
+        return id == null ? hasDiscardedSuffix && driver.isNodeJs() : statement.isObsoleteId(id, driver);
+    }
+
+    /** True for every second value without its last fields, so that UNPREPARED for those cannot repeat for ever. */
+    synchronized boolean countMissingField() {
+        hasRefusedMissingField = !hasRefusedMissingField;
+        return !hasRefusedMissingField;
     }
 
     boolean hasUnknownIds() {
@@ -116,13 +132,15 @@ public final class Session {
     }
 
     synchronized void recordPreparation(PreparedStatement statement) {
-        unknownIds.remove(statement.getKey());
+        byte[] executedId = unknownIds.remove(statement.getKey());
+        boolean mayHaveChanged = statement.mayHaveChangedMetadata()
+                || (executedId != null && statement.isObsoleteId(executedId, driver));
         if (nextRefusedTimestamp != StatementMessage.NO_TIMESTAMP) {
             setRefusedTimestamp(nextRefusedTimestamp);
             nextRefusedTimestamp = StatementMessage.NO_TIMESTAMP;
         }
         long schemaVersion = statement.getPlanned().getSchemaVersion();
-        if (statement.mayHaveChangedMetadata() && getPreparedVersion(statement, snapshot) != schemaVersion) {
+        if (mayHaveChanged && getPreparedVersion(statement, snapshot) != schemaVersion) {
             if (preparations.size() >= MAX_PREPARED_VERSION_COUNT) {
                 preparations.clear();
             }

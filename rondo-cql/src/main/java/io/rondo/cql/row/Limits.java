@@ -3,6 +3,10 @@ package io.rondo.cql.row;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
+import io.rondo.cql.type.CollectionType;
+import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.MapType;
+import io.rondo.protocol.bytes.ByteReader;
 
 /** The limits on the size of data and statements. Commands enforce some of them, so all nodes must agree on them. */
 public final class Limits {
@@ -40,5 +44,23 @@ public final class Limits {
     /** Whether {@link #check} has thrown {@code error}. */
     public static boolean isLimitError(CqlException error) {
         return error.getMessage().contains(", above the limit of ");
+    }
+
+    /** Checks {@link #MAX_VALUE_BYTES}, which applies to each element or field of a value that is not frozen. */
+    public static void checkValueSize(DataType type, byte[] value) {
+        if (value.length <= MAX_VALUE_BYTES || !type.isMultiCell()) {
+            check("size in bytes of a value", value.length, MAX_VALUE_BYTES);
+            return;
+        }
+        ByteReader reader = new ByteReader(value, type instanceof CollectionType ? Integer.BYTES : 0);
+        for (int partCount = 1; reader.getRemaining() >= Integer.BYTES; partCount++) {
+            int length = (int) reader.readFixed(Integer.BYTES);
+            check("size in bytes of a value", length, MAX_VALUE_BYTES);
+            check(
+                    "number of elements of a collection",
+                    type instanceof MapType ? partCount / 2 : partCount,
+                    MAX_COLLECTION_ELEMENTS);
+            reader.skip(Math.clamp(length, 0, reader.getRemaining()));
+        }
     }
 }

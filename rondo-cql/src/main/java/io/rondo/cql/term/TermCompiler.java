@@ -171,7 +171,7 @@ public final class TermCompiler {
             if (value == null || Term.isUnset(value)) {
                 return value;
             }
-            Limits.check("size in bytes of a value", value.length, Limits.MAX_VALUE_BYTES);
+            Limits.checkValueSize(type, value);
             return normalizer.apply(value);
         });
     }

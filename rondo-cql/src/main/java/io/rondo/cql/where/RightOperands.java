@@ -3,6 +3,7 @@ package io.rondo.cql.where;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.command.Comparison;
+import io.rondo.cql.row.Limits;
 import io.rondo.cql.syntax.Expression;
 import io.rondo.cql.syntax.Relation;
 import io.rondo.cql.syntax.Relation.Operator;
@@ -62,10 +63,10 @@ public record RightOperands(List<Term> terms, boolean isList) {
         }
         return new RightOperands(
                 List.of(compiler.compileMarker(
-                        (Expression.Marker) relation.right(),
-                        "in(" + name + ")",
-                        new ListType(type, false),
-                        list -> list)),
+                        (Expression.Marker) relation.right(), "in(" + name + ")", new ListType(type, false), list -> {
+                            Limits.checkValueSize(NativeType.BLOB, list);
+                            return list;
+                        })),
                 true);
     }
 

@@ -98,7 +98,7 @@ record ColumnUpdate(Operation.Kind kind, ColumnPath target, Function<Bindings, O
             return;
         }
         if (constant != null) {
-            Limits.check("size in bytes of a value", constant.length, Limits.MAX_VALUE_BYTES);
+            Limits.checkValueSize(target.type(), constant);
         }
         operations.add(new Operation(kind, column.id(), column.type(), target.bindKey(bindings), bound));
     }

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.testing.TestSession;
+import io.rondo.cql.type.ListType;
+import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Values;
+import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -86,5 +90,18 @@ final class OperandTest {
         session.run("UPDATE t SET last_ban = ? WHERE k = 1", Values.ofInt(0));
 
         assertThat(session.run("SELECT last_ban FROM t")).containsExactly("{'expiry': null}");
+    }
+
+    @Test
+    void valueLimitAppliesToEachElementOfACollectionThatIsNotFrozen() {
+        session.define("ALTER TABLE t ADD (saves list<blob>, archive frozen<list<blob>>)");
+        ListType type = new ListType(NativeType.BLOB, false);
+        byte[] saves = type.pack(Collections.nCopies(5, new byte[1 << 20]));
+
+        session.run("UPDATE t SET saves = ? WHERE k = 1", saves);
+
+        assertThat(session.run("SELECT collection_count(saves) FROM t")).containsExactly("5");
+        session.assertInvalid("UPDATE t SET archive = ? WHERE k = 1", "limit of 4194304", saves);
+        session.assertInvalid("UPDATE t SET saves = ? WHERE k = 1", "limit of 4194304", type.pack(List.of(saves)));
     }
 }

@@ -338,6 +338,67 @@ class StalePreparedStatementTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laggingNodeNeverPairsANewIdWithOldTypes(boolean isCached) throws IOException {
+        Prepare insert = new Prepare("INSERT INTO ks.t (k, v) VALUES (1, ?)");
+        try (RawClient lagging = RawClient.start(cluster.addNode().address)) {
+            lagging.call(isCached ? insert : new Prepare(SELECT));
+            cluster.spreadsSchema = false;
+            client.query("DROP TABLE ks.t");
+            client.query("CREATE TABLE ks.t (k int PRIMARY KEY, v int)");
+            byte[] id = ((Prepared) client.call(insert)).preparedQueryId;
+            Execute execute = createExecute(id, "0x00000005");
+
+            if (!isCached) {
+                assertUnprepared(lagging, execute);
+                assertThat(((Prepared) lagging.call(insert)).preparedQueryId).isEqualTo(id);
+            }
+            assertThat(lagging.call(execute)).isInstanceOf(Result.class);
+        }
+    }
+
+    @Test
+    void idOfARevertedTypeIsRefusedAfterOnePreparation() throws IOException {
+        Prepare insert = new Prepare("INSERT INTO ks.t (k, v) VALUES (1, ?)");
+        client.query("DROP TABLE ks.t");
+        client.query("CREATE TABLE ks.t (k int PRIMARY KEY, v ascii)");
+        Execute outdated = createExecute(((Prepared) client.call(insert)).preparedQueryId, "0x41");
+        client.query("DROP TABLE ks.t");
+        client.createTestTable();
+
+        assertUnprepared(client, outdated);
+        client.call(insert);
+
+        assertError(client.call(outdated), ErrorCode.INVALID, "has changed its type");
+    }
+
+    @Test
+    void nodeJsIsUnpreparedAgainIfItKeepsOmittingAField() throws IOException {
+        client.query("CREATE TYPE ks.item (kind int)");
+        client.query("ALTER TABLE ks.t ADD item frozen<item>");
+        client.query("ALTER TYPE ks.item ADD gems int");
+        Prepare update = new Prepare("UPDATE ks.t SET item = ? WHERE k = 1");
+        try (RawClient driver = new RawClient(cluster.nodes.getFirst().address)) {
+            driver.call(new Startup(Map.of("DRIVER_NAME", "Apache Cassandra Node.js Driver")));
+            Execute execute = createExecute(((Prepared) driver.call(update)).preparedQueryId, ONE_FIELD);
+            assertUnprepared(driver, execute);
+            driver.call(update);
+
+            assertError(driver.call(execute), ErrorCode.INVALID, "has gained the field");
+            assertUnprepared(driver, execute);
+        }
+    }
+
+    @Test
+    void alterTypeReportsItsTargetAndNotAnOuterType() throws IOException {
+        client.query("CREATE TYPE ks.stats (power int)");
+        client.query("CREATE TYPE ks.item (stats frozen<stats>)");
+
+        assertThat(((SchemaChange) client.query("ALTER TYPE ks.stats ADD bonus int")).object)
+                .isEqualTo("stats");
+    }
+
     @Test
     void gocqlIsUnpreparedEvenAfterItsConnectionHasPreparedAgain() throws IOException {
         try (RawClient gocql = new RawClient(cluster.nodes.getFirst().address)) {
