@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class CatchUpSource {
     private static final int MAX_OUTCOMES_PER_CHUNK = 4096;
 
+    /** The outcomes of a chunk grow by up to this factor while new ones arrive almost as fast as they are sent. */
+    private static final int MAX_CHUNK_SCALE = 16;
+
     private record SessionKey(Address receiver, long sessionId) {}
 
     private record Difference(List<Write.Put> rows, CatchUpChunk.@Nullable Comparison comparison, long comparedBytes) {}
@@ -142,6 +145,10 @@ public final class CatchUpSource {
 
         Scheduler.Timer expiry = Scheduler.Timer.NONE;
         int chunkCount;
+        int chunkScale = 1;
+        int lastUnsentCount;
+        int lastSentCount;
+        long lastReadMicros;
 
         Session(SessionKey key, RangeState range, long fromMicros) {
             this.key = key;
@@ -195,12 +202,14 @@ public final class CatchUpSource {
         private void readChunk(CatchUpRequest request) {
             RowRequest rowRequest = getRowRequest(request);
             int unsentCount = unsent.size();
+            updateChunkScale();
             Bound watermark = range.getWatermark();
             Bound complete = range.getComplete();
             int drainedEpoch = range.getDrainedEpoch();
-            long[] positions = unsent.subList(0, Math.min(unsentCount, MAX_OUTCOMES_PER_CHUNK))
+            long[] positions = unsent.subList(0, Math.min(unsentCount, chunkScale * MAX_OUTCOMES_PER_CHUNK))
                     .toLongArray();
-            state.readApplied(range, positions, applied -> {
+            state.readApplied(range, positions, chunkScale, applied -> {
+                lastSentCount = applied.parts().size();
                 unsent.removeElements(0, applied.parts().size());
                 boolean hasMoreOutcomes = applied.parts().size() < unsentCount;
                 boolean isLast = !rowRequest.needsRows() && !hasMoreOutcomes;
@@ -237,6 +246,17 @@ public final class CatchUpSource {
                             delayMicros);
                 });
             });
+        }
+
+        /** A slow chunk does not grow, because the receiver would time out. */
+        private void updateChunkScale() {
+            long nowMicros = scheduler.getNowMicros();
+            boolean isBehind = lastSentCount < lastUnsentCount && 2 * (lastUnsentCount - unsent.size()) < lastSentCount;
+            if (isBehind && nowMicros - lastReadMicros < settings.requestTimeoutMicros() / 4) {
+                chunkScale = Math.min(MAX_CHUNK_SCALE, 2 * chunkScale);
+            }
+            lastUnsentCount = unsent.size();
+            lastReadMicros = nowMicros;
         }
 
         private RowRequest getRowRequest(CatchUpRequest request) {

@@ -102,6 +102,7 @@ public final class DecisionSource {
         state.readApplied(
                 range,
                 txns.stream().mapToLong(AppliedTxn::position).toArray(),
+                1,
                 applied -> applied.toMessages().forEach(outcome -> sendThrottled(receiver, outcome)));
     }
 

@@ -292,10 +292,10 @@ public final class ReplicaState {
     }
 
     /**
-     * Reads applied parts of {@code range} for another replica. Whether each is replicated is judged before the read: a range that is
+     * Reads up to {@code chunkCount} chunks of applied parts of {@code range} for another replica. Whether each is replicated is judged before the read: a range that is
      * dropped meanwhile forgets its unreplicated outcomes too.
      */
-    public void readApplied(RangeState range, long[] positions, Consumer<AppliedOutcomes> callback) {
+    public void readApplied(RangeState range, long[] positions, int chunkCount, Consumer<AppliedOutcomes> callback) {
         checkState(!range.isDropped, "the outcomes of the dropped range %s are read", range.index);
         Map<TxnId, StoreOutcome> unreplicatedById = new HashMap<>();
         for (TokenEntry entry : range.getEntries()) {
@@ -304,7 +304,7 @@ public final class ReplicaState {
                 unreplicatedById.put(whole.id(), whole);
             }
         }
-        readParts(positions, parts -> {
+        readParts(positions, chunkCount * settings.chunkBytes(), parts -> {
             List<StoreOutcome> unreplicated = parts.stream()
                     .map(TokenOutcome::id)
                     .distinct()
@@ -317,12 +317,15 @@ public final class ReplicaState {
 
     /** Reads applied parts from the journal: those at a prefix of {@code positions} that fits one message. */
     public void readParts(long[] positions, Consumer<List<TokenOutcome>> callback) {
+        readParts(positions, settings.chunkBytes(), callback);
+    }
+
+    private void readParts(long[] positions, int byteLimit, Consumer<List<TokenOutcome>> callback) {
         if (positions.length == 0) {
             callback.accept(List.of());
             return;
         }
-        outbox.runAfterSync(
-                () -> journal.read(positions, settings.chunkBytes(), JournalRecords::decodeApplied, callback));
+        outbox.runAfterSync(() -> journal.read(positions, byteLimit, JournalRecords::decodeApplied, callback));
     }
 
     // Transactions
