@@ -36,6 +36,7 @@ import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.MemoryGuard;
 import io.rondo.protocol.replica.RestartHandshake;
+import io.rondo.protocol.replica.RetainedOutcomes;
 import io.rondo.protocol.replica.StallDetector;
 import io.rondo.protocol.replica.VoteDeferral;
 import io.rondo.protocol.replica.Watermarks;
@@ -80,6 +81,7 @@ final class Components {
     final ReplicaState state;
     final RestartHandshake handshake;
     final Watermarks watermarks;
+    final RetainedOutcomes retainedOutcomes;
     final DecisionSource decisions;
     final Acceptor acceptor;
     final VoteDeferral voteDeferral;
@@ -143,6 +145,7 @@ final class Components {
                 scheduler,
                 flowControl,
                 host.largeInputLocks().leases());
+        retainedOutcomes = new RetainedOutcomes(settings, ring, scheduler, throttle, outbox, state);
         decisions = new DecisionSource(ring, throttle, outbox, state);
         replicator = new OutcomeReplicator(
                 self, settings, ring, scheduler, roundTrips, retransmitter, throttle, outbox, observer);

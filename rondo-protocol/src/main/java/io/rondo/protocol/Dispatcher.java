@@ -101,6 +101,9 @@ final class Dispatcher {
     }
 
     private void dispatchToTransaction(Address sender, Message.ForTransaction message) {
+        if (!(message instanceof Outcome)) {
+            components.retainedOutcomes.onRequest(sender, message.id());
+        }
         switch (message) {
             case PreAccept preAccept -> onPreAccept(sender, preAccept);
             case ApplyDelta delta -> onApplyDelta(sender, delta);
@@ -218,6 +221,7 @@ final class Dispatcher {
 
     private void onOutcome(Address sender, Outcome outcome) {
         components.learner.onOutcome(sender, outcome);
+        components.retainedOutcomes.onOutcome(sender, outcome);
         components.executor.cancel(outcome.id());
         components.replicator.onOutcome(outcome);
         announceDecision(sender, outcome);
@@ -233,6 +237,7 @@ final class Dispatcher {
     private void onFetch(Address sender, Fetch fetch) {
         RangeState range = components.state.findRangeOfToken(fetch.token());
         if (range != null) {
+            fetch.ids().forEach(id -> components.retainedOutcomes.onRequest(sender, id));
             components.decisions.onFetch(sender, range, fetch);
             components.frontierFetcher.onFetch(sender, fetch);
             if (fetch.reachesBelow(range.getWatermarkMicros(fetch.token()))) {

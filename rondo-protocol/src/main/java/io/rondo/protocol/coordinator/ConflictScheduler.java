@@ -36,8 +36,9 @@ final class ConflictScheduler {
     private final Limits limits;
     private final Scheduler scheduler;
     private final BatchQueues batchQueues;
+    private final CommandWindow window;
 
-    /** The commands that have not been examined, because {@code maxBlockedCommands} others are blocked. Oldest first. */
+    /** The commands that have not been examined, because {@code maxBlockedCommands} others are blocked or {@link #window} is full. Oldest first. */
     private final ArrayDeque<Request> backlog = new ArrayDeque<>();
 
     /** The commands that wait for a claim to end, each with the timer that batches it instead. */
@@ -60,6 +61,7 @@ final class ConflictScheduler {
         this.limits = batcher.settings.limits();
         this.scheduler = batcher.scheduler;
         this.batchQueues = new BatchQueues(batcher);
+        this.window = new CommandWindow(batcher, this::examineBacklog);
     }
 
     int getWaitingCount() {
@@ -86,11 +88,12 @@ final class ConflictScheduler {
         if (batchQueues.containsQueue(queue)) {
             batchQueues.releaseClaims(request.command.getTokens());
         } else {
+            window.removeRequest(request);
             for (long token : request.command.getTokens()) {
                 singleClaims.remove(token);
             }
         }
-        if (!blocked.isEmpty() && !isAdvanceScheduled) {
+        if (!(blocked.isEmpty() && backlog.isEmpty()) && !isAdvanceScheduled) {
             isAdvanceScheduled = true;
             scheduler.defer(this::startUnblockedRequests);
         }
@@ -123,7 +126,7 @@ final class ConflictScheduler {
             // The queue refuses a request whose deadline has passed.
             if (scheduler.getNowMicros() >= batcher.admission.getDeadlineMicros(request) || shouldBatch(tokens)) {
                 batchRequest(request);
-            } else if (blocked.size() >= limits.maxBlockedCommands()) {
+            } else if (blocked.size() >= limits.maxBlockedCommands() || !window.tryMakeRoom()) {
                 return;
             } else if (isClaimed(tokens)) {
                 batcher.observer.countEvent(Event.COMMAND_BLOCKED);
@@ -154,6 +157,7 @@ final class ConflictScheduler {
         for (long token : request.command.getTokens()) {
             singleClaims.add(token);
         }
+        window.addRequest(request);
         new CommandQueue(batcher, 0, true).addRequest(request);
     }
 

@@ -1,6 +1,7 @@
 package io.rondo.simulator.scenario;
 
 import static io.rondo.simulator.scenario.Packets.involving;
+import static io.rondo.simulator.scenario.Packets.ofType;
 import static io.rondo.simulator.scenario.Packets.sentBy;
 import static io.rondo.simulator.scenario.Packets.sentTo;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
@@ -9,14 +10,13 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.message.Pong;
+import io.rondo.protocol.message.Vote;
 import io.rondo.simulator.workload.Operation;
-import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Requests that time out although their coordinator can reach a majority before the deadline, which is after 3 s. */
 class SpuriousTimeoutScenarioTest {
-    private static final Operation.Answer TIMEOUT = new Operation.Answer.Failed(Failure.TIMEOUT);
 
     private final Scenario scenario = Scenario.withThreeReplicas(3);
 
@@ -35,9 +35,21 @@ class SpuriousTimeoutScenarioTest {
         assertThat(scenario.getNowMicros() - startMicros).isLessThan(2 * SECOND);
         assertThat(write.isAnswered()).isFalse();
 
-        Operation.Answer answer = scenario.awaitAnswer(write);
-
-        KnownBug.expectFailure("K25", () -> assertThat(answer).isNotEqualTo(TIMEOUT));
+        scenario.awaitSuccess(write);
         scenario.finish();
+    }
+
+    @Test
+    void coordinatorWithoutAReplicaGetsTheResultOfAnEvictedWrite() {
+        Scenario run = Scenario.withThreeReplicas(4);
+        run.block(sentTo(4).and(ofType(Vote.class, Pong.class).negate()));
+        Operation write = run.append(4, TOKEN_A);
+        run.runFor(2 * SECOND);
+        assertThat(run.getEngine(1).getTransactionCount()).isZero();
+        assertThat(write.isAnswered()).isFalse();
+        run.healNetwork();
+
+        run.awaitSuccess(write);
+        run.finish();
     }
 }
