@@ -9,7 +9,13 @@ back, and a cell outlived its TTL.
 
 **Still open, with a reboot.** Take an outage of an hour, and an outage of a second after which all wall clocks are an hour fast. Every disk and clock shows the same in
 both. Counting the hour deletes live cells in the second case, so it is not counted. `admin step-clock` then also shortens the TTL of cells that were written since. That part
-is possible to fix, and was not tried: it needs a second deadline in each cell, and both times in every transaction.
+is possible to fix. Three designs were examined, and none was built:
+
+| Design | Obstacle |
+|---|---|
+| Each cell stores the lag at its write, and adds it after a step | It revives cells that had expired before a step that is shorter than the lag. |
+| A sweep lengthens the newer TTLs before the step | Leases outlast their TTL for the whole sweep, and by the whole step if that fails. |
+| Expiry consults a table of outages and steps | Every command, read and backup needs the table, before the step can take effect. Its start is not one time: a node that misses the step uses the old time for 5 s, and an incomplete step can take effect at any later time. |
 
 **Tests.** `TtlStartTest.stopWithoutRebootCountsAndStaysSettledDespiteAClockStep`, `KernelClocksTest`. Expected to fail: `TtlStartTest.outageWithARebootOfAllMachinesCounts`
 and `stepSparesCellsWrittenSinceTheOutage`.

@@ -1,6 +1,6 @@
 # W49: a restart after a missed clock step rebased ranges
 
-- **Found by** a model that read the code. A developer (a model) showed it in the simulator.
+- **Found by** a model that read the code. A developer (a model) showed it in the simulator. Four attempts on real nodes did not.
 - **Symptom.** A replica had journaled timestamps from after `admin step-clock`, and restarted before it had stored the step. It rebased its ranges at its old time, so their
   time went back by the step, and expired cells could return.
 - **Cause.** Every start took timestamps in the future for those of wrong clocks in release 0.4.0.

@@ -76,8 +76,9 @@ class RingChangeTest {
         for (ClusterState state : cluster.checker.states.values()) {
             Map<Integer, Long> learnerCounts = state.topology().placements().stream()
                     .filter(placement -> placement.phase() == Placement.Phase.LEARNING)
-                    .collect(Collectors.groupingBy(
-                            placement -> Move.of(placement).joinerId(), Collectors.counting()));
+                    .flatMap(
+                            placement -> Move.of(placement).joinerIds().stream().boxed())
+                    .collect(Collectors.groupingBy(joinerId -> joinerId, Collectors.counting()));
             assertThat(learnerCounts.values()).allMatch(count -> count <= FakeCluster.MAX_LEARNERS_PER_NODE);
         }
     }

@@ -75,13 +75,14 @@ final class MoveRules {
     private Placement advanceLearning(int range, Placement placement) {
         Move move = Move.of(placement);
         if (!move.leadsTo(getGoal(range))
-                || (move.hasJoiner() && liveness.getDownMicros(move.joinerId()) > STALL_TIMEOUT_MICROS)) {
+                || move.joinerIds().stream()
+                        .anyMatch(nodeId -> liveness.getDownMicros(nodeId) > STALL_TIMEOUT_MICROS)) {
             return Placement.createStable(placement.epoch(), placement.source());
         }
         // After a cancelled joint phase its transactions must be drained, or three replica sets would be live at once.
         boolean isSourceDrained =
                 placement.epoch() == 1 || progress.hasMajorityDrained(range, placement.source(), placement.epoch());
-        boolean hasJoinerRows = !move.hasJoiner() || progress.hasRows(range, move.joinerId());
+        boolean hasJoinerRows = move.joinerIds().stream().allMatch(nodeId -> progress.hasRows(range, nodeId));
         return isSourceDrained && hasJoinerRows && canFinish(move, placement.source())
                 ? new Placement(editor.getEpoch(), Placement.Phase.JOINT, placement.source(), placement.target())
                 : placement;
@@ -94,14 +95,15 @@ final class MoveRules {
             return cancelled;
         }
         if (progress.hasMajorityDrained(range, placement.target(), placement.epoch())
-                && (!move.hasJoiner() || progress.hasDrained(range, move.joinerId(), placement.epoch()))) {
+                && move.joinerIds().stream()
+                        .allMatch(nodeId -> progress.hasDrained(range, nodeId, placement.epoch()))) {
             return new Placement(editor.getEpoch(), Placement.Phase.CLEANUP, placement.source(), placement.target());
         }
         return isStalled || !canFinish(move, placement.source()) ? cancelled : placement;
     }
 
     private boolean canFinish(Move move, NodeSet source) {
-        return (!move.hasJoiner() || liveness.isUp(move.joinerId()))
+        return move.joinerIds().stream().allMatch(liveness::isUp)
                 && liveness.hasMajority(source)
                 && liveness.hasMajority(move.applyTo(source));
     }
@@ -114,8 +116,14 @@ final class MoveRules {
                         && sourceCounts.get(nodeId) >= SOURCE_LIMIT_FACTOR * maxLearnersPerNode)) {
             return;
         }
-        for (Move move : listMoves(source, getGoal(range))) {
-            if (learnerCounts.get(move.joinerId()) < maxLearnersPerNode && canFinish(move, source)) {
+        List<Move> moves = listMoves(source, getGoal(range));
+        if (growsByTwo(range, source)) {
+            moves.addFirst(
+                    new Move(NodeSet.of(Move.subtract(getGoal(range), source).toArray()), Move.NO_NODE));
+        }
+        for (Move move : moves) {
+            if (move.joinerIds().stream().allMatch(nodeId -> learnerCounts.get(nodeId) < maxLearnersPerNode)
+                    && canFinish(move, source)) {
                 Placement learning =
                         new Placement(placement.epoch(), Placement.Phase.LEARNING, source, move.applyTo(source));
                 editor.setPlacement(range, learning);
@@ -123,6 +131,18 @@ final class MoveRules {
                 return;
             }
         }
+    }
+
+    /**
+     * Whether the metadata range goes from three replicas to five in one move. Four would lose their majority with two nodes, and could
+     * then publish no cancellation. A driver of an earlier release would wait for the first joiner only.
+     */
+    private boolean growsByTwo(int range, NodeSet source) {
+        return range == state.topology().ranges().getMetadataRange()
+                && state.supportsRelease06()
+                && source.size() == 3
+                && getGoal(range).size() == 5
+                && source.stream().allMatch(getGoal(range)::contains);
     }
 
     /** Pairs joiners with leavers, within a zone where possible, and lists the replacement of dead replicas first. */
@@ -151,10 +171,9 @@ final class MoveRules {
     }
 
     private void countLearner(Placement placement) {
-        Move move = Move.of(placement);
-        if (move.hasJoiner()) {
-            learnerCounts.addTo(move.joinerId(), 1);
-            if (liveness.isUp(move.joinerId())) {
+        for (int joinerId : Move.of(placement).joinerIds().stream().toArray()) {
+            learnerCounts.addTo(joinerId, 1);
+            if (liveness.isUp(joinerId)) {
                 placement.source().stream().forEach(nodeId -> sourceCounts.addTo(nodeId, 1));
             }
         }

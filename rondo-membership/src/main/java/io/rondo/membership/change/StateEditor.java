@@ -191,8 +191,9 @@ final class StateEditor {
     /** The replicas after the running move, which is cancelled if its joiner is no longer an owner. */
     private NodeSet predictReplicas(Placement placement) {
         if (placement.phase() == Placement.Phase.LEARNING || placement.phase() == Placement.Phase.JOINT) {
-            Node joiner = nodes.get(Move.of(placement).joinerId());
-            if (joiner != null && !joiner.state().isOwner()) {
+            if (Move.of(placement).joinerIds().stream()
+                    .mapToObj(nodes::get)
+                    .anyMatch(joiner -> !joiner.state().isOwner())) {
                 return placement.source();
             }
         }

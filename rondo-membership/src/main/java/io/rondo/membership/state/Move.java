@@ -6,18 +6,23 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * A change of one replica of a range.
+ * A change of the replicas of a range.
  *
- * @param joinerId the node that gains the range, or {@link #NO_NODE}
+ * @param joinerIds the nodes that gain the range: at most one, or two if the metadata range grows
  * @param leaverId the node that loses the range, or {@link #NO_NODE}
  */
-public record Move(int joinerId, int leaverId) {
+public record Move(NodeSet joinerIds, int leaverId) {
     public static final int NO_NODE = 0;
+
+    /** {@code joinerId} may be {@link #NO_NODE}. */
+    public Move(int joinerId, int leaverId) {
+        this(joinerId == NO_NODE ? NodeSet.EMPTY : NodeSet.of(joinerId), leaverId);
+    }
 
     /** The move that {@code placement} is making. */
     public static Move of(Placement placement) {
         return new Move(
-                subtract(placement.target(), placement.source()).findFirst().orElse(NO_NODE),
+                NodeSet.of(subtract(placement.target(), placement.source()).toArray()),
                 subtract(placement.source(), placement.target()).findFirst().orElse(NO_NODE));
     }
 
@@ -25,9 +30,11 @@ public record Move(int joinerId, int leaverId) {
         return first.stream().filter(nodeId -> !second.contains(nodeId));
     }
 
-    /** The number of moves that finish {@code placement} and then reach {@code goal}. */
+    /** The number of moves that finish {@code placement} and then reach {@code goal}. Each joiner counts as one. */
     public static int countRemaining(Placement placement, NodeSet goal) {
-        int runningCount = placement.phase() == Placement.Phase.STABLE ? 0 : 1;
+        int runningCount = placement.phase() == Placement.Phase.STABLE
+                ? 0
+                : Math.max(1, of(placement).joinerIds.size());
         NodeSet target = placement.target();
         return target.equals(goal)
                 ? runningCount
@@ -44,17 +51,13 @@ public record Move(int joinerId, int leaverId) {
                 .sum();
     }
 
-    public boolean hasJoiner() {
-        return joinerId != NO_NODE;
-    }
-
     public boolean leadsTo(NodeSet goal) {
-        return (!hasJoiner() || goal.contains(joinerId)) && !goal.contains(leaverId);
+        return joinerIds.stream().allMatch(goal::contains) && !goal.contains(leaverId);
     }
 
     public NodeSet applyTo(NodeSet source) {
-        return NodeSet.of(IntStream.concat(source.stream(), IntStream.of(joinerId))
-                .filter(nodeId -> nodeId != leaverId && nodeId != NO_NODE)
+        return NodeSet.of(source.union(joinerIds).stream()
+                .filter(nodeId -> nodeId != leaverId)
                 .toArray());
     }
 }

@@ -66,7 +66,8 @@ public final class TransitionChecker {
         NodeSet target = before.target();
         Placement expected = switch (before.phase() + ">" + after.phase()) {
             case "STABLE>LEARNING" -> {
-                assertThat(Move.subtract(after.target(), source).count()).isLessThanOrEqualTo(1);
+                boolean growsToFive = source.size() == 3 && after.target().size() == 5;
+                assertThat(Move.subtract(after.target(), source).count()).isLessThanOrEqualTo(growsToFive ? 2 : 1);
                 assertThat(Move.subtract(source, after.target()).count()).isLessThanOrEqualTo(1);
                 yield new Placement(before.epoch(), Placement.Phase.LEARNING, source, after.target());
             }
@@ -91,7 +92,7 @@ public final class TransitionChecker {
                 yield new Placement(epoch, Placement.Phase.CLEANUP, source, target);
             }
             case "CLEANUP>STABLE" -> {
-                finishedMoveCount++;
+                finishedMoveCount += Math.max(1, target.size() - source.size());
                 checkMajorityDrained(range, target, before.epoch());
                 yield Placement.createStable(before.epoch(), target);
             }

@@ -151,6 +151,15 @@ public final class MembershipRing implements ControlPlane {
         return node != null && node.getProcess().isAlive() ? node : null;
     }
 
+    /** Asks the first node to decommission {@code nodeId}, which it must accept. */
+    public void decommissionNode(int nodeId) {
+        nodes.values()
+                .iterator()
+                .next()
+                .execute(membership -> membership.decommission(
+                        nodeId, result -> Invariant.PROGRESS.require(result.isAccepted(), "decommission: %s", result)));
+    }
+
     void onState(ClusterState newState) {
         if (state == null || newState.getEpoch() > state.getEpoch()) {
             environment.trace().log("ring", "has epoch, nodes:", newState.getEpoch(), describeNodes(newState));

@@ -3,6 +3,7 @@ package io.rondo.simulator.scenario;
 import static io.rondo.simulator.scenario.Scenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.membership.state.Move;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.simulator.check.ProtocolChecker;
@@ -32,23 +33,42 @@ class MetadataMoveScenarioTest {
         startMachines(3);
         ring.initialize(cluster);
         startMachines(3);
-        assertThat(environment.queue().runUntil(this::isJoint, TIMEOUT_MICROS)).isTrue();
-        Placement joint = getMetadataPlacement();
-        List<Machine> founderAndJoiner = cluster.getServingProcesses().stream()
-                .filter(process -> process.getNodeId() == 3
-                        || (joint.target().contains(process.getNodeId())
-                                && !joint.source().contains(process.getNodeId())))
-                .map(NodeProcess::getMachine)
-                .toList();
-        assertThat(founderAndJoiner).hasSize(2);
-        founderAndJoiner.forEach(machine -> machine.crash(Machine.CrashKind.KILL));
 
-        boolean hasEnded = environment.queue().runUntil(() -> !isJoint(), TIMEOUT_MICROS);
+        crashReplicaAndJoiner();
+
+        assertThat(waitForEndOfJointPhase()).isTrue();
+    }
+
+    @Test
+    void jointPhaseOfAReplacementEndsWhileTheOldReplicasHaveAMajority() {
+        startMachines(4);
+        ring.initialize(cluster);
+        environment.queue().runUntil(() -> false, 5 * SECOND);
+        ring.decommissionNode(1);
+
+        Machine replica = crashReplicaAndJoiner();
+        boolean hasEnded = waitForEndOfJointPhase();
 
         KnownBug.expectFailure("K25", () -> assertThat(hasEnded).isTrue());
-        founderAndJoiner.getFirst().start();
-        assertThat(environment.queue().runUntil(() -> !isJoint(), TIMEOUT_MICROS))
-                .isTrue();
+        replica.start();
+        assertThat(waitForEndOfJointPhase()).isTrue();
+    }
+
+    /** Crashes node 3 and a joiner in the next joint phase, and returns the former. */
+    private Machine crashReplicaAndJoiner() {
+        assertThat(environment.queue().runUntil(this::isJoint, TIMEOUT_MICROS)).isTrue();
+        int joinerId = Move.of(getMetadataPlacement()).joinerIds().get(0);
+        List<Machine> machines = cluster.getServingProcesses().stream()
+                .filter(process -> process.getNodeId() == 3 || process.getNodeId() == joinerId)
+                .map(NodeProcess::getMachine)
+                .toList();
+        assertThat(machines).hasSize(2);
+        machines.forEach(machine -> machine.crash(Machine.CrashKind.KILL));
+        return machines.getFirst();
+    }
+
+    private boolean waitForEndOfJointPhase() {
+        return environment.queue().runUntil(() -> !isJoint(), TIMEOUT_MICROS);
     }
 
     private void startMachines(int machineCount) {
