@@ -66,12 +66,10 @@ final class LoopGroup implements StorageHost {
 
     void start(Storage storage) {
         for (EventLoop loop : engineLoops) {
-            loop.start(
-                    storage.getCommitter(),
-                    IntStream.range(0, loopsByEngine.size())
-                            .filter(index -> loopsByEngine.get(index) == loop)
-                            .mapToObj(storage::getDirectReader)
-                            .toList());
+            loop.start(IntStream.range(0, loopsByEngine.size())
+                    .filter(index -> loopsByEngine.get(index) == loop)
+                    .mapToObj(storage::getDirectReader)
+                    .toList());
         }
         controlLoop.start();
     }

@@ -14,10 +14,6 @@ public final class DiskDelay {
         delayMicros = newDelayMicros;
     }
 
-    boolean isActive() {
-        return delayMicros.getAsLong() > 0;
-    }
-
     /** Blocks for the delay of one write. A change of the delay also applies to a call in progress. */
     void delayWrite() {
         long startNanos = System.nanoTime();

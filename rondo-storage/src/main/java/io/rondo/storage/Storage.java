@@ -115,8 +115,7 @@ public final class Storage implements Closeable {
             closeDirectWriter();
             throw e;
         }
-        committer = new Committer(
-                journal, directWriter, diskDelay, createThreadBuilder().name("journal-commit"), () -> host.wakeLoop(0));
+        committer = new Committer(journal, diskDelay, createThreadBuilder().name("journal-commit"));
     }
 
     private static @Nullable DirectWriter createDirectWriter(Path directory, JournalOptions options) {
@@ -187,11 +186,6 @@ public final class Storage implements Closeable {
     /** The journal of an event loop, to be used on that loop alone. Loops may replay in parallel. */
     public Journal getJournal(int loopIndex) {
         return journal.getJournal(loopIndex);
-    }
-
-    /** With it, the event loops can write the journal themselves. Otherwise a thread does. */
-    public Committer getCommitter() {
-        return committer;
     }
 
     /** With it, an event loop can read its rows from the disk itself. Otherwise threads do. */

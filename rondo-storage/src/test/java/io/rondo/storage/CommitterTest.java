@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
 import io.rondo.protocol.host.Journal;
-import io.rondo.storage.linux.AioContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Loops that commit to real files. Where those have no direct writes, the tests cover the thread instead. */
+/** Loops that commit to real files. */
 @Timeout(300)
 class CommitterTest implements StorageHost {
     private static final int LOOP_COUNT = 3;
@@ -68,7 +67,6 @@ class CommitterTest implements StorageHost {
     void closeFinishesTheSubmittedCommitAndTheRequestedOne() throws IOException {
         try (Storage storage = openStorage()) {
             for (int index = 0; index < 3; index++) {
-                storage.getCommitter().submitCommit(AioContext.NO_EVENT_DESCRIPTOR);
                 appendRecord(storage, 0, index);
             }
         }
@@ -81,10 +79,9 @@ class CommitterTest implements StorageHost {
     @Test
     void threadSealsTheLogAfterTheLastCommitOfALoop() throws Exception {
         try (Storage storage = openStorage()) {
-            storage.getCommitter().submitCommit(AioContext.NO_EVENT_DESCRIPTOR);
             appendRecord(storage, 0, 0);
 
-            runLoopUntil(storage, 0, () -> storage.getMetric(StorageMetric.JOURNAL_SYNCS) >= 2);
+            runLoopUntil(0, () -> storage.getMetric(StorageMetric.JOURNAL_SYNCS) >= 2);
 
             assertThat(storage.getMetric(StorageMetric.JOURNAL_SYNCS)).isEqualTo(2);
         }
@@ -95,25 +92,23 @@ class CommitterTest implements StorageHost {
         long[] positions = new long[RECORD_COUNT];
         for (int index = 0; index < RECORD_COUNT; index++) {
             positions[index] = appendRecord(storage, loopIndex, index);
-            runLoopUntil(storage, loopIndex, () -> journal.getSyncedPosition() == journal.getEndPosition());
+            runLoopUntil(loopIndex, () -> journal.getSyncedPosition() == journal.getEndPosition());
             List<byte[]> records = new ArrayList<>();
             journal.read(
                     new long[] {positions[index / 2], positions[index]},
                     Integer.MAX_VALUE,
                     (position, reader) -> reader.apply(position),
                     records::addAll);
-            runLoopUntil(storage, loopIndex, () -> !records.isEmpty());
+            runLoopUntil(loopIndex, () -> !records.isEmpty());
             assertThat(records.getFirst()).isEqualTo(createRecord(loopIndex, index / 2));
             assertThat(records.getLast()).isEqualTo(createRecord(loopIndex, index));
         }
     }
 
-    private void runLoopUntil(Storage storage, int loopIndex, BooleanSupplier condition) {
+    private void runLoopUntil(int loopIndex, BooleanSupplier condition) {
         while (!condition.getAsBoolean()) {
             assertThat(Thread.interrupted()).isFalse();
-            storage.getCommitter().reapCommit();
             Stream.ofNullable(tasks.get(loopIndex).poll()).forEach(Runnable::run);
-            storage.getCommitter().submitCommit(AioContext.NO_EVENT_DESCRIPTOR);
             LockSupport.parkNanos(10_000);
         }
     }

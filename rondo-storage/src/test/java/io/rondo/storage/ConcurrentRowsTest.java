@@ -228,12 +228,10 @@ class ConcurrentRowsTest implements StorageHost {
         }
 
         private void runIteration() {
-            storage.getCommitter().reapCommit();
             storage.getDirectReader(loopIndex).reapReads();
             for (Queue<Runnable> queue = tasks.get(loopIndex); !queue.isEmpty(); ) {
                 queue.remove().run();
             }
-            storage.getCommitter().submitCommit(AioContext.NO_EVENT_DESCRIPTOR);
             storage.getDirectReader(loopIndex).submitReads(AioContext.NO_EVENT_DESCRIPTOR);
         }
     }

@@ -96,7 +96,7 @@ final class HealthSampler {
                 getMedianPeerLoad(assessments));
     }
 
-    /** A frozen file system blocks the loop that submits a journal write, so that loop is left out until it responds. */
+    /** A loop that is blocked, as by a log on a frozen file system, is left out until it responds. */
     private List<HealthAssessment> assessEngines(ClientLoad load) {
         List<CompletableFuture<?>> started = new ArrayList<>();
         for (int index = 0; index < queries.size(); index++) {

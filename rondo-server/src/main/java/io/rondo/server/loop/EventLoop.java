@@ -3,7 +3,6 @@ package io.rondo.server.loop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import io.rondo.storage.Committer;
 import io.rondo.storage.linux.SystemCall;
 import io.rondo.storage.table.DirectReader;
 import java.io.IOException;
@@ -52,7 +51,7 @@ public final class EventLoop implements Executor {
     private final Queue<Runnable> clientFlushTasks = new ArrayDeque<>();
     private final List<EventLoop> pendingWakeups = new ArrayList<>();
     private final List<LongSupplier> pollers = new ArrayList<>();
-    private DiskRequests disk = new DiskRequests(null, List.of());
+    private DiskRequests disk = new DiskRequests(List.of());
 
     /** @param failureHandler stops the node; called on this loop */
     public EventLoop(String name, Consumer<Throwable> failureHandler) {
@@ -87,10 +86,10 @@ public final class EventLoop implements Executor {
         thread.start();
     }
 
-    /** Starts a loop that takes part in the journal's commits and reads its engines' rows, if it runs on epoll. */
-    public void start(Committer journalCommitter, List<DirectReader> directReaders) {
+    /** Starts a loop that reads its engines' rows, if it runs on epoll. */
+    public void start(List<DirectReader> directReaders) {
         if (io.isCompatible(CompletionSignal.class)) {
-            disk = new DiskRequests(journalCommitter, directReaders);
+            disk = new DiskRequests(directReaders);
         }
         start();
     }
@@ -180,7 +179,6 @@ public final class EventLoop implements Executor {
             int taskCount = completions.size() + inputs.size() + localTasks.size();
             long deadlineMicros = runTasksAndPoll();
             // What has arrived meanwhile shares this iteration's writes, and need not wait for the next one's reads.
-            disk.reapCommit();
             if (hasQueuedTasks()) {
                 deadlineMicros = runTasksAndPoll();
             }
@@ -203,7 +201,6 @@ public final class EventLoop implements Executor {
     private long runTasksAndPoll() {
         runQueuedTasks(completions);
         runQueuedTasks(inputs);
-        disk.reapCommit();
         disk.reapReads();
         long deadlineMicros;
         int pollCount = 0;

@@ -26,7 +26,6 @@ public final class DirectWriter implements AutoCloseable {
     private volatile long imageLength;
 
     // Confined to the thread that commits.
-    private int eventDescriptor = AioContext.NO_EVENT_DESCRIPTOR;
     private long bytesInFlight;
 
     /** Throws, with the reason, if the kernel or the file system of {@code directory} has no such writes. */
@@ -39,18 +38,8 @@ public final class DirectWriter implements AutoCloseable {
         image = arena.allocate(segmentBytes & -BLOCK_BYTES, BLOCK_BYTES);
     }
 
-    /** Sets the eventfd that signals the completion of later writes, as for {@link AioContext#submitWrite}. */
-    public void setEventDescriptor(int descriptor) {
-        eventDescriptor = descriptor;
-    }
-
-    public boolean hasWriteInFlight() {
+    boolean hasWriteInFlight() {
         return bytesInFlight > 0;
-    }
-
-    /** Whether the sync of the write in flight would return at once. Any thread may call. */
-    public boolean isWriteComplete() {
-        return context.isComplete();
     }
 
     /**
@@ -72,7 +61,7 @@ public final class DirectWriter implements AutoCloseable {
         MemorySegment.copy(MemorySegment.ofBuffer(frame), 0, image, offset, frame.remaining());
         image.asSlice(endOffset, blocksEnd - endOffset).fill((byte) 0);
         MemorySegment blocks = image.asSlice(blocksStart, blocksEnd - blocksStart);
-        if (context.submitWrite(descriptor, blocksStart, blocks, eventDescriptor)) {
+        if (context.submitWrite(descriptor, blocksStart, blocks)) {
             imageLength = endOffset;
             bytesInFlight = blocks.byteSize();
         }

@@ -80,13 +80,9 @@ public final class AioContext implements AutoCloseable {
         }
     }
 
-    /**
-     * Starts a write, and returns false if the kernel has refused it.
-     *
-     * @param eventDescriptor an eventfd that signals the completion, or {@link #NO_EVENT_DESCRIPTOR}
-     */
-    public boolean submitWrite(int fileDescriptor, long fileOffset, MemorySegment source, int eventDescriptor) {
-        addRequest(IOCB_CMD_PWRITE, 0, fileDescriptor, fileOffset, source, eventDescriptor);
+    /** Starts a write, and returns false if the kernel has refused it. */
+    public boolean submitWrite(int fileDescriptor, long fileOffset, MemorySegment source) {
+        addRequest(IOCB_CMD_PWRITE, 0, fileDescriptor, fileOffset, source, NO_EVENT_DESCRIPTOR);
         return submitRequests((_, _) -> {});
     }
 
