@@ -37,6 +37,7 @@ import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.MemoryGuard;
 import io.rondo.protocol.replica.RestartHandshake;
 import io.rondo.protocol.replica.RetainedOutcomes;
+import io.rondo.protocol.replica.RowDamage;
 import io.rondo.protocol.replica.StallDetector;
 import io.rondo.protocol.replica.VoteDeferral;
 import io.rondo.protocol.replica.Watermarks;
@@ -86,6 +87,7 @@ final class Components {
     final Acceptor acceptor;
     final VoteDeferral voteDeferral;
     final Learner learner;
+    final RowDamage rowDamage;
     final RowSource rowSource;
     final OutcomeReplicator replicator;
     final Executor executor;
@@ -198,8 +200,10 @@ final class Components {
                 decisions,
                 stalls,
                 memoryGuard);
+        rowDamage = new RowDamage(rowStore);
         rowSource = new RowSource(
                 self,
+                rowDamage,
                 settings,
                 ring,
                 scheduler,
@@ -211,6 +215,7 @@ final class Components {
                 host.largeInputLocks());
         reader = new Reader(
                 self,
+                rowDamage,
                 settings,
                 ring,
                 scheduler,
@@ -227,6 +232,8 @@ final class Components {
                 watermarks);
         rowRepair = new RowRepair(
                 self,
+                diskSpaceGuard,
+                rowDamage,
                 settings,
                 ring,
                 scheduler,
@@ -296,6 +303,7 @@ final class Components {
                 new CatchUpSource(self, settings, ring, scheduler, retransmitter, outbox, streamingBudget, state);
         catchUp = new CatchUp(
                 self,
+                diskSpaceGuard,
                 settings,
                 ring,
                 scheduler,

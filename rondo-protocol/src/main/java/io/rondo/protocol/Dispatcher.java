@@ -128,6 +128,9 @@ final class Dispatcher {
     }
 
     private void onPreAccept(Address sender, PreAccept request) {
+        if (components.rowSource.refuseIfInputIsLost(sender, request)) {
+            return;
+        }
         if (request.tokens().length == 1
                 || !components.voteDeferral.tryDefer(request.definition(), () -> dispatch(sender, request))) {
             components.acceptor.onPreAccept(sender, request);

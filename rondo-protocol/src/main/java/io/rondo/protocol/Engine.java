@@ -4,6 +4,7 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.ClientLoad;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.HealthAssessment;
 import io.rondo.protocol.api.ReadResult;
 import io.rondo.protocol.backup.BackupSource;
@@ -129,6 +130,10 @@ public final class Engine implements Database {
 
     @Override
     public void submit(Command command, Callback<byte[]> callback) {
+        if (components.rowDamage.isAnyLost(command.getReads())) {
+            components.observer.failRequest(callback, Failure.UNAVAILABLE);
+            return;
+        }
         components.maintenance.wake();
         components.prefetcher.addToken(command.getTokens()[0], true);
         components.batcher.submit(command, callback);

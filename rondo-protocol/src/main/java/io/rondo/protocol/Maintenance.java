@@ -87,10 +87,8 @@ final class Maintenance {
             watermarks.resendProgressIfDue(range, nowMicros);
             needsCatchUp |= !range.isCurrent();
         }
-        if (!diskSpaceGuard.isSuspended()) {
-            hasWork |= needsCatchUp && catchUp.startSessions();
-            rowRepair.startPassIfDue(nowMicros);
-        }
+        hasWork |= needsCatchUp && catchUp.startSessions();
+        rowRepair.startPassIfDue(nowMicros);
         activeTickCount = hasWork ? TICKS_PER_PASS : Math.max(0, activeTickCount - 1);
         checkpointer.checkpointIfDue(activeTickCount == 0);
         scheduleTick();

@@ -87,8 +87,10 @@ public final class Capacity {
             return new Bottleneck(Failure.UNAVAILABLE, null, 0, true);
         } else if (memoryGuard.isJournalBacklogged()) {
             return new Bottleneck(Failure.DISK_BACKLOG, null, 0, true);
-        } else if (!hasDiskSpace(command, tokens)) {
-            return new Bottleneck(Failure.DISK_FULL, null, 0, true);
+        }
+        Failure spaceFailure = findDiskSpaceFailure(command, tokens);
+        if (spaceFailure != null) {
+            return new Bottleneck(spaceFailure, null, 0, true);
         }
         for (long token : tokens) {
             Bottleneck bottleneck = findTokenBottleneck(token, tokens.length > 1, needsWindow);
@@ -195,13 +197,17 @@ public final class Capacity {
                         || flowControl.isCongested(shards));
     }
 
-    private boolean hasDiskSpace(Command command, long[] tokens) {
+    /** Drivers send an unavailable request to another node. */
+    private @Nullable Failure findDiskSpaceFailure(Command command, long[] tokens) {
+        boolean isSuspended = false;
         for (long token : tokens) {
-            if (!diskSpaceGuard.hasSpaceFor(command, ring.getShards(ring.getRange(token)))) {
-                return false;
+            Shards shards = ring.getShards(ring.getRange(token));
+            if (!diskSpaceGuard.hasSpaceFor(command, shards)) {
+                return Failure.DISK_FULL;
             }
+            isSuspended |= diskSpaceGuard.isSuspended(shards);
         }
-        return !diskSpaceGuard.isSuspended();
+        return isSuspended ? Failure.UNAVAILABLE : null;
     }
 
     private boolean hasLiveMajority(Shards shards) {

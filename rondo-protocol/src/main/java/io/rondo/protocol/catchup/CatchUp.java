@@ -12,6 +12,7 @@ import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.runtime.DiskSpaceGuard;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
@@ -31,6 +32,7 @@ public final class CatchUp {
     private static final int MAX_SESSIONS = 8;
 
     private final Identity self;
+    private final DiskSpaceGuard diskSpaceGuard;
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
@@ -53,6 +55,7 @@ public final class CatchUp {
 
     public CatchUp(
             Identity self,
+            DiskSpaceGuard diskSpaceGuard,
             Settings settings,
             Ring ring,
             Scheduler scheduler,
@@ -68,6 +71,7 @@ public final class CatchUp {
             Learner learner,
             Watermarks watermarks) {
         this.self = self;
+        this.diskSpaceGuard = diskSpaceGuard;
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
@@ -96,7 +100,7 @@ public final class CatchUp {
             if (sessions.size() >= MAX_SESSIONS) {
                 return true;
             }
-            if (!range.isCurrent() && !isLeaving(range)) {
+            if (!range.isCurrent() && !isLeaving(range) && hasDiskSpace(range)) {
                 isNeeded = true;
                 RangeCopy copy = copiesByRange.computeIfAbsent(
                         range.getIndex(),
@@ -111,8 +115,10 @@ public final class CatchUp {
 
     public void onChunk(CatchUpChunk chunk) {
         CopySession session = sessions.get(chunk.sessionId());
-        if (session != null) {
+        if (session != null && hasDiskSpace(session.copy.range)) {
             session.onChunk(chunk);
+        } else if (session != null) {
+            session.onRefusal();
         }
     }
 
@@ -162,6 +168,10 @@ public final class CatchUp {
             slowStart.recordStart(heldCount, nowMicros);
         }
         return isAdmitted;
+    }
+
+    private boolean hasDiskSpace(RangeState range) {
+        return diskSpaceGuard.mayStoreRows(ring.getShards(range.getIndex()));
     }
 
     private boolean isLeaving(RangeState range) {

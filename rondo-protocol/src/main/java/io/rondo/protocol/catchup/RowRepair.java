@@ -10,6 +10,7 @@ import io.rondo.protocol.message.RepairRefusal;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
 import io.rondo.protocol.replica.DependencyWaits;
+import io.rondo.protocol.replica.RowDamage;
 import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
@@ -21,6 +22,7 @@ import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.Address;
+import io.rondo.protocol.runtime.DiskSpaceGuard;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Outbox;
@@ -58,6 +60,8 @@ public final class RowRepair {
     private static final int MAX_RECORDED_CHUNKS = 64;
 
     private final Identity self;
+    private final DiskSpaceGuard diskSpaceGuard;
+    private final RowDamage rowDamage;
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
@@ -77,6 +81,8 @@ public final class RowRepair {
 
     public RowRepair(
             Identity self,
+            DiskSpaceGuard diskSpaceGuard,
+            RowDamage rowDamage,
             Settings settings,
             Ring ring,
             Scheduler scheduler,
@@ -89,6 +95,8 @@ public final class RowRepair {
             Watermarks watermarks,
             DependencyWaits waits) {
         this.self = self;
+        this.diskSpaceGuard = diskSpaceGuard;
+        this.rowDamage = rowDamage;
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
@@ -102,6 +110,7 @@ public final class RowRepair {
     }
 
     public void startPassIfDue(long nowMicros) {
+        rowDamage.removeRepairedKeys();
         if (state.getDamage().isEmpty() || !chunks.isEmpty() || nowMicros < nextPassMicros) {
             return;
         }
@@ -154,7 +163,8 @@ public final class RowRepair {
     }
 
     public void onRefusal(Address sender, RepairRefusal refusal) {
-        recordAnswer(sender, refusal.requestId()).ifPresent(chunk -> chunk.onPeerDamage(refusal.damage()));
+        recordAnswer(sender, refusal.requestId())
+                .ifPresent(chunk -> chunk.onPeerDamage(sender.nodeId(), refusal.damage()));
     }
 
     public void onApplied(Effect effect) {
@@ -198,6 +208,7 @@ public final class RowRepair {
     private boolean mayRepair(RangeState range) {
         return range.isCurrent()
                 && ring.getShards(range.getIndex()).voters().contains(self.getNodeId())
+                && diskSpaceGuard.mayStoreRows(ring.getShards(range.getIndex()))
                 && !rowStore.isBacklogged();
     }
 
@@ -217,6 +228,9 @@ public final class RowRepair {
 
         int askedMask;
         int unansweredMask;
+        /** The peers at which all of {@link #interval} is damaged. */
+        int damagedMask;
+
         int timeoutCount;
         Scheduler.Timer timeout = Scheduler.Timer.NONE;
 
@@ -234,6 +248,9 @@ public final class RowRepair {
         }
 
         void askNextPeer() {
+            if (isForDamage && (damagedMask | excludedMask) == shards.getFullMask()) {
+                rowDamage.markLost(interval);
+            }
             int mask = failureDetector.getLiveMask(shards) & ~askedMask & ~excludedMask;
             if (!isValid() || (mask == 0 && !shouldAwaitLateReply())) {
                 scheduler.defer(this::finish);
@@ -270,13 +287,14 @@ public final class RowRepair {
         }
 
         /** Splits the interval at the bounds of {@code peerDamage}, so that each part comes from a peer that has all of it. */
-        void onPeerDamage(List<Write.DeleteInterval> peerDamage) {
+        void onPeerDamage(int nodeId, List<Write.DeleteInterval> peerDamage) {
             timeout.cancel();
             KeyIntervals intactKeys = KeyIntervals.EMPTY.union(interval.key(), interval.end());
             for (Write.DeleteInterval part : peerDamage) {
                 intactKeys = intactKeys.subtract(part.key(), part.end());
             }
             if (intactKeys.isEmpty() || !isForDamage) {
+                damagedMask |= shards.getBit(nodeId);
                 askNextPeer();
                 return;
             }

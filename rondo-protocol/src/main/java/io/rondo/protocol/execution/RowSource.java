@@ -14,6 +14,7 @@ import io.rondo.protocol.message.RowsTooLarge;
 import io.rondo.protocol.replica.ChunkedRead;
 import io.rondo.protocol.replica.DecisionSource;
 import io.rondo.protocol.replica.DependencyWaits;
+import io.rondo.protocol.replica.RowDamage;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
@@ -55,6 +56,7 @@ public final class RowSource {
     private static final int LOCKED_INPUT_DIVISOR = 4;
 
     private final Identity self;
+    private final RowDamage rowDamage;
     private final Settings settings;
     private final Ring ring;
     private final Scheduler scheduler;
@@ -72,6 +74,7 @@ public final class RowSource {
 
     public RowSource(
             Identity self,
+            RowDamage rowDamage,
             Settings settings,
             Ring ring,
             Scheduler scheduler,
@@ -83,6 +86,7 @@ public final class RowSource {
             LargeInputLocks locks) {
         this.locks = locks;
         this.self = self;
+        this.rowDamage = rowDamage;
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
@@ -99,10 +103,27 @@ public final class RowSource {
         RangeState range = state.findRangeOfToken(token);
         return range != null
                         && range.isCurrent()
-                        && !state.getDamage().intersectsToken(token)
+                        && !rowDamage.shouldReadElsewhere(token)
                         && ring.getShards(range.getIndex()).voters().contains(self.getNodeId())
                 ? range
                 : null;
+    }
+
+    /** Refuses a new transaction that could never execute, and returns whether it did. */
+    public boolean refuseIfInputIsLost(Address sender, PreAccept request) {
+        Program program = null;
+        for (int index = 0; index < request.tokens().length; index++) {
+            long token = request.tokens()[index];
+            if (rowDamage.hasLostKeys(token) && state.findTxn(request.id()) == null) {
+                program = program != null ? program : Program.decode(request.definition(), commandDecoder);
+                if (rowDamage.isAnyLost(program.getSpans(index))) {
+                    Refusal.Reason reason = new Refusal.Blocked(settings.barrierIntervalMicros() / 4);
+                    outbox.send(sender, new Refusal(request.id(), Ballot.ZERO, token, reason));
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Sends the rows that the coordinator asked for along with the vote, so that it needs no second round trip. */

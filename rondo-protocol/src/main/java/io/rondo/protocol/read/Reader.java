@@ -18,9 +18,9 @@ import io.rondo.protocol.message.ProbeReply;
 import io.rondo.protocol.message.ReadRefusal;
 import io.rondo.protocol.replica.DependencyWaits;
 import io.rondo.protocol.replica.RestartHandshake;
+import io.rondo.protocol.replica.RowDamage;
 import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Ring;
-import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.runtime.Address;
@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class Reader {
 
     final Identity self;
+    private final RowDamage rowDamage;
     final Settings settings;
     final Ring ring;
     final Scheduler scheduler;
@@ -65,6 +66,7 @@ public final class Reader {
 
     public Reader(
             Identity self,
+            RowDamage rowDamage,
             Settings settings,
             Ring ring,
             Scheduler scheduler,
@@ -80,6 +82,7 @@ public final class Reader {
             DependencyWaits waits,
             Watermarks watermarks) {
         this.self = self;
+        this.rowDamage = rowDamage;
         this.settings = settings;
         this.ring = ring;
         this.scheduler = scheduler;
@@ -249,8 +252,7 @@ public final class Reader {
     @Nullable
     RangeState findServingReplica(List<Span> spans) {
         RangeState range = state.findRangeOfToken(spans.getFirst().getFirstToken());
-        KeyIntervals damage = state.getDamage();
-        boolean isDamaged = !damage.isEmpty() && spans.stream().anyMatch(damage::intersects);
+        boolean isDamaged = rowDamage.isAnyDamaged(spans);
         return range != null && range.isCurrent() && handshake.isVoter(range) && !isDamaged ? range : null;
     }
 }

@@ -3,23 +3,25 @@ package io.rondo.protocol.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.Settings;
+import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.host.Journal;
 import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.message.Accept;
 import io.rondo.protocol.message.Apply;
-import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.Commit;
 import io.rondo.protocol.message.Invalidate;
 import io.rondo.protocol.message.Message;
 import io.rondo.protocol.message.Recover;
-import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.DiskSpaceGuard;
 import io.rondo.protocol.runtime.Identity;
 import io.rondo.protocol.runtime.Scheduler;
 import io.rondo.protocol.state.RangeState;
 import io.rondo.protocol.state.ReplicaState;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Bounds the memory of a replica. It ignores new transactions while its disk stalls, and catches up later.
@@ -46,6 +48,8 @@ public final class MemoryGuard {
     private final long stallMicros;
     private long lastDiskProgressMicros;
     private boolean isDiskStalled;
+    private long lastDiskSpaceMicros;
+    private boolean isDiskFull;
 
     public MemoryGuard(
             Identity self,
@@ -82,10 +86,14 @@ public final class MemoryGuard {
 
     /** A short backlog is not a stall: coordinators then hold new writes, and those in flight should finish. */
     public void updateDiskState(long nowMicros) {
-        if (!rowStore.isBacklogged() && !diskSpaceGuard.isSuspended()) {
+        if (!rowStore.isBacklogged()) {
             lastDiskProgressMicros = nowMicros;
         }
         isDiskStalled = nowMicros - lastDiskProgressMicros > settings.requestTimeoutMicros() || isJournalBacklogged();
+        if (!rowStore.getDiskPressure().isAtLeast(DiskPressure.HIGH)) {
+            lastDiskSpaceMicros = nowMicros;
+        }
+        isDiskFull = nowMicros - lastDiskSpaceMicros > settings.requestTimeoutMicros();
     }
 
     /** Whether this engine must not vote on a new transaction on {@code token}. */
@@ -118,7 +126,7 @@ public final class MemoryGuard {
         if (isDiskStalled && message instanceof Message.ForTransaction) {
             return true;
         }
-        if (diskSpaceGuard.isSuspended() && (message instanceof CatchUpChunk || message instanceof RepairReply)) {
+        if (isDiskFull && message instanceof Message.ForTransaction transaction && isSuspended(transaction.tokens())) {
             return true;
         }
         // The margin admits the invalidation of a refused transaction, whose client then gets a definite error.
@@ -135,6 +143,15 @@ public final class MemoryGuard {
             }
         }
         return false;
+    }
+
+    /** A transaction gets in if one of its ranges needs this engine. */
+    private boolean isSuspended(long[] tokens) {
+        List<Shards> shards = Arrays.stream(tokens)
+                .mapToObj(token -> ring.getShards(ring.getRange(token)))
+                .toList();
+        return shards.stream().anyMatch(diskSpaceGuard::isSuspended)
+                && shards.stream().noneMatch(diskSpaceGuard::mayStoreRows);
     }
 
     private boolean isDispensable(int senderNodeId, Message.ForTransaction request, RangeState range) {

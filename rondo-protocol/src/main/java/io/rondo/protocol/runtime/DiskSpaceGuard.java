@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * Keeps writes from filling the disk of a replica. If a majority has ample space, writes continue, and a replica under high pressure
- * is <i>suspended</i>: it stores nothing, and catches up later. Otherwise coordinators admit only the commands that add no data.
+ * is <i>suspended</i> for that range: it stores nothing of it, and catches up later. Otherwise coordinators admit only the commands that add no data.
  */
 public final class DiskSpaceGuard {
     /** {@link #refreshState} runs at least once in each barrier interval. */
@@ -29,7 +29,6 @@ public final class DiskSpaceGuard {
     private final long maxSilenceMicros;
     private final long reportLifetimeMicros;
     private final Int2ObjectMap<Report> reportsByNodeId = new Int2ObjectOpenHashMap<>();
-    private boolean isSuspended;
 
     public DiskSpaceGuard(
             Identity self,
@@ -58,7 +57,6 @@ public final class DiskSpaceGuard {
         if (rowStore.getDiskPressure() != DiskPressure.NONE) {
             healthReports.getOtherReplicas().stream().forEach(failureDetector::probeNode);
         }
-        updateSuspension();
     }
 
     public void sendReportIfUnderPressure(Address receiver) {
@@ -70,12 +68,20 @@ public final class DiskSpaceGuard {
 
     public void onReport(int nodeId, DiskReport report) {
         reportsByNodeId.put(nodeId, new Report(report.pressure(), scheduler.getNowMicros() + reportLifetimeMicros));
-        updateSuspension();
     }
 
-    /** Whether this engine must neither coordinate nor store transactions, nor copy rows. */
-    public boolean isSuspended() {
-        return isSuspended;
+    /** Whether this engine must neither coordinate nor store the transactions of {@code shards}. */
+    public boolean isSuspended(Shards shards) {
+        return switch (rowStore.getDiskPressure()) {
+            case NONE, MODERATE -> false;
+            case HIGH -> isVoter(shards) && hasMajorityBelow(shards, DiskPressure.MODERATE);
+            case CRITICAL -> true;
+        };
+    }
+
+    /** Under high pressure, this holds only for the shards that need this engine. */
+    public boolean mayStoreRows(Shards shards) {
+        return !rowStore.getDiskPressure().isAtLeast(DiskPressure.HIGH) || (isVoter(shards) && !isSuspended(shards));
     }
 
     public boolean hasSpaceFor(Command command, Shards shards) {
@@ -86,24 +92,15 @@ public final class DiskSpaceGuard {
                 || hasMajorityBelow(shards, command.addsData() ? DiskPressure.MODERATE : DiskPressure.CRITICAL);
     }
 
-    /** Whether this engine is suspended while the other replicas of all its ranges can store transactions. */
+    /** Whether this engine is suspended for a range, while a majority of each can store transactions. */
     boolean isSuspendedInMinority() {
-        return isSuspended
-                && healthReports.getOwnShards().stream()
-                        .allMatch(shards -> hasMajorityBelow(shards, DiskPressure.CRITICAL));
+        List<Shards> ownShards = healthReports.getOwnShards();
+        return ownShards.stream().anyMatch(this::isSuspended)
+                && ownShards.stream().allMatch(shards -> hasMajorityBelow(shards, DiskPressure.CRITICAL));
     }
 
-    /** A node without shards is joining, and no coordinator limits what it copies. */
-    private void updateSuspension() {
-        isSuspended = switch (rowStore.getDiskPressure()) {
-            case NONE, MODERATE -> false;
-            case HIGH -> {
-                List<Shards> ownShards = healthReports.getOwnShards();
-                yield ownShards.isEmpty()
-                        || ownShards.stream().anyMatch(shards -> hasMajorityBelow(shards, DiskPressure.MODERATE));
-            }
-            case CRITICAL -> true;
-        };
+    private boolean isVoter(Shards shards) {
+        return shards.getBit(self.getNodeId()) != 0;
     }
 
     private boolean hasMajorityBelow(Shards shards, DiskPressure limit) {

@@ -11,6 +11,7 @@ import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
@@ -23,6 +24,7 @@ import io.rondo.protocol.row.Span;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
 import io.rondo.simulator.workload.TestRows;
+import io.rondo.testing.KnownBug;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,6 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that lose some of their rows. */
 class DamageScenarioTest {
@@ -86,6 +89,39 @@ class DamageScenarioTest {
         scenario.awaitSuccess(scenario.append(1, TOKEN_A));
 
         scenario.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void rowThatIsLostOnAllReplicasBlocksNoOtherRow(int coordinatorId) {
+        damageRowEverywhere(2);
+        scenario.runFor(SECOND);
+
+        Operation.Answer answer = scenario.awaitAnswer(
+                scenario.submit(coordinatorId, new Statement(Statement.Kind.APPEND, TOKEN_A, 2, 0)));
+
+        assertThat(answer)
+                .isIn(
+                        new Operation.Answer.Failed(Failure.UNAVAILABLE),
+                        new Operation.Answer.Failed(Failure.PARTITION_BLOCKED));
+        scenario.awaitSuccess(scenario.append(coordinatorId, TOKEN_A, TOKEN_B));
+        scenario.awaitSuccess(
+                scenario.submit(coordinatorId, new Statement(Statement.Kind.DELETE_INTERVAL, TOKEN_A, 2, 1)));
+        scenario.awaitSuccess(scenario.submit(coordinatorId, new Statement(Statement.Kind.APPEND, TOKEN_A, 2, 0)));
+        scenario.finish();
+    }
+
+    @Test
+    void writeThatCommitsBeforeALossIsKnownBlocksNoOtherRow() {
+        Interception requests = scenario.block(ofType(RepairRequest.class));
+        damageRowEverywhere(2);
+        scenario.awaitAnswer(scenario.submit(1, new Statement(Statement.Kind.APPEND, TOKEN_A, 2, 0)));
+        requests.remove();
+        scenario.runFor(10 * SECOND);
+
+        Operation.Answer answer = scenario.awaitAnswer(scenario.append(1, TOKEN_A));
+
+        KnownBug.expectFailure("X28", () -> assertThat(answer).isNotInstanceOf(Operation.Answer.Failed.class));
     }
 
     /** Each replica loses two random intervals of one partition. With an odd seed, node 3 is down until the others have finished. */
@@ -208,6 +244,11 @@ class DamageScenarioTest {
 
     private void damageToken(int nodeId, long token) {
         damageRows(nodeId, Keys.getTokenStart(token), Keys.getTokenEnd(token));
+    }
+
+    private void damageRowEverywhere(int rowIndex) {
+        byte[] key = TestRows.getKey(TOKEN_A, rowIndex);
+        IntStream.rangeClosed(1, 3).forEach(nodeId -> damageRows(nodeId, key, Keys.getSuccessor(key)));
     }
 
     private void damageRows(int nodeId, byte[] start, byte[] end) {

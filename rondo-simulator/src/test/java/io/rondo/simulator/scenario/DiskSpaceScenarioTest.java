@@ -6,11 +6,13 @@ import static io.rondo.protocol.api.DiskPressure.NONE;
 import static io.rondo.simulator.scenario.Scenario.MILLISECOND;
 import static io.rondo.simulator.scenario.Scenario.SECOND;
 import static io.rondo.simulator.scenario.Scenario.TOKEN_A;
+import static io.rondo.simulator.scenario.Scenario.TOKEN_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
 import org.junit.jupiter.api.Test;
@@ -21,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DiskSpaceScenarioTest {
     private static final Statement DELETION = new Statement(Statement.Kind.DELETE, TOKEN_A, 1, 0);
 
-    private final Scenario scenario = Scenario.withThreeReplicas(4);
+    private Scenario scenario = Scenario.withThreeReplicas(4);
 
     @ParameterizedTest
     @CsvSource({"1, HIGH", "4, HIGH", "1, MODERATE", "2, MODERATE", "4, MODERATE"})
@@ -49,7 +51,8 @@ class DiskSpaceScenarioTest {
             scenario.awaitSuccess(scenario.read(1 + index % 4, TOKEN_A));
             assertThat(scenario.getEngine(1).getTransactionCount()).isZero();
         }
-        assertRefused(scenario.append(1, TOKEN_A));
+        assertThat(scenario.awaitAnswer(scenario.append(1, TOKEN_A)))
+                .isEqualTo(new Operation.Answer.Failed(Failure.UNAVAILABLE));
         assertThat(countCatchUps()).isZero();
 
         setPressures(NONE, NONE, NONE);
@@ -70,6 +73,25 @@ class DiskSpaceScenarioTest {
         assertRefused(scenario.append(2, TOKEN_A));
         scenario.awaitSuccess(scenario.submit(2, DELETION));
         setPressures(NONE, NONE, NONE);
+        scenario.finish();
+    }
+
+    @Test
+    void replicasThatAreSuspendedForOneRangeServeAnotherThatNeedsThem() {
+        scenario = new Scenario(5, NodeSet.of(1, 2, 3), NodeSet.of(1, 4, 5));
+        setPressures(HIGH, CRITICAL, NONE, NONE, NONE);
+
+        for (int index = 0; index < 20; index++) {
+            int coordinatorId = index % 2 == 0 ? 1 : 4;
+            scenario.awaitSuccess(scenario.submit(coordinatorId, DELETION));
+            scenario.awaitSuccess(scenario.submit(4, DELETION, new Statement(Statement.Kind.DELETE, TOKEN_B, 1, 0)));
+            scenario.awaitSuccess(scenario.append(4, TOKEN_B));
+            scenario.awaitSuccess(scenario.read(coordinatorId, TOKEN_A));
+            scenario.awaitSuccess(scenario.read(4, TOKEN_B));
+            scenario.runFor(200 * MILLISECOND);
+        }
+        assertThat(countCatchUps()).isZero();
+        setPressures(NONE, NONE);
         scenario.finish();
     }
 

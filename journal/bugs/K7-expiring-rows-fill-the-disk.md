@@ -1,0 +1,26 @@
+# K7: expiring rows filled the disk
+
+**Found by** a model, [at 15 GB](../large-data.md). It repeats at a tenth of that: three nodes with disks of 2.4 GB, 1.5 GB of live rows and 10,000 expiring keys a second. Two stopped within four minutes.
+
+**Causes.** Nothing slowed writes as the disk filled. Deletions free space only once compactions have carried them down, which only further writes cause. The sweep had one command in flight,
+skipped the ranges of a node that was down, and crossed live ranges at 2.5 MiB/s.
+
+**Fix.** Each node measures its [disk pressure](../../docs/operations.md#disk-space) and sends it with its pongs. Coordinators refuse new data while it is high, and the node compacts all levels.
+The sweep raises its concurrency until it deletes twice as fast as rows are written, and halves it if a command takes over 250 ms. Growth or pressure starts a pass without pauses.
+
+One run each, on four shared and overloaded CPUs. In the second and third, a patch cut the retention of write receipts from an hour to a minute.
+
+| Load | Before | After |
+|---|---|---|
+| The above | two nodes stopped | 1.9 GB for six minutes; a third of the inserts refused, and no read or deletion. `DROP TABLE` ended that within 30 s. |
+| The same on disks of 3.4 GB | not run | level at 2.1 GB from minute 5 to 9; no error |
+| Overwrites of 100,000 keys at full rate, each with a receipt | 45,000 a second; 510 MB after five minutes, rising steadily | 33,000 a second; 100 to 270 MB from minute 3 to 7; no error |
+| Other files leave 30 MB on all disks | not run | reads went on, also after a restart; writes resumed with the space |
+
+**What failed.** A full replica first stopped storing for all its ranges if any one could do without it. A tester (a model) showed that two such nodes of five block their common ranges. It is now decided for each range.
+Before the limit on its commands' latency, one run of the sweep beside other heavy work had client timeouts; the cause was not isolated.
+
+**Tests.** `FullDiskTest`, `DiskSpaceScenarioTest`, `SweepRateTest` and `DiskSpaceCommandTest`. The simulator injects disk pressure.
+
+**Cost.** A sweep that keeps up takes its share of the peak: about a quarter in that noisy run. The reserve is unusable for rows: with flushes of 48 MiB, a disk of 800 MB took only 200 MB.
+Passes after growth read up to five times the size of a bulk load. One message type, `DiskReport`, of version 6.

@@ -1,0 +1,14 @@
+# X28: a write to a partition with lost rows blocked the partition
+
+**Found by** a model that read the code. On a real node without other replicas, one block of a wide partition was damaged. A write to any of its rows then timed out, and its intact rows were unreadable until `recover-range`.
+
+**Cause.** No replica supplied the input of a transaction if any key of the token was damaged. And a write that needs a lost row committed, but could never execute.
+
+**Fix.** Once a repair finds keys damaged on all voters, the replica supplies the token's other rows, and refuses transactions that read those keys before it votes.
+
+**Test.** `DamageScenarioTest.rowThatIsLostOnAllReplicasBlocksNoOtherRow`.
+
+**Open.** A write that commits before the loss is known, such as the one whose read finds it, still blocks its partition (`writeThatCommitsBeforeALossIsKnownBlocksNoOtherRow`).
+Dropping it needs proof that no replica has executed it, which only `recover-range` collects.
+
+**Cost.** None without damage.
