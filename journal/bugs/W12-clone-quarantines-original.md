@@ -18,7 +18,8 @@ It takes a state that leaves most members where it knows them. It takes any othe
 - The sender is a known member, or neither the members that moved nor a metadata majority still run.
 - The sender has its versions of the schema and the roles.
 
-If such a state says that the node was removed, it stops and stores nothing. Patches go only to admitted senders, and an engine handshake
+If such a state says that the node was removed, it stops and stores nothing. It ignores a recovery that declares it lost if the survivor has answered it since.
+Patches go only to admitted senders, and an engine handshake
 counts only if both directories agree on both addresses.
 
 **What cannot be decided.** A copy that has never registered another address has the disk of a rolled-back member, and so has a node that starts at the address

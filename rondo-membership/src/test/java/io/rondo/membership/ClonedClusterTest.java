@@ -7,8 +7,10 @@ import io.rondo.membership.fake.Answer;
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
 import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.state.AcceptedLoss;
 import io.rondo.membership.state.Address;
 import io.rondo.protocol.api.Register;
+import io.rondo.protocol.ring.NodeSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -109,6 +111,28 @@ class ClonedClusterTest {
     }
 
     @Test
+    void clusterIgnoresCloneThatHasDeclaredItsNodesLost() {
+        recoverCopyOfFirstNode();
+        original.nodes.forEach(this::startWithWrongSeeds);
+        original.events.runFor(10 * SECOND);
+
+        original.getNode(1).kill();
+        original.events.runFor(60 * SECOND);
+
+        assertThat(original.getRunningNodes()).hasSize(2);
+    }
+
+    @Test
+    void lostNodesThatReturnTogetherStopAlthoughTheSurvivorHasMoved() {
+        recoverCopyOfFirstNode();
+
+        original.nodes.subList(1, 3).forEach(this::startWithWrongSeeds);
+        original.events.runFor(60 * SECOND);
+
+        assertThat(original.getRunningNodes()).isEmpty();
+    }
+
+    @Test
     void joinerWithSeedsInBothClustersStaysInTheFirst() {
         startClusterAndClone(3);
         original.minDelayMicros = original.maxDelayMicros = 200_000;
@@ -168,6 +192,20 @@ class ClonedClusterTest {
         original.nodes.forEach(FakeNode::start);
         original.waitUntilStable();
         Stream.of(original, clone, clone).forEach(this::writeSchema);
+    }
+
+    private void recoverCopyOfFirstNode() {
+        original = FakeCluster.start(3);
+        original.nodes.forEach(FakeNode::kill);
+        clone = original.createClone();
+        FakeNode copy = clone.getNode(1);
+        copy.start();
+        clone.events.runFor(15 * SECOND);
+        clone.request(
+                copy,
+                (membership, callback) -> membership.recoverRanges(
+                        NodeSet.of(2, 3), AcceptedLoss.ANY_ROWS, report -> callback.accept(report.result())));
+        clone.waitUntil(60 * SECOND, () -> clone.getNewestState().nodes().size() == 1);
     }
 
     private void writeSchema(FakeCluster cluster) {

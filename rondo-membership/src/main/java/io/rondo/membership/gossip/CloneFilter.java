@@ -1,5 +1,6 @@
 package io.rondo.membership.gossip;
 
+import io.rondo.membership.message.ControlMessage.Pong;
 import io.rondo.membership.message.ControlMessage.RevisionReply;
 import io.rondo.membership.message.ControlMessage.RevisionRequest;
 import io.rondo.membership.message.Envelope;
@@ -31,6 +32,7 @@ public final class CloneFilter {
     private final Liveness liveness;
     private final SuccessionRules rules;
     private final Runnable onRemoval;
+    private final ContactTimes contacts = new ContactTimes();
     private final Set<Sender> askedSenders = new HashSet<>();
     private final Set<Sender> acceptedSenders = new HashSet<>();
     private final Set<Sender> reportedSenders = new HashSet<>();
@@ -41,7 +43,7 @@ public final class CloneFilter {
         this.context = context;
         this.liveness = liveness;
         this.onRemoval = onRemoval;
-        this.rules = new SuccessionRules(context, liveness, AddressHistory.recordAddress(context));
+        this.rules = new SuccessionRules(context, liveness, AddressHistory.recordAddress(context), contacts);
     }
 
     /** Returns whether {@code envelope} may be handled. Asks a sender that the directory lacks at its address for its cluster state. */
@@ -51,6 +53,10 @@ public final class CloneFilter {
             return true;
         }
         Sender sender = new Sender(envelope.nodeId(), envelope.address());
+        // A member answers no ping of a node that it has declared lost.
+        if (envelope.message() instanceof Pong && isListed(sender) && context.clock.isConfirmed()) {
+            contacts.recordMessage(sender.nodeId(), context.clock.getClusterMicros());
+        }
         if (envelope.message() instanceof RevisionReply reply) {
             ClusterState senderState = Registers.findWholeState(reply);
             if (senderState != null) {

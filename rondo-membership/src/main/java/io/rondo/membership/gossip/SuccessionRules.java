@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a cluster state of a higher epoch continues this node's, or belongs to a cluster on copies of the disks. */
-record SuccessionRules(Context context, Liveness liveness, AddressHistory history) {
+record SuccessionRules(Context context, Liveness liveness, AddressHistory history, ContactTimes contacts) {
     /** A starting node has heard of every running member within this time. */
     private static final long MIN_DOWN_MICROS = 3_000_000;
 
@@ -60,12 +60,19 @@ record SuccessionRules(Context context, Liveness liveness, AddressHistory histor
                         && !node.getAddress().isVacated()
                         && !listsAtSameAddress(state, node)
                         && listsAtSameAddress(context.getRegisteredState(), state.getNode(node.id()))
-                        && mayBeUp(node.id()));
+                        && (mayBeUp(node.id()) || hasRunSinceLoss(node, newer)));
         NodeSet replicas = state.getReplicas(state.topology().ranges().getMetadataRange());
         // Lost nodes that return together have a majority, and must stop nevertheless.
         return hasLiveCopy
                 || (!newer.topology().isLost(context.getNodeId())
                         && 2 * replicas.stream().filter(this::mayBeUp).count() > replicas.size());
+    }
+
+    /** The survivor of a recovery that has declared this node lost never runs with it again. */
+    private boolean hasRunSinceLoss(Node node, ClusterState newer) {
+        return newer.topology().losses().stream()
+                .anyMatch(loss ->
+                        loss.nodeIds().contains(context.getNodeId()) && contacts.hasRunAfter(node.id(), loss.micros()));
     }
 
     private boolean mayBeUp(int nodeId) {
