@@ -6,8 +6,9 @@
 - **Cause.** A missing file counted as one that was never written.
 - **Fix.** The identity file lists each membership file before the node uses its contents, and each of those ends with the directory's random ID. A missing or
   foreign file leads to the quarantine. The first start of 0.6.0 converts older files, and resumes after a crash.
-- **Older directories** have no list, so one that has lost `schema` looks like one that never had it. Its marker is therefore no proof: the node waits until the other
-  replicas have answered and it has their schema (`DiskMarkerTest.missingSchemaMayBeLostUnlessTheMarkerRecordsThatThereWasNone`). A cluster without any keyspace needs all nodes up for its upgrade.
+- **Older directories** have no list, so one that has lost `schema` looks like one that never had it. The conversion therefore deletes its marker: the node waits until the other
+  replicas have answered and it has their schema (`DataDirectoryTest.markerOfAnOlderDirectoryIsKeptOnlyWithASchema`). A first attempt checked the cached version instead, and failed on real nodes: gossip had brought an old schema by then.
+  A cluster without any keyspace needs all nodes up for its upgrade.
 - **Not covered.** A `roles` or `clock` file that is lost before that first start goes unnoticed. The node takes both from its peers, like a new one.
 - **Tests.** `DataDirectoryTest`: `detectsMissingMembershipFile`, `detectsMembershipFileOfAnotherDirectory`, `resumesInterruptedMigrationOfMembershipFiles`.
 - **Cost.** Part of data format 4. The first write of each file also rewrites the identity. A node that loses such a file copies all of its ranges again.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.membership.Membership;
 import io.rondo.membership.register.RegisterName;
+import io.rondo.membership.register.Registers;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.membership.rollback.RollbackCheck;
 import io.rondo.membership.state.AdminResult;
@@ -139,8 +140,8 @@ final class DiskGuard implements RollbackCheck.Host {
     /** A marker is no proof for a disk that has lost a register version, but still shows that the journal was rolled back. */
     private @Nullable Progress readMarker() {
         try {
-            boolean hasLostRegister =
-                    DiskMarker.mayHaveLostRegister(directory.getPath(), membership.getRegisterVersions());
+            boolean hasLostRegister = Registers.hasNewer(
+                    DiskMarker.readRegisterVersions(directory.getPath()), membership.getRegisterVersions());
             return DiskMarker.readProgress(directory.getPath(), hostId)
                     .filter(marker -> !hasLostRegister
                             || !marker.isCoveredBy(member.identity().runs()))

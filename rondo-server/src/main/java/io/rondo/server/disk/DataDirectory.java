@@ -105,7 +105,19 @@ public final class DataDirectory implements FileStore, Closeable {
                 DurableFiles.write(file, getManifest().appendTrailer(stored));
             }
         }
+        if (!names.contains("schema") && requireNonNull(savedIdentity).hostId() != null) {
+            deleteMarker();
+        }
         addToManifest(names);
+    }
+
+    /** Older formats cannot tell a lost schema from none. Without its marker, the node votes only once it has its peers' schema. */
+    private void deleteMarker() {
+        try {
+            DiskMarker.delete(path);
+        } catch (IOException _) {
+            // A marker in an unusable directory cannot be read either.
+        }
     }
 
     /** Must precede the node's first use of the contents of {@code name}. */

@@ -6,8 +6,6 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.rondo.membership.register.RegisterName;
-import io.rondo.membership.register.Registers;
 import io.rondo.membership.rollback.Progress;
 import io.rondo.storage.DurableFiles;
 import java.io.IOException;
@@ -98,17 +96,6 @@ public final class DiskMarker {
         return Stream.generate(contents::getLong)
                 .limit(contents.remaining() / Long.BYTES)
                 .toList();
-    }
-
-    /**
-     * Whether {@code dataDirectory}, which holds the registers at {@code versions}, may have held a newer one. Release 0.5.0 recorded
-     * no versions and no list of its files, so its directory without a schema may have lost that file.
-     */
-    public static boolean mayHaveLostRegister(Path dataDirectory, List<Long> versions) throws IOException {
-        List<Long> recordedVersions = readRegisterVersions(dataDirectory);
-        return recordedVersions.isEmpty()
-                ? versions.get(RegisterName.SCHEMA.ordinal()) == 0
-                : Registers.hasNewer(recordedVersions, versions);
     }
 
     /** Makes no system call. Thread-safe. */

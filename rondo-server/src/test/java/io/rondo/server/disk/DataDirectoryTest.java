@@ -201,6 +201,19 @@ class DataDirectoryTest {
         assertThatThrownBy(() -> directory.read("schema")).hasCauseInstanceOf(InvalidDiskException.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void markerOfAnOlderDirectoryIsKeptOnlyWithASchema(boolean hasSchema) throws IOException {
+        RecordFile.write(path.resolve("identity"), 3, new Identity(1, HOST_ID, List.of()));
+        Path membership = Files.createDirectory(path.resolve("membership"));
+        Files.write(membership.resolve(hasSchema ? "schema" : "cluster"), new byte[] {1});
+        DiskMarker.create(path, HOST_ID, new Progress(1, 2, 3));
+
+        directory.loadIdentity(1);
+
+        assertThat(DiskMarker.readProgress(path, HOST_ID).isPresent()).isEqualTo(hasSchema);
+    }
+
     @Test
     void resumesInterruptedMigrationOfMembershipFiles() throws IOException {
         RecordFile.write(path.resolve("identity"), 3, new Identity(1, null, List.of()));

@@ -44,22 +44,6 @@ class DiskMarkerTest {
     }
 
     @Test
-    void missingSchemaMayBeLostUnlessTheMarkerRecordsThatThereWasNone() throws IOException {
-        DiskMarker.create(directory, hostId, RUN);
-        assertThat(DiskMarker.mayHaveLostRegister(directory, List.of(3L, 0L, 0L)))
-                .isTrue();
-        assertThat(DiskMarker.mayHaveLostRegister(directory, List.of(3L, 9L, 0L)))
-                .isFalse();
-
-        DiskMarker.writeRegisterVersions(directory, List.of(3L, 0L, 0L));
-
-        assertThat(DiskMarker.mayHaveLostRegister(directory, List.of(3L, 0L, 0L)))
-                .isFalse();
-        assertThat(DiskMarker.mayHaveLostRegister(directory, List.of(2L, 0L, 0L)))
-                .isTrue();
-    }
-
-    @Test
     void runAtAnotherPathDeletesTheHostsOldMarker() throws IOException {
         DiskMarker.create(directory, hostId, RUN);
 
