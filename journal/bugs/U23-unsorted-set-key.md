@@ -3,6 +3,7 @@
 - **Found by** a tester (a model).
 - **Symptom.** With a `HashSet` as the key, 39 of 100 writes were refused for their `request-token`.
 - **Cause.** The client hashes the key as the driver serialized it, and the node sorts it first.
-- **Fix.** If the named token is that of such a serialization, the request also stores its outcome there. Sorting in the client would have needed a second copy of every type's order.
-- **Test.** `FirstAnswerTest.writeWithAnUnsortedSetAsItsKeyHasItsStatusAtTheTokenOfTheDriver`.
-- **Cost.** Such a write is a transaction on one more token.
+- **Fix.** The client sorts the sets and maps of a bound key too. It cannot depend on the node's module, so it has its own order; a node refuses a wrong token.
+- **Tried and undone.** The node accepted the driver's token, and stored the outcome there too. A tester (a model) then applied a copy without that token after the status `ABORTED`.
+- **Test.** `RondoClientIT.writesAPartitionKeyWithUnsortedElements`.
+- **Cost.** None.

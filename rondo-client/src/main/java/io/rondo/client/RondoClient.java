@@ -78,7 +78,9 @@ public final class RondoClient implements AutoCloseable {
      *     key of a partition that it touches
      */
     public Write newWrite(Statement<?> statement) {
-        Token token = Coordinators.findToken(context.session(), statement);
+        ByteBuffer sortedKey = PartitionKeys.findSortedKey(statement);
+        Token token = Coordinators.findToken(
+                context.session(), sortedKey == null ? statement : statement.setRoutingKey(sortedKey));
         if (!(token instanceof Murmur3Token murmur3Token)) {
             throw new IllegalArgumentException("statement has no routing key, which the transaction ID needs: "
                     + "prepare it with a marker for each partition key column, or call setRoutingKey");

@@ -53,6 +53,10 @@ final class CsvImport {
         options = CopyOptions.parse(statement);
         target = CopyTarget.resolve(session, statement);
         file = Path.of(statement.file());
+        if (statement.columns().isEmpty() && !options.hasHeader() && !target.isCurrent()) {
+            throw new CommandException(
+                    "the contact node could not confirm the order of the columns; name them, or connect to another node");
+        }
     }
 
     void run() throws IOException {
@@ -120,8 +124,10 @@ final class CsvImport {
 
     private PreparedStatement prepareInsert(List<ColumnMetadata> columns) {
         String markers = String.join(", ", Collections.nCopies(columns.size(), "?"));
-        return session.prepare("INSERT INTO %s (%s) VALUES (%s)"
+        PreparedStatement insert = session.prepare("INSERT INTO %s (%s) VALUES (%s)"
                 .formatted(target.formatTableName(), CopyTarget.formatNames(columns), markers));
+        CopyTarget.checkColumns(columns, insert.getVariableDefinitions());
+        return insert;
     }
 
     private void startWrite(Insert insert) {

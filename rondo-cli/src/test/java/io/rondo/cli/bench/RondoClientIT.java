@@ -7,10 +7,13 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.config.DriverExecutionProfile;
+import com.datastax.oss.driver.api.core.cql.BatchStatement;
+import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
 import io.rondo.cli.TestCluster;
 import io.rondo.client.ClientOptions;
 import io.rondo.client.ReplicaFirstPolicy;
@@ -90,6 +93,34 @@ class RondoClientIT {
 
         assertThatThrownBy(() -> client.write(client.newWrite(statement))).hasMessageContaining("routing key");
         assertThat(client.read(select.bind(drop))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            set<text> | {'é', 'b', 'ab', 'a'}
+            map<int, frozen<set<double>>> | {1: {2, -1.5}, -1: {0.5, -3}}
+            set<tuple<decimal, varint>> | {(10, 1), (9.5, 300), (9.50, -1), (9.5, null)}
+            list<frozen<set<frozen<list<date>>>>> | [{['2020-01-01', '1960-01-01'], ['2020-01-01'], ['1960-01-01']}]
+            set<uuid> | {f0000000-0000-4000-8000-000000000000, 10000000-0000-4000-8000-000000000000, 00000000-0001-1000-8000-000000000000, f0000000-0000-1000-8000-000000000000}
+            set<timeuuid> | {00000000-0000-1000-8001-000000000000, 00000000-0000-1000-80f0-000000000000}
+            """)
+    void writesAPartitionKeyWithUnsortedElements(String type, String literal) {
+        String table = "game.matches" + drop;
+        session.execute(
+                "CREATE TABLE %s (id int, players frozen<%s>, PRIMARY KEY ((id, players)))".formatted(table, type));
+        PreparedStatement insert =
+                session.prepare("INSERT INTO " + table + " (id, players) VALUES (?, ?) IF NOT EXISTS");
+        Object players = CodecRegistry.DEFAULT
+                .codecFor(insert.getVariableDefinitions().get(1).getType())
+                .parse(literal);
+
+        Write write = client.newWrite(BatchStatement.newInstance(BatchType.LOGGED, insert.bind(1, players)));
+
+        assertThat(client.write(write).applied()).isTrue();
+        assertThat(write.id().token())
+                .isEqualTo(session.execute("SELECT token(id, players) FROM " + table)
+                        .one()
+                        .getLong(0));
     }
 
     @Test

@@ -6,7 +6,6 @@ import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link Plan}: its inputs, its environment and the receiver of its answer. */
@@ -35,11 +34,6 @@ public interface Execution {
     /** Null if clients need not log in. */
     default @Nullable Requester findRequester() {
         return null;
-    }
-
-    /** The token at which the client will query the status, if it has named one. */
-    default OptionalLong findStatusToken() {
-        return OptionalLong.empty();
     }
 
     /** Throws unless {@code tokens} include the one at which the client will query the status, if it has named one. */

@@ -69,7 +69,8 @@ final class PlannedStatement {
         }
         generatedTable =
                 tables.stream().filter(SystemSchema::isGenerated).findAny().orElse(null);
-        mayBeRedefined = tables.stream().anyMatch(schema.value().history()::mayBeRedefined);
+        mayBeRedefined = scope.mayHaveChangedSelectorType()
+                || tables.stream().anyMatch(schema.value().history()::mayBeRedefined);
         hasKnownResultColumns = !mayBeRedefined && hasFixedResultColumns();
     }
 

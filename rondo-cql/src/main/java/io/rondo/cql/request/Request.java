@@ -33,7 +33,6 @@ import io.rondo.protocol.ring.Ranges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -441,14 +440,6 @@ final class Request extends BoundedExecution {
                             .formatted(RequestFrame.REQUEST_ID_KEY, requestId.length, UUID_BYTES));
         }
         return requestId;
-    }
-
-    @Override
-    public OptionalLong findStatusToken() {
-        byte[] encoded = frame.requestToken();
-        return encoded == null || encoded.length != Long.BYTES
-                ? OptionalLong.empty()
-                : OptionalLong.of(Values.toLong(encoded));
     }
 
     @Override

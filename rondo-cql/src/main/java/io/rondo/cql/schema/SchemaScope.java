@@ -29,6 +29,7 @@ public final class SchemaScope {
     private final Map<Integer, Integer> sharedColumnCounts = new HashMap<>();
     private long derivedBytes;
     private boolean usesSessionKeyspace;
+    private boolean mayHaveChangedSelectorType;
 
     public SchemaScope(Function<String, @Nullable Keyspace> findKeyspace, @Nullable String sessionKeyspace) {
         this.findKeyspace = findKeyspace;
@@ -144,5 +145,14 @@ public final class SchemaScope {
 
     public @Nullable String getSessionKeyspace() {
         return sessionKeyspace;
+    }
+
+    /** Records that a selector may have had another type in release 0.5.0, by which a client may still decode it. */
+    public void recordChangedSelectorType() {
+        mayHaveChangedSelectorType = true;
+    }
+
+    public boolean mayHaveChangedSelectorType() {
+        return mayHaveChangedSelectorType;
     }
 }

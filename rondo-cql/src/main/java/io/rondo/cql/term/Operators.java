@@ -21,6 +21,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles arithmetic, and the selection of fields, elements and slices. */
@@ -53,6 +54,9 @@ final class Operators {
                     && rightHint instanceof NativeType type
                     && type.isNumeric()
                     && !needsHint(arithmetic.right());
+            if (hasOwnType && hasNestedConstant(arithmetic.right())) {
+                compiler.getSchema().recordChangedSelectorType();
+            }
             right = compileFlexible(
                     compiler,
                     arithmetic.right(),
@@ -153,6 +157,18 @@ final class Operators {
             case Expression.Tuple tuple -> tuple.elements().stream().anyMatch(Operators::needsHint);
             case Expression.Call call -> FunctionCalls.needsHint(call);
             default -> TermCompiler.isUntyped(operand);
+        };
+    }
+
+    /** Whether {@code operand} contains an operator with a literal operand. */
+    private static boolean hasNestedConstant(Expression operand) {
+        return switch (operand) {
+            case Expression.Arithmetic arithmetic ->
+                Stream.of(arithmetic.left(), arithmetic.right())
+                        .anyMatch(part -> part instanceof Expression.Literal || hasNestedConstant(part));
+            case Expression.Negation negation -> hasNestedConstant(negation.operand());
+            case Expression.Tuple tuple -> tuple.elements().stream().anyMatch(Operators::hasNestedConstant);
+            default -> false;
         };
     }
 

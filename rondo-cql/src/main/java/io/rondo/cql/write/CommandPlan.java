@@ -59,7 +59,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                 .submit(
                         execution,
                         requestId,
-                        getSubmitter().addStatusToken(execution, bound.tokens()),
+                        bound.tokens(),
                         context == null ? bound.program() : bound.program().withResultContext(context),
                         !volatileValues.getValues().isEmpty(),
                         result -> result.context() == null || Arrays.equals(result.context(), context)

@@ -3,7 +3,6 @@ package io.rondo.cql.write;
 import static io.rondo.cql.CqlException.invalid;
 
 import io.rondo.cql.CqlException;
-import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.command.Check;
 import io.rondo.cql.command.CommandResult;
 import io.rondo.cql.command.Fingerprint;
@@ -24,16 +23,12 @@ import io.rondo.cql.row.Partition;
 import io.rondo.cql.term.Bindings;
 import io.rondo.cql.term.Term;
 import io.rondo.cql.where.WhereClause;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,41 +121,6 @@ final class Submitter {
             addTokens.accept(statements.get(index)::bindPartitions, markerOffsets.applyAsInt(index));
         }
         return builder.getTokens();
-    }
-
-    /**
-     * Adds the client's status token to {@code tokens} if it is that of a partition key as the driver has serialized it. The node sorts
-     * the sets and maps of a key, which changes its token.
-     */
-    long[] addStatusToken(Execution execution, long[] tokens) {
-        long statusToken = execution.findStatusToken().orElse(tokens[0]);
-        if (statusToken == tokens[0] || LongArrayList.wrap(tokens).contains(statusToken)) {
-            return tokens;
-        }
-        boolean isRoutingToken =
-                readClauses.stream().anyMatch(clause -> hasRoutingToken(execution, clause, 0, statusToken))
-                        || IntStream.range(0, statements.size())
-                                .anyMatch(index -> hasRoutingToken(
-                                        execution,
-                                        statements.get(index).where(),
-                                        markerOffsets.applyAsInt(index),
-                                        statusToken));
-        return isRoutingToken
-                ? LongStream.concat(Arrays.stream(tokens), LongStream.of(statusToken))
-                        .toArray()
-                : tokens;
-    }
-
-    private static boolean hasRoutingToken(Execution execution, WhereClause clause, int markerOffset, long token) {
-        List<byte[]> keyValues = new ArrayList<>();
-        for (int markerIndex : clause.getPartitionKeyIndexes()) {
-            byte[] value = execution.getValues()[markerOffset + markerIndex];
-            if (value == null) {
-                return false;
-            }
-            keyValues.add(value);
-        }
-        return !keyValues.isEmpty() && Murmur3Partitioner.getToken(Partition.serializeKey(keyValues)) == token;
     }
 
     Fingerprint createFingerprint(Execution execution) {

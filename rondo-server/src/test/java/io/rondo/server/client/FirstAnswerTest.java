@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
-import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
 import com.datastax.oss.driver.api.core.uuid.Uuids;
@@ -19,15 +18,11 @@ import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
-import com.datastax.oss.protocol.internal.util.Bytes;
-import io.rondo.cql.Murmur3Partitioner;
-import io.rondo.cql.request.RequestFrame;
 import io.rondo.cql.type.Values;
 import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -222,30 +217,6 @@ class FirstAnswerTest {
 
         assertError(client.query(update, Uuids.timeBased()), ErrorCode.INVALID, "that the request names");
         assertThat(client.query(update, id)).isInstanceOf(Result.class);
-    }
-
-    @Test
-    void writeWithAnUnsortedSetAsItsKeyHasItsStatusAtTheTokenOfTheDriver() throws IOException {
-        runStatements("CREATE TABLE ks.matches (players frozen<set<int>> PRIMARY KEY)");
-        UUID id = Uuids.timeBased();
-        try (CqlSession session = cluster.createSessionBuilder().build()) {
-            BoundStatement insert = session.prepare(
-                            "INSERT INTO ks.matches (players) VALUES (?) IF NOT EXISTS USING REQUEST_ID ?")
-                    .bind(new LinkedHashSet<>(List.of(2, 1)), id);
-            long token = Murmur3Partitioner.getToken(Bytes.getArray(insert.getRoutingKey()));
-            insert = insert.setCustomPayload(
-                    Map.of(RequestFrame.REQUEST_TOKEN_KEY, ByteBuffer.wrap(Values.ofLong(token))));
-
-            assertThat(session.execute(insert).wasApplied()).isTrue();
-            assertThat(session.execute(insert).wasApplied()).isTrue();
-
-            assertThat(session.execute("SELECT status FROM system.transactions WHERE id = ?", token + ":" + id)
-                            .one()
-                            .getString(0))
-                    .isEqualTo("APPLIED");
-            assertThat(session.execute("SELECT * FROM ks.matches WHERE players = {1, 2}"))
-                    .hasSize(1);
-        }
     }
 
     private void runStatements(String script) throws IOException {

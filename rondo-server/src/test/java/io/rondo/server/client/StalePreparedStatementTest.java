@@ -22,6 +22,7 @@ import com.datastax.oss.protocol.internal.util.Bytes;
 import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -397,6 +398,38 @@ class StalePreparedStatementTest {
 
         assertThat(((SchemaChange) client.query("ALTER TYPE ks.stats ADD bonus int")).object)
                 .isEqualTo("stats");
+    }
+
+    @Test
+    void gocqlCannotUseTheIdOfRelease05ForASelectorThatHasChangedItsType() throws IOException {
+        try (RawClient gocql = new RawClient(cluster.nodes.getFirst().address)) {
+            gocql.call(new Startup(Map.of("DRIVER_NAME", "gocql")));
+            byte[] id = ((Prepared)
+                            gocql.call(new Prepare("SELECT CAST(k AS float) * (1 + 0.25) FROM ks.t WHERE k = ?")))
+                    .preparedQueryId;
+
+            assertUnprepared(gocql, createExecute(Arrays.copyOf(id, 16), "0x00000001"));
+            assertThat(gocql.call(createExecute(id, "0x00000001"))).isInstanceOf(Rows.class);
+        }
+    }
+
+    @Test
+    void pythonWriteIsRefusedAfterItsTypeIsRecreatedWithOtherNames() throws IOException {
+        Prepare update = new Prepare("UPDATE ks.t SET purse = ? WHERE k = 1");
+        List<byte[]> ids = new ArrayList<>();
+        try (RawClient driver = new RawClient(cluster.nodes.getFirst().address)) {
+            driver.call(new Startup(Map.of("DRIVER_NAME", "DataStax Python Driver")));
+            for (String name : List.of("gold", "coins")) {
+                client.query("ALTER TABLE ks.t DROP IF EXISTS purse");
+                client.query("DROP TYPE IF EXISTS ks.purse");
+                client.query("CREATE TYPE ks.purse (" + name + " int)");
+                client.query("ALTER TABLE ks.t ADD purse frozen<purse>");
+                ids.add(((Prepared) driver.call(update)).preparedQueryId);
+            }
+
+            assertError(
+                    driver.call(createExecute(ids.getFirst(), "0xffffffff")), ErrorCode.INVALID, "has been renamed");
+        }
     }
 
     @Test
