@@ -9,3 +9,7 @@
 - **Cost.** With logins, a command carries the names of its role and tables, and so does an outcome, unless the role may modify all keyspaces. Owners need 0.6.0 on every node.
 - **Limit.** A role that may modify a request's table can abort it, as it can delete its rows. A query on `system.transactions` names no table. If the role's own request has not run,
   it gets the status of another role's request with that ID on any table that both may modify.
+
+**Regressions, found by a tester (a model).** A superuser got no status on a table that the request had only read, and a role's `ABORTED` became `APPLIED` after a grant. Both are fixed.
+A role also got `ABORTED` for another role's request on other tables, which was then applied. IDs of version 7 cannot be predicted, so they have no owner again. For version 1
+no fix exists: the query must answer `ABORTED` in case the request is its role's own, and that must not stop the other role's. `reportedAbortOutlastsAGrant` has the expected failure.

@@ -72,7 +72,10 @@ public final class Identity {
                 .toList();
         List<Resource> scope =
                 getModifiableResources(isStatusQuery ? grants.stream().map(Grant::resource) : tables.stream());
-        return new Requester(new Requester.Owner(name, scope), tables.isEmpty() ? scope : tables);
+        List<Resource> readTables = tables.stream()
+                .filter(table -> !holds(new Grant(Permission.MODIFY, table)))
+                .toList();
+        return new Requester(new Requester.Owner(name, scope, readTables), tables.isEmpty() ? scope : tables);
     }
 
     private List<Resource> getModifiableResources(Stream<Resource> candidates) {

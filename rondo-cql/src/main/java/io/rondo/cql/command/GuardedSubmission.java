@@ -50,7 +50,7 @@ public final class GuardedSubmission implements Callback<byte[]> {
                         chooseLossRule(execution.getClock(), id),
                         execution.getRanges(),
                         getInheritedLossMicros(execution, id, commandFactory),
-                        execution.supportsRelease06() ? execution.findRequester() : null)
+                        execution.supportsRelease06() && id.mayBePredictable() ? execution.findRequester() : null)
                 : RequestGuard.createBeforeUpgrade(id);
         InputSizeCheck.submit(
                 execution,

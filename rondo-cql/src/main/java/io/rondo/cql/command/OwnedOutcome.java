@@ -36,6 +36,7 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
         OWN_REQUEST,
         UNOWNED,
         SHARED_TABLE,
+        READ_TABLE,
         LOSS,
         NONE
     }
@@ -70,13 +71,19 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
         return conflict;
     }
 
-    /** The entry that answers a status query. Of equally relevant ones, it is the first. */
+    /** The entry that answers a status query. Of equally relevant ones, it is the first. An abort that the role was told of stays its answer, whatever it has been granted since. */
     static @Nullable OwnedOutcome findForQuery(List<OwnedOutcome> entries, @Nullable Requester requester) {
-        return entries.stream()
+        OwnedOutcome best = entries.stream()
                 .filter(entry -> entry.getRelevance(requester) != Relevance.NONE)
                 .sorted(Comparator.comparing(entry -> entry.getRelevance(requester)))
                 .findFirst()
                 .orElse(null);
+        return best == null
+                ? null
+                : entries.stream()
+                        .filter(entry -> entry.isEarlierAnswerTo(requester))
+                        .findFirst()
+                        .orElse(best);
     }
 
     boolean hasRun() {
@@ -100,7 +107,7 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
 
     private OwnedOutcome fitIntoRow(List<OwnedOutcome> entries, int entryBytes) {
         boolean isFull = encodeRow(entries).length + entryBytes > MAX_ROW_BYTES;
-        Owner roleOnly = owner == null ? null : new Owner(owner.role(), List.of());
+        Owner roleOnly = owner == null ? null : owner.withoutResources();
         if (roleOnly != null && outcome.status() == Status.ABORTED) {
             Requester role = new Requester(roleOnly, List.of());
             if (isFull
@@ -124,7 +131,8 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
     /** An abort answers a query only if it has the effect that the query's own would have. */
     private Relevance getRelevance(@Nullable Requester requester) {
         if (outcome.status() != Status.ABORTED) {
-            return hasRun() ? getRelation(requester) : Relevance.LOSS;
+            Relevance relation = hasRun() ? getRelation(requester) : Relevance.LOSS;
+            return relation == Relevance.NONE && isQueriedOnReadTable(requester) ? Relevance.READ_TABLE : relation;
         }
         return owner == null
                         || (requester != null
@@ -132,6 +140,21 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
                                 && requester.targets().stream().allMatch(owner::containsResource))
                 ? Relevance.ABORT
                 : Relevance.NONE;
+    }
+
+    private boolean isEarlierAnswerTo(@Nullable Requester requester) {
+        return owner != null
+                && requester != null
+                && isAbortOfRole(requester)
+                && requester.targets().stream().anyMatch(owner::overlapsResource);
+    }
+
+    /** Whether the query names a table that the request has only read, and its role may modify one that the request has written. */
+    private boolean isQueriedOnReadTable(@Nullable Requester requester) {
+        return owner != null
+                && requester != null
+                && requester.targets().stream().anyMatch(owner.readTables()::contains)
+                && requester.owner().scope().stream().anyMatch(owner::overlapsResource);
     }
 
     private Relevance getRelation(@Nullable Requester requester) {

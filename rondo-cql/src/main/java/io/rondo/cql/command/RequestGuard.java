@@ -223,9 +223,13 @@ public record RequestGuard(
         entry.appendTo(workspace, keys.subList(0, 1));
         Requester.Owner owner = entry.owner();
         OwnedOutcome copy = new OwnedOutcome(
-                owner == null || (long) owner.scope().size() * tokens.length <= MAX_COPIED_TABLE_COUNT
+                owner == null
+                                || ((long) owner.scope().size()
+                                                        + owner.readTables().size())
+                                                * tokens.length
+                                        <= MAX_COPIED_TABLE_COUNT
                         ? owner
-                        : new Requester.Owner(owner.role(), List.of()),
+                        : owner.withoutResources(),
                 (long) outcome.result().length * tokens.length <= MAX_COPIED_RESULT_BYTES
                         ? outcome
                         : new Outcome(outcome.status(), outcome.fingerprint(), new byte[0]));

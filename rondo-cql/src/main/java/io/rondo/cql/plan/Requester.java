@@ -15,14 +15,24 @@ public record Requester(Owner owner, List<Resource> targets) {
      * Whose requests a stored outcome decides: those of {@code role}, and those of any role that name a table in {@code scope}.
      *
      * @param scope resources that {@code role} may modify
+     * @param readTables the other tables that its request names
      */
-    public record Owner(String role, List<Resource> scope) {
+    public record Owner(String role, List<Resource> scope, List<Resource> readTables) {
         public static Owner read(ByteReader reader) {
-            return new Owner(reader.readString(), reader.readList(Requester::readResource));
+            return new Owner(
+                    reader.readString(),
+                    reader.readList(Requester::readResource),
+                    reader.readList(Requester::readResource));
+        }
+
+        public Owner withoutResources() {
+            return new Owner(role, List.of(), List.of());
         }
 
         public void write(ByteWriter writer) {
-            writer.writeString(role).writeList(scope, Requester::writeResource);
+            writer.writeString(role)
+                    .writeList(scope, Requester::writeResource)
+                    .writeList(readTables, Requester::writeResource);
         }
 
         public boolean hasAllKeyspaces() {

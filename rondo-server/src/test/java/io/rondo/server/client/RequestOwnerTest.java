@@ -9,6 +9,7 @@ import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.cql.Murmur3Partitioner;
 import io.rondo.cql.type.Values;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -57,7 +58,10 @@ class RequestOwnerTest extends LoginTestBase {
                 "BEGIN TRANSACTION USING REQUEST_ID " + id
                         + " LET w = (SELECT coins FROM ks.wallets WHERE k = 1); INSERT INTO ks.t (k) VALUES (1); COMMIT TRANSACTION");
         assertError(queryStatus(shop, STATUS_BY_ID), ErrorCode.INVALID, "used by another role");
-        assertError(queryStatus(admin, STATUS_OF_WALLETS), ErrorCode.INVALID, "used by another role");
+        assertError(queryStatus(shop, STATUS_OF_WALLETS), ErrorCode.INVALID, "used by another role");
+        assertThat(readStatus(admin, STATUS_OF_WALLETS))
+                .as("status of the transaction that has read the wallet")
+                .isEqualTo("APPLIED");
 
         runStatement(shop, credit);
 
@@ -134,6 +138,35 @@ class RequestOwnerTest extends LoginTestBase {
         runStatement(shop, credit);
         runStatement(shop, credit);
         assertThat(readCoins()).isEqualTo(1);
+    }
+
+    @Test
+    void requestOnAnotherTableGivesNoStatusOnThisOne() throws IOException {
+        runStatement(guest, insert);
+
+        assertError(queryStatus(admin, STATUS_OF_WALLETS), ErrorCode.INVALID, "used by another role");
+    }
+
+    @Test
+    void reportedAbortOutlastsAGrant() throws IOException {
+        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
+        runStatement(shop, credit);
+
+        runStatement(admin, "GRANT MODIFY ON ks.wallets TO guest");
+
+        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
+        int coins = readCoins();
+        KnownBug.expectFailure("K14", () -> assertThat(coins).isZero());
+    }
+
+    @Test
+    void abortOfAnUnpredictableIdAppliesToEveryRole() throws IOException {
+        UUID randomId = new UUID(
+                System.currentTimeMillis() << 16 | 0x7000, UUID.randomUUID().getLeastSignificantBits());
+
+        runStatement(guest, STATUS_OF_T.formatted(0, randomId));
+
+        assertError(shop.query("UPDATE ks.wallets SET coins = 1 WHERE k = 1", randomId), ErrorCode.INVALID, "ABORTED");
     }
 
     private Message queryStatus(RawClient client, String query) throws IOException {
