@@ -25,6 +25,9 @@ Such a copy exists only if the driver lacked the first response when it made it.
    in 1 s, the write gets `WriteTimeout`. A node that stops after draining its clients tells its peers so, and causes no such error.
 2. The driver may have had the response since. So the write gets `UNPREPARED`, after which both drivers resend only if they still wait, whatever their retry policy.
 
+A tester (a model) deadlocked the Java driver's throttler that way, since each `PREPARE` needs a permit. So a connection has at most four such writes outstanding. The others, and unprepared
+ones, get a `ReadTimeout` that the default policy retries on the same node. The tester also failed repeated writes with one broken link, so other nodes now relay the question.
+
 gocql has no client ID, so its IP address takes that place. A first version kept the right to retry for one connection only. The executions of one request then cancelled each other's,
 looked like concurrent writers, and 20 of 1,249 reads were wrong.
 
@@ -77,8 +80,8 @@ It allocates about 6 KB instead of under 2.8 KB, and the two budgets of `Stateme
 of its own that does not advance can get one error on each connection.
 
 A write of Java or gocql that repeats an earlier one on another connection, after its rows have changed, takes up to three rounds and a question to a peer. Clients that alternate
-between two values got 0.4 to 0.6 of their former rate. After a crash, each such write gets one `WriteTimeout`. If the Java driver's concurrency throttler is full of such writes,
-their `PREPARE` may wait behind them until they time out; that was not tried.
+between two values got 0.4 to 0.6 of their former rate. After a crash, each such write gets one `WriteTimeout`. A Java client can still see errors if its retry policy
+ignores `ReadTimeout`, if its throttler has under four permits for each connection, or if another session has prepared the statement.
 
 With speculative execution, the error of a second copy overtook the first copy's success, for 47 of 62,503 writes of Node.js in a tester's (a model's) run.
 The error now waits until the first copy is answered.

@@ -31,6 +31,15 @@ class ResponseCheckTest {
     }
 
     @Test
+    void asksThroughAnotherNodeIfTheLinkIsBroken() {
+        cluster.isLinkCut = (sender, receiver) -> sender.nodeId + receiver.nodeId == 3;
+        startCheck(cluster.getNode(2));
+        cluster.events.runFor(2 * SECOND);
+
+        assertThat(answers).containsExactly(true);
+    }
+
+    @Test
     void waitsForAPendingResponse() {
         coordinator.responseStatus = ResponseStatus.PENDING;
         startCheck(cluster.getNode(2));

@@ -263,13 +263,15 @@ public final class Backup {
     }
 
     private Survey surveyCluster() throws IOException, InterruptedException {
-        Survey survey = contacts.runWithRetries(
-                0,
-                contact -> new Survey(
-                        client.getClusterStatus(contact),
-                        client.getRing(contact),
-                        client.sendRequest(contact, "backup/planned-ring", null, RingStatus.class),
-                        readMetadata(contact)));
+        Survey survey = contacts.runWithRetries(0, contact -> {
+            ClusterStatus cluster = client.getClusterStatus(contact);
+            RingStatus ring = client.getRing(contact);
+            BackupMetadata metadata = readMetadata(contact);
+            RingStatus plannedRing = metadata.hasRelease06Source()
+                    ? client.sendRequest(contact, "backup/planned-ring", null, RingStatus.class)
+                    : ring;
+            return new Survey(cluster, ring, plannedRing, metadata);
+        });
         if (survey.metadata().decodeSchema().isRestoring()) {
             throw new IOException(
                     "the cluster's tables are incomplete, because a restore is running or was interrupted");

@@ -70,6 +70,7 @@ public record Manifest(
     }
 
     void write(Path directory) throws IOException {
-        RecordFile.write(directory.resolve(FILE_NAME), FORMAT_VERSION, this);
+        // The backup before an upgrade is the way back to release 0.5.0.
+        RecordFile.write(directory.resolve(FILE_NAME), metadata.hasRelease06Source() ? FORMAT_VERSION : 3, this);
     }
 }

@@ -60,13 +60,13 @@ public final class StampedSubmission implements Callback<byte[]> {
             case DUPLICATE ->
                 frame.checkResponseSent(
                         Refusal.readOrigin(result),
-                        _ -> frame.refuseWrite(
+                        _ -> frame.refuseDuplicate(
                                 CqlException.writeTimeout(
                                         "A write with the same statement, values and driver timestamp "
                                                 + frame.getStamp().getTimestamp()
                                                 + " has already run, and may have been applied. It was not repeated; use a request ID to get the first result")));
             case UNANSWERED ->
-                frame.refuseWrite(
+                execution.fail(
                         CqlException.writeTimeout(
                                 "This client's write with the same statement and values has already run through node "
                                         + Refusal.readOrigin(result).nodeId()

@@ -201,7 +201,7 @@ final class StampedWriteCommand implements Command {
             WriteReceipt updated = switch (refusal) {
                 case SUPERSEDED -> receipt.recordSuperseded(stamp);
                 case UNANSWERED -> receipt.replaceOrigin(stamp, timestampMicros);
-                case POSSIBLY_ABANDONED -> receipt.permitRetry(stamp, timestampMicros);
+                case POSSIBLY_ABANDONED -> receipt.permitRetry(stamp);
                 default -> receipt;
             };
             if (!updated.equals(receipt)) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param isApplied whether the write with the highest driver timestamp that ran was applied
  * @param burstLength counts writes that followed each other within {@link #BURST_GAP_MICROS}. Of a prepared statement, it counts
  *     only the refusals of higher timestamps since the last run, until they show that the client sends it concurrently.
- * @param retryConnectionIds the connections on which a prepared write with a higher timestamp was refused since the last run
+ * @param retryNodeIds the coordinators through which a write with a higher timestamp was refused since the last run
  */
 public record WriteReceipt(
         long commitMicros,
@@ -31,7 +31,7 @@ public record WriteReceipt(
         long rowDigest,
         boolean isApplied,
         int burstLength,
-        List<Long> retryConnectionIds) {
+        List<Integer> retryNodeIds) {
     /** Longer than TCP retransmits. A node that was paused for 10 minutes refuses the requests in its sockets. */
     private static final long RETENTION_MICROS = TimeUnit.HOURS.toMicros(1);
 
@@ -76,8 +76,8 @@ public record WriteReceipt(
                 reader.readLong(),
                 reader.readBoolean(),
                 reader.readByte(),
-                Stream.generate(reader::readLong)
-                        .limit(reader.getRemaining() / Long.BYTES)
+                Stream.generate(reader::readInt)
+                        .limit(reader.getRemaining() / Integer.BYTES)
                         .toList());
     }
 
@@ -97,7 +97,7 @@ public record WriteReceipt(
                 .writeLong(rowDigest)
                 .writeBoolean(isApplied)
                 .writeByte(Math.min(burstLength, MAX_REFUSAL_COUNT));
-        retryConnectionIds.forEach(writer::writeLong);
+        retryNodeIds.forEach(writer::writeInt);
         return Writers.releaseToArray(writer);
     }
 
@@ -115,7 +115,7 @@ public record WriteReceipt(
                 && stamp.getTimestamp() > origin.timestamp()
                 && stamp.getTimestamp() - MAX_RESEND_DELAY_MICROS < origin.timestamp()
                 && !hasConnection(stamp)
-                && !retryConnectionIds.contains(stamp.origin().connectionId());
+                && !retryNodeIds.contains(stamp.origin().nodeId());
     }
 
     /** Whether such a write may be a speculative execution that the driver abandoned when it got the first response. */
@@ -140,28 +140,24 @@ public record WriteReceipt(
     }
 
     /** Lets the retry of a write that was refused as possibly abandoned run. */
-    WriteReceipt permitRetry(WriteStamp stamp, long timestampMicros) {
-        if (stamp.renewal() != Renewal.ALWAYS_PREPARED) {
-            return replaceOrigin(stamp, timestampMicros);
-        }
-        List<Long> connectionIds = Stream.concat(Stream.of(stamp.origin().connectionId()), retryConnectionIds.stream())
+    WriteReceipt permitRetry(WriteStamp stamp) {
+        List<Integer> nodeIds = Stream.concat(Stream.of(stamp.origin().nodeId()), retryNodeIds.stream())
                 .limit(MAX_REFUSAL_COUNT)
                 .toList();
-        return new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, connectionIds);
+        return new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, nodeIds);
     }
 
     /** A retry on any connection is then compared with the refused write, and so is not refused for the same reason. */
     WriteReceipt replaceOrigin(WriteStamp stamp, long timestampMicros) {
         return stamp.getTimestamp() > origin.timestamp()
-                ? new WriteReceipt(
-                        timestampMicros, stamp.origin(), rowDigest, isApplied, burstLength, retryConnectionIds)
+                ? new WriteReceipt(timestampMicros, stamp.origin(), rowDigest, isApplied, burstLength, retryNodeIds)
                 : this;
     }
 
     WriteReceipt recordSuperseded(WriteStamp stamp) {
         return stamp.renewal() == Renewal.ALWAYS_PREPARED
                 ? this
-                : new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, retryConnectionIds);
+                : new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, retryNodeIds);
     }
 
     private boolean hasConnection(WriteStamp stamp) {

@@ -11,8 +11,8 @@ public interface StampedFrame {
     /** Passes false to {@code action} if the response to the write of {@code origin} may not have been sent. */
     void checkResponseSent(WriteOrigin origin, Consumer<Boolean> action);
 
-    /** Fails the request because it is a copy. */
-    void refuseWrite(CqlException error);
+    /** Fails the request because a write with its timestamp has run. */
+    void refuseDuplicate(CqlException error);
 
     /**
      * Fails the request so that a driver that still waits for it sends it again, with a new timestamp.

@@ -38,7 +38,7 @@ record MetadataChange(Environment environment, Request request, StampedFrame fra
         }
         CompletableFuture.delayedExecutor(REFUSAL_DELAY_SECONDS, TimeUnit.SECONDS, environment.executor())
                 .execute(() ->
-                        frame.refuseWrite(CqlException.writeTimeout("The same statement with the driver timestamp "
+                        frame.refuseDuplicate(CqlException.writeTimeout("The same statement with the driver timestamp "
                                 + frame.getStamp().getTimestamp()
                                 + " has already run, and may have been applied. It was not repeated")));
     }

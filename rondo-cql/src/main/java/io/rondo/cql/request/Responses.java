@@ -52,7 +52,13 @@ final class Responses {
             case ErrorCode.UNAVAILABLE ->
                 new Unavailable(
                         getMessage(error), consistency, majority, cluster.mayLackMajority() ? majority - 1 : majority);
-            case ErrorCode.READ_TIMEOUT -> new ReadTimeout(getMessage(error), consistency, 0, majority, false);
+            case ErrorCode.READ_TIMEOUT ->
+                new ReadTimeout(
+                        getMessage(error),
+                        consistency,
+                        error instanceof ResendException ? majority : 0,
+                        majority,
+                        false);
             case ErrorCode.WRITE_TIMEOUT -> new WriteTimeout(getMessage(error), consistency, 0, majority, "CAS");
             default -> new com.datastax.oss.protocol.internal.response.Error(error.getCode(), getMessage(error));
         };

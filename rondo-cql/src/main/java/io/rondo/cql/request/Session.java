@@ -33,6 +33,9 @@ public final class Session {
     private static final int MAX_PREPARED_VERSION_COUNT = 4096;
     private static final int MAX_UNKNOWN_ID_COUNT = 256;
 
+    /** The Java driver's {@code PREPARE} needs a permit of its throttler, while the write keeps its own. */
+    private static final int MAX_AWAITED_PREPARATION_COUNT = 4;
+
     private final Responder responder;
     private final long connectionId = ThreadLocalRandom.current().nextLong();
     private final Map<PreparedStatement.Key, Preparation> preparations = new ConcurrentHashMap<>();
@@ -50,6 +53,7 @@ public final class Session {
     private boolean hasDiscardedSuffix;
     private boolean hasRefusedMissingField;
     private long nextRefusedTimestamp = StatementMessage.NO_TIMESTAMP;
+    private int awaitedPreparationCount;
 
     public Session(Responder responder) {
         this.responder = responder;
@@ -132,6 +136,7 @@ public final class Session {
     }
 
     synchronized void recordPreparation(PreparedStatement statement) {
+        awaitedPreparationCount = Math.max(0, awaitedPreparationCount - 1);
         byte[] executedId = unknownIds.remove(statement.getKey());
         boolean mayHaveChanged = statement.mayHaveChangedMetadata()
                 || (executedId != null && statement.isObsoleteId(executedId, driver));
@@ -176,6 +181,15 @@ public final class Session {
 
     synchronized void setRefusedTimestamp(long timestamp) {
         snapshot = new Snapshot(snapshot.keyspace(), snapshot.preparationCount(), timestamp);
+    }
+
+    /** Whether a statement that this node has may get {@code UNPREPARED}. */
+    synchronized boolean tryRequestPreparation() {
+        if (awaitedPreparationCount == MAX_AWAITED_PREPARATION_COUNT) {
+            return !driver.isJava();
+        }
+        awaitedPreparationCount++;
+        return true;
     }
 
     /** The frames before that {@code PREPARE} can be further copies that the driver has abandoned. */

@@ -32,16 +32,19 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
                 action);
     }
 
+    /** A driver that renews its timestamps repeats none, so this one and all lower ones are then the application's. */
     @Override
-    public void refuseWrite(CqlException error) {
-        request.getSession().setRefusedTimestamp(stamp.getTimestamp());
+    public void refuseDuplicate(CqlException error) {
+        long marginMicros = stamp.renewal() == Renewal.RARE ? 0 : WriteStamp.MAX_REORDERING_MICROS + 1;
+        request.getSession().setRefusedTimestamp(Math.max(stamp.getTimestamp(), stamp.getTimestamp() + marginMicros));
         request.fail(error);
     }
 
     @Override
     public void requestResend(long earlierTimestamp) {
-        if (stamp.renewal() != Renewal.ALWAYS_PREPARED) {
-            refuseWrite(CqlException.unavailable("This client has sent the same write with the driver timestamp "
+        if (stamp.renewal() != Renewal.ALWAYS_PREPARED || !request.getSession().tryRequestPreparation()) {
+            request.getSession().setRefusedTimestamp(stamp.getTimestamp());
+            request.fail(new ResendException("This client has sent the same write with the driver timestamp "
                     + earlierTimestamp + ", and its rows have changed since; nothing was applied"));
             return;
         }

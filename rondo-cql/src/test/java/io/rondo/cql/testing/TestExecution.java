@@ -49,7 +49,7 @@ public record TestExecution(
     }
 
     @Override
-    public void refuseWrite(CqlException error) {
+    public void refuseDuplicate(CqlException error) {
         fail(error);
     }
 

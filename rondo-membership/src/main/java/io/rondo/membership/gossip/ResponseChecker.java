@@ -7,11 +7,13 @@ import io.rondo.membership.message.ControlMessage.ResponseStatusReply;
 import io.rondo.membership.message.ControlMessage.ResponseStatusRequest;
 import io.rondo.membership.message.Envelope;
 import io.rondo.membership.runtime.Context;
+import io.rondo.membership.state.Address;
 import io.rondo.membership.state.Node;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,11 +28,13 @@ public final class ResponseChecker {
 
     private static final long RESEND_INTERVAL_MICROS = 200_000;
     private static final long POLL_INTERVAL_MICROS = 5_000;
+    private static final int RELAY_COUNT = 8;
 
     private static final class Query {
         final List<Consumer<Boolean>> callbacks = new ArrayList<>();
         final long deadlineMicros;
         Scheduler.Timer timer = Scheduler.Timer.NONE;
+        boolean mayUseRelay;
 
         Query(long deadlineMicros) {
             this.deadlineMicros = deadlineMicros;
@@ -49,11 +53,16 @@ public final class ResponseChecker {
 
     /** Passes false to {@code callback} if the response may not have been sent. */
     public void checkResponseSent(WriteOrigin origin, Consumer<Boolean> callback) {
+        joinQuery(origin, callback).mayUseRelay = true;
+    }
+
+    private Query joinQuery(WriteOrigin origin, Consumer<Boolean> callback) {
         Query query = queries.computeIfAbsent(origin, _ -> new Query(context.getNowMicros() + TIMEOUT_MICROS));
         query.callbacks.add(callback);
         if (query.callbacks.size() == 1) {
             sendRequest(origin, query);
         }
+        return query;
     }
 
     /** Tells the peers that this node stops with every request answered. Runs {@code callback} once all that are up know it. */
@@ -69,10 +78,7 @@ public final class ResponseChecker {
 
     public void onMessage(Envelope envelope, ResponseMessage message) {
         switch (message) {
-            case ResponseStatusRequest(WriteOrigin origin) -> {
-                // Another node may have taken the coordinator's address, but only long after that has stopped.
-                context.send(envelope.address(), new ResponseStatusReply(origin, getLocalStatus(origin)));
-            }
+            case ResponseStatusRequest request -> answerRequest(envelope.address(), request.origin());
             case ResponseStatusReply reply -> onStatus(reply.origin(), reply.status());
             case DrainNotice notice -> {
                 drainedIncarnations.put(envelope.nodeId(), notice.incarnation());
@@ -83,6 +89,18 @@ public final class ResponseChecker {
                 finishDrainIfAcknowledged();
             }
         }
+    }
+
+    private void answerRequest(Address sender, WriteOrigin origin) {
+        if (origin.nodeId() == context.getNodeId()) {
+            context.send(sender, new ResponseStatusReply(origin, getLocalStatus(origin)));
+            return;
+        }
+        joinQuery(origin, isSent -> {
+            if (isSent) {
+                context.send(sender, new ResponseStatusReply(origin, ResponseStatus.SENT));
+            }
+        });
     }
 
     private void finishDrainIfAcknowledged() {
@@ -102,7 +120,20 @@ public final class ResponseChecker {
         } else {
             scheduleRequest(origin, query, RESEND_INTERVAL_MICROS);
             context.send(coordinator.getAddress(), new ResponseStatusRequest(origin));
+            // Only the link to the coordinator may be broken.
+            if (query.mayUseRelay
+                    && context.getNowMicros() >= query.deadlineMicros - TIMEOUT_MICROS + RESEND_INTERVAL_MICROS) {
+                query.mayUseRelay = false;
+                context.sendToAll(chooseRelays(origin), new ResponseStatusRequest(origin));
+            }
         }
+    }
+
+    private List<Node> chooseRelays(WriteOrigin origin) {
+        List<Node> nodes = new ArrayList<>(context.getState().nodes());
+        nodes.removeIf(node -> node.id() == origin.nodeId() || node.id() == context.getNodeId());
+        Collections.shuffle(nodes, context.host.random());
+        return nodes.subList(0, Math.min(RELAY_COUNT, nodes.size()));
     }
 
     private void scheduleRequest(WriteOrigin origin, Query query, long delayMicros) {

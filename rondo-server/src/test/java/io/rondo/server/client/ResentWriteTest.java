@@ -12,13 +12,14 @@ import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.Result;
-import com.datastax.oss.protocol.internal.response.error.Unavailable;
+import com.datastax.oss.protocol.internal.response.error.ReadTimeout;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rondo.testing.KnownBug;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -72,8 +73,8 @@ class ResentWriteTest {
         applyWrite(statement, 12);
         applyWrite(SET_B, 20);
 
-        assertThat(send(stalled, statement, 10)).isInstanceOf(Unavailable.class);
-        assertThat(send(stalled, statement, 11)).isInstanceOf(Unavailable.class);
+        assertThat(send(stalled, statement, 10)).isInstanceOf(ReadTimeout.class);
+        assertThat(send(stalled, statement, 11)).isInstanceOf(ReadTimeout.class);
         assertThat(readValues()).containsExactly("b");
     }
 
@@ -81,10 +82,7 @@ class ResentWriteTest {
     @ValueSource(booleans = {false, true})
     void copyUndoesNothingAfterNodeJsHasPreparedABatchAgain(boolean isRenewedCopyFirst) throws IOException {
         connectDriver(NODE);
-        byte[] id;
-        try (RawClient other = RawClient.start(cluster.addNode().address)) {
-            id = prepareStatement(other, SET_A);
-        }
+        byte[] id = prepareStatement(stalled, SET_A);
         assertThat(healthy.call(createBatch(id, 10))).isInstanceOf(Unprepared.class);
         prepareStatement(healthy, SET_A);
         List<RawClient> clients = isRenewedCopyFirst ? List.of(healthy, stalled) : List.of(stalled, healthy);
@@ -222,7 +220,7 @@ class ResentWriteTest {
         applyWrite(SET_A, Long.MAX_VALUE - 1);
         applyWrite(SET_B, Long.MAX_VALUE);
 
-        try (RawClient other = openConnection(JAVA, "other")) {
+        try (RawClient other = openConnection(2, JAVA, "other")) {
             assertThat(send(other, SET_A, 1)).isInstanceOf(Result.class);
         }
         assertThat(readValues()).containsExactly("a");
@@ -250,7 +248,7 @@ class ResentWriteTest {
         assertThat(send(stalled, statement, 10)).isInstanceOf(Result.class);
         applyWrite(SET_B, 20);
         stalled.close();
-        while (cluster.nodes.getFirst().initializer.getConnectionCount() > 1) {
+        while (cluster.nodes.get(1).initializer.getConnectionCount() > 0) {
             Thread.sleep(1);
         }
 
@@ -306,7 +304,7 @@ class ResentWriteTest {
         byte[] id = prepareStatement(stalled, SET_A);
         applyPreparedWrite(healthy, SET_A, 10);
         applyWrite(SET_B, 20);
-        try (RawClient third = openConnection(JAVA, "client")) {
+        try (RawClient third = openConnection(2, JAVA, "client")) {
             assertThat(stalled.call(new Execute(id, createOptions(30)))).isInstanceOf(Unprepared.class);
             assertThat(third.call(new Execute(id, createOptions(31)))).isInstanceOf(Unprepared.class);
 
@@ -324,8 +322,41 @@ class ResentWriteTest {
         applyWrite(SET_B, 20);
         Thread.sleep(2);
 
-        assertThat(send(stalled, SET_A, 11)).isInstanceOf(Unavailable.class);
+        assertThat(send(stalled, SET_A, 11)).isInstanceOf(ReadTimeout.class);
         assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void fewWritesOfAConnectionWaitForAPreparationAtOnce() throws IOException {
+        connectDriver(JAVA);
+        List<byte[]> ids = new ArrayList<>();
+        for (int index = 0; index < 10; index++) {
+            String statement = "UPDATE ks.t SET v = '" + index + "' WHERE k = 1";
+            ids.add(prepareStatement(stalled, statement));
+            applyPreparedWrite(healthy, statement, index);
+        }
+        applyWrite(SET_B, 20);
+
+        List<Message> responses = new ArrayList<>();
+        for (byte[] id : ids) {
+            responses.add(stalled.call(new Execute(id, createOptions(30 + responses.size()))));
+        }
+
+        assertThat(responses.subList(4, 10))
+                .allMatch(response -> response instanceof ReadTimeout error && error.received == error.blockFor);
+    }
+
+    @Test
+    void retryThatKeepsTheTimestampOfTheApplicationApplies() throws Exception {
+        connectDriver(JAVA);
+        applyWrite(SET_A, 1);
+        applyWrite(SET_B, 2);
+        Thread.sleep(2);
+        assertThat(send(stalled, SET_A, 3)).isInstanceOf(ReadTimeout.class);
+
+        try (RawClient pooled = openConnection(1, JAVA, "client")) {
+            assertThat(send(pooled, SET_A, 3)).isInstanceOf(Result.class);
+        }
     }
 
     @Test
@@ -375,14 +406,14 @@ class ResentWriteTest {
     }
 
     private void connectDriver(String driverName) throws IOException {
-        cluster = new TestCluster(1, TestCluster.DEFAULT_LIMITS);
-        healthy = openConnection(driverName, "client");
-        stalled = openConnection(driverName, "client");
+        cluster = new TestCluster(3, TestCluster.DEFAULT_LIMITS);
+        healthy = openConnection(0, driverName, "client");
+        stalled = openConnection(1, driverName, "client");
         healthy.createTestTable();
     }
 
-    private RawClient openConnection(String driverName, String clientId) throws IOException {
-        RawClient client = new RawClient(cluster.nodes.getFirst().address);
+    private RawClient openConnection(int nodeIndex, String driverName, String clientId) throws IOException {
+        RawClient client = new RawClient(cluster.nodes.get(nodeIndex).address);
         client.call(
                 new Startup(Map.of("DRIVER_NAME", driverName, "CLIENT_ID", driverName.equals(GOCQL) ? "" : clientId)));
         return client;
@@ -400,10 +431,12 @@ class ResentWriteTest {
         return ((Prepared) client.call(new Prepare(statement))).preparedQueryId;
     }
 
-    /** Like a driver that waits for the write, it resends it, at most twice, after {@code UNPREPARED}. */
+    /** Like a driver that waits for the write, it resends it, at most twice. */
     private static void applyPreparedWrite(RawClient client, String statement, long timestamp) throws IOException {
         Message response = client.call(new Execute(prepareStatement(client, statement), createOptions(timestamp)));
-        for (int retry = 1; retry <= 2 && response instanceof Unprepared; retry++) {
+        for (int retry = 1;
+                retry <= 2 && (response instanceof Unprepared || (retry == 1 && response instanceof ReadTimeout));
+                retry++) {
             response = client.call(new Execute(prepareStatement(client, statement), createOptions(timestamp + retry)));
         }
         assertThat(response).isInstanceOf(Result.class);
