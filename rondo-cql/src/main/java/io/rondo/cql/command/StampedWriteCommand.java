@@ -199,7 +199,7 @@ final class StampedWriteCommand implements Command {
         Refusal refusal = suspicion == null ? null : findRefusal(suspicion, receipt, workspace, timestampMicros);
         if (refusal != null) {
             WriteReceipt updated = switch (refusal) {
-                case SUPERSEDED -> receipt.recordSuperseded(stamp);
+                case SUPERSEDED -> receipt.recordSuperseded(stamp, timestampMicros);
                 case UNANSWERED -> receipt.replaceOrigin(stamp, timestampMicros);
                 case POSSIBLY_ABANDONED -> receipt.permitRetry(stamp);
                 default -> receipt;

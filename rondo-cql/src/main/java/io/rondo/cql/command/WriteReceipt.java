@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowDigest of the rows that the last write that ran has read, as it left them
  * @param isApplied whether the write with the highest driver timestamp that ran was applied
  * @param burstLength counts writes that followed each other within {@link #BURST_GAP_MICROS}. Of a prepared statement, it counts
- *     only the refusals of higher timestamps since the last run, until they show that the client sends it concurrently.
+ *     only those of one batch and the refusals of higher timestamps since, until they show that it is sent concurrently.
  * @param retryNodeIds the coordinators through which a write with a higher timestamp was refused since the last run
  */
 public record WriteReceipt(
@@ -36,6 +36,9 @@ public record WriteReceipt(
     private static final long RETENTION_MICROS = TimeUnit.HOURS.toMicros(1);
 
     private static final long BURST_GAP_MICROS = 1_000_000;
+
+    /** Writes that commit within this time are concurrent, since a round trip and a sync take longer. */
+    private static final long BATCH_GAP_MICROS = 100;
 
     /** In a longer burst, the client sends equal writes concurrently, which overtake each other without being copies. */
     private static final int MAX_COPY_COUNT = 3;
@@ -135,7 +138,11 @@ public record WriteReceipt(
                 stamp.getTimestamp() > origin.timestamp() ? stamp.origin() : origin,
                 newRowDigest,
                 stamp.getTimestamp() >= origin.timestamp() ? isNewWriteApplied : isApplied,
-                stamp.renewal() == Renewal.ALWAYS_PREPARED && length <= MAX_REFUSAL_COUNT ? 0 : length,
+                stamp.renewal() == Renewal.ALWAYS_PREPARED
+                                && length <= MAX_REFUSAL_COUNT
+                                && !isInSameBatch(timestampMicros)
+                        ? 0
+                        : length,
                 List.of());
     }
 
@@ -154,10 +161,14 @@ public record WriteReceipt(
                 : this;
     }
 
-    WriteReceipt recordSuperseded(WriteStamp stamp) {
-        return stamp.renewal() == Renewal.ALWAYS_PREPARED
+    WriteReceipt recordSuperseded(WriteStamp stamp, long timestampMicros) {
+        return stamp.renewal() == Renewal.ALWAYS_PREPARED && !isInSameBatch(timestampMicros)
                 ? this
                 : new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, retryNodeIds);
+    }
+
+    private boolean isInSameBatch(long timestampMicros) {
+        return timestampMicros - commitMicros < BATCH_GAP_MICROS;
     }
 
     private boolean hasConnection(WriteStamp stamp) {
