@@ -443,7 +443,10 @@ public final class Membership {
             case InitReply reply -> initClient.onReply(reply);
             case ResponseMessage message -> responseChecker.onMessage(envelope, message);
             case IdentityRequest request -> founder.onIdentityRequest(envelope, request);
-            case IdentityReply reply -> founder.onIdentityReply(envelope, reply);
+            case IdentityReply reply -> {
+                founder.onIdentityReply(envelope, reply);
+                joiner.onIdentityReply(envelope, reply);
+            }
         }
     }
 }

@@ -136,6 +136,7 @@ class ClonedClusterTest {
     void joinerWithSeedsInBothClustersStaysInTheFirst() {
         startClusterAndClone(3);
         original.minDelayMicros = original.maxDelayMicros = 200_000;
+        clone.minDelayMicros = clone.maxDelayMicros = 200_000;
         FakeNode joiner = original.addStoppedNode("z1");
         joiner.seeds =
                 List.of(original.getNode(1).getAddress(), clone.getNode(1).getAddress());

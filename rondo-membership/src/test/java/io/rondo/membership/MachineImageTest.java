@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
+import io.rondo.membership.state.Address;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,41 @@ class MachineImageTest {
         cluster.initializeAndWait(FakeCluster.PARAMETERS);
 
         assertThat(cluster.getNewestState().nodes()).hasSize(3);
+    }
+
+    @Test
+    void joinerThatMissesItsAdmissionKeepsItsEntryAtANewAddress() {
+        FakeCluster cluster = FakeCluster.start(3);
+        FakeNode joiner = cluster.addNodes(1, 3).getFirst();
+        cluster.isLinkCut = (sender, receiver) ->
+                receiver == joiner && sender.membership.getState().findNode(4) != null;
+        cluster.events.runFor(SECOND);
+
+        moveUninformedNode(cluster, joiner);
+
+        assertThat(joiner.nodeId).isEqualTo(4);
+    }
+
+    @Test
+    void foundingMemberThatMissesTheFirstStateKeepsItsEntryAtANewAddress() {
+        FakeCluster cluster = new FakeCluster(1);
+        FakeNode member = cluster.addNodes(3, 3).getLast();
+        cluster.isLinkCut = (sender, receiver) -> receiver == member && sender.membership.getState() != null;
+        cluster.initialize(cluster.getNode(1), FakeCluster.PARAMETERS);
+
+        moveUninformedNode(cluster, member);
+
+        assertThat(member.nodeId).isEqualTo(3);
+    }
+
+    private static void moveUninformedNode(FakeCluster cluster, FakeNode node) {
+        assertThat(cluster.getNewestState().findNode(node.membership.getHostId()))
+                .isNotNull();
+        assertThat(node.membership.getState()).isNull();
+        cluster.isLinkCut = (_, _) -> false;
+        cluster.moveNode(node, new Address("moved", 7000));
+        node.start();
+        cluster.waitUntil(30 * SECOND, node::isReady);
     }
 
     private List<FakeNode> startCopies(FakeCluster cluster) {

@@ -275,8 +275,10 @@ class RingChangeTest {
     void joinerThatIsRemovedBeforeItHearsOfItsAdmissionStops() {
         FakeCluster cluster = FakeCluster.start(3);
         FakeNode joiner = cluster.addNodes(1, 3).getFirst();
-        cluster.isLinkCut = (sender, receiver) -> receiver == joiner;
+        cluster.isLinkCut = (sender, receiver) ->
+                receiver == joiner && sender.membership.getState().nextNodeId() > 4;
         cluster.events.runFor(SECOND);
+        assertThat(joiner.membership.getState()).isNull();
         cluster.request(cluster.getNode(1), (membership, callback) -> membership.remove(4, callback));
         cluster.waitUntil(10 * SECOND, () -> cluster.getNewestState().findNode(4) == null);
 

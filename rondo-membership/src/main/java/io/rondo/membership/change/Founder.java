@@ -8,6 +8,7 @@ import io.rondo.membership.message.Envelope;
 import io.rondo.membership.register.Registers;
 import io.rondo.membership.ring.RingPlanner;
 import io.rondo.membership.runtime.Context;
+import io.rondo.membership.runtime.Identity;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.AdminResult;
 import io.rondo.membership.state.ClusterParameters;
@@ -80,6 +81,9 @@ public final class Founder {
     }
 
     public void onIdentityRequest(Envelope envelope, IdentityRequest request) {
+        if (request.hostIndex() >= 0) {
+            Identity.markDisclosed(context.files);
+        }
         context.send(
                 envelope.address(),
                 new IdentityReply(
@@ -88,7 +92,7 @@ public final class Founder {
 
     /** Answers a ping that arrives before this node has joined. The sender may hold a state that lists the node. */
     public void onEarlyPing(Envelope envelope) {
-        onIdentityRequest(envelope, new IdentityRequest(0, -1));
+        onIdentityRequest(envelope, IdentityRequest.WITHOUT_INIT);
     }
 
     public void onIdentityReply(Envelope envelope, IdentityReply reply) {

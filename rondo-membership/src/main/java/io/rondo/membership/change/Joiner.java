@@ -1,8 +1,13 @@
 package io.rondo.membership.change;
 
+import io.rondo.membership.message.ControlMessage;
+import io.rondo.membership.message.ControlMessage.IdentityReply;
+import io.rondo.membership.message.ControlMessage.IdentityRequest;
 import io.rondo.membership.message.ControlMessage.JoinRefusal;
 import io.rondo.membership.message.ControlMessage.JoinRequest;
+import io.rondo.membership.message.Envelope;
 import io.rondo.membership.runtime.Context;
+import io.rondo.membership.runtime.Identity;
 import io.rondo.membership.state.Address;
 import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Node;
@@ -40,7 +45,7 @@ public final class Joiner {
             context.scheduler.schedule(CHECK_INTERVAL_MICROS, this::requestJoin);
             return;
         }
-        JoinRequest request = new JoinRequest(context.identity.hostId(), context.descriptor, replacedNodeId);
+        ControlMessage request = state == null ? IdentityRequest.WITHOUT_INIT : createRequest();
         if (context.isReady()) {
             context.send(context.descriptor.address(), request);
         }
@@ -64,8 +69,20 @@ public final class Joiner {
         context.scheduler.schedule(RETRY_INTERVAL_MICROS, this::requestJoin);
     }
 
+    /** An empty node discloses its host ID only to a seed that has answered as a member. */
+    public void onIdentityReply(Envelope envelope, IdentityReply reply) {
+        if (context.findState() == null && envelope.clusterId() != null && reply.hostIndex() < 0) {
+            Identity.markDisclosed(context.files);
+            context.send(envelope.address(), createRequest());
+        }
+    }
+
     public void onRefusal(JoinRefusal refusal) {
         failureReason = refusal.reason();
+    }
+
+    private JoinRequest createRequest() {
+        return new JoinRequest(context.identity.hostId(), context.descriptor, replacedNodeId);
     }
 
     private List<Address> listOtherSeeds() {

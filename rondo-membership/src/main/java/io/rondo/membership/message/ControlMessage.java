@@ -85,7 +85,9 @@ public sealed interface ControlMessage {
     record InitReply(long requestId, AdminResult result) implements ControlMessage {}
 
     /** Asks the host at {@code hostIndex} of an {@link InitRequest} to identify itself. */
-    record IdentityRequest(long requestId, int hostIndex) implements ControlMessage {}
+    record IdentityRequest(long requestId, int hostIndex) implements ControlMessage {
+        public static final IdentityRequest WITHOUT_INIT = new IdentityRequest(0, -1);
+    }
 
     record IdentityReply(long requestId, int hostIndex, UUID hostId, NodeDescriptor descriptor)
             implements ControlMessage {}
