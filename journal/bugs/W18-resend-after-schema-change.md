@@ -8,9 +8,10 @@
   - Before a request with an ID gets `Invalid`, `ResendLookup` plans it under the current definitions and under those of the schema's history, which gives its token, fingerprint and grants.
     If the role holds those grants, a command that can only repeat an outcome looks it up. That command carries the schema version, so a revocation fences it.
   - A node that lacks such a prepared statement accepts the `PREPARE` that follows its `UNPREPARED`. Each execution is planned again, so it can only end in a lookup.
-- **Limits.** An outcome from before the upgrade never recorded its definitions or time, so the resend's plan formats it. Release 0.4.0 has no command for a lookup. The lookup tries about 32 definitions, and none that was evicted.
+- **Limits.** An outcome from before the upgrade never recorded its definitions or time, so the resend's plan formats it. Release 0.4.0 has no command for a lookup. The lookup tries about 64 definitions, and none that was evicted.
   A statement that is valid on a recreated table with another partition key has another token, and is a new request. A lookup before it was not built: the history has no times, so every write with an ID on such a table would take a second commit for good.
   If a column has another type and the node lacks the prepared statement, the Java and Python drivers stop at "ID mismatch".
+- **Found later** by a tester (a model). gocql got the rows in the columns of a reconstructed table, not of its preparation, and the reconstruction never removed a new key column. Both are fixed.
 - **Tests.** `FirstAnswerTest`, whose case of another partition key is expected to fail; `AccessControlTest.resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt`.
 - **Cost.** With an ID, a conditional write on one table and a transaction with `SELECT` carry their table definitions: about 40 bytes, and 9 plus the name for each column. An outcome stores them only if it has rows.
   An invalid write with an ID takes a commit, and gets `Unavailable` if its first partition has no majority.

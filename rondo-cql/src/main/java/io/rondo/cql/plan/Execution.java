@@ -2,10 +2,12 @@ package io.rondo.cql.plan;
 
 import io.rondo.cql.CqlException;
 import io.rondo.cql.horizon.InheritedHorizon;
+import io.rondo.cql.type.ColumnSpec;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
 import io.rondo.protocol.host.Clock;
 import io.rondo.protocol.ring.Ranges;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link Plan}: its inputs, its environment and the receiver of its answer. */
@@ -20,9 +22,9 @@ public interface Execution {
     /** The maximum number of rows in the result; {@code Integer.MAX_VALUE} if the client does not page. */
     int getPageSize();
 
-    /** Whether the client decodes rows by {@link Plan#getResultColumns}, whatever columns the result describes. */
-    default boolean ignoresResultMetadata() {
-        return false;
+    /** The columns by which the client decodes rows, whatever a result describes. Empty if it reads that description. */
+    default List<ColumnSpec> getPreparedColumns() {
+        return List.of();
     }
 
     /** Untrusted bytes that claim to be the {@link Result.Rows#pagingState} of the previous page. */

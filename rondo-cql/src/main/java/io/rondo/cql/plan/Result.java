@@ -1,8 +1,11 @@
 package io.rondo.cql.plan;
 
+import io.rondo.cql.CqlException;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.protocol.bytes.ByteView;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +28,7 @@ public sealed interface Result {
             return new Rows(columns, rows.copy(), pagingState);
         }
 
-        /** These rows with {@code newColumns}. A column is null unless this result has one of its name and type. */
+        /** These rows with {@code newColumns}. An added column is null. Throws if one may have replaced another. */
         public Rows projectColumns(List<ColumnSpec> newColumns) {
             List<String> labels = columns.stream().map(Rows::formatLabel).toList();
             List<String> newLabels = newColumns.stream().map(Rows::formatLabel).toList();
@@ -33,6 +36,11 @@ public sealed interface Result {
                 return this;
             }
             int[] indexes = newLabels.stream().mapToInt(labels::indexOf).toArray();
+            if (Arrays.stream(indexes).anyMatch(index -> index < 0)
+                    && !Set.copyOf(newLabels).containsAll(labels)) {
+                throw CqlException.invalid(
+                        "The request has run, but its rows have other columns than the prepared statement; query its status");
+            }
             ResultRows projected = new ResultRows();
             for (byte[] @Nullable [] row : rows.decode(columns.size())) {
                 for (int index : indexes) {

@@ -143,6 +143,10 @@ final class PlannedStatement {
         return !(source.parsed().statement() instanceof DataStatement.Select);
     }
 
+    List<ColumnSpec> getResultColumns() {
+        return resultColumns;
+    }
+
     List<ColumnSpec> getVariables() {
         return plan == null ? List.of() : plan.getVariables();
     }

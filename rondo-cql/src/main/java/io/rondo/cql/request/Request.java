@@ -24,6 +24,7 @@ import io.rondo.cql.priority.Costs;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.Table;
 import io.rondo.cql.system.SystemTables;
+import io.rondo.cql.type.ColumnSpec;
 import io.rondo.cql.type.Values;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Database;
@@ -68,6 +69,7 @@ final class Request extends BoundedExecution {
     private boolean mayHaveWritten;
     private boolean isWriteSubmitted;
     private boolean isRefused;
+    private List<ColumnSpec> resultColumns = List.of();
     private boolean isAnswered;
     private byte @Nullable [] preparedId;
     private @Nullable RequestStamper stamper;
@@ -167,6 +169,7 @@ final class Request extends BoundedExecution {
 
     void executeStatement(PlannedStatement planned, Plan plan) {
         metadataCache = planned.getMetadataCache();
+        resultColumns = planned.getResultColumns();
         omitsColumns = skipsMetadata() && planned.hasKnownResultColumns();
         if (values.length == 0) {
             values = BoundValues.bind(plan.getVariables(), (StatementMessage) frame.message());
@@ -197,7 +200,8 @@ final class Request extends BoundedExecution {
     }
 
     /** Sets the inputs of a {@link ResendLookup}. */
-    void startLookup(long currentSchemaVersion, byte[] @Nullable [] boundValues) {
+    void startLookup(long currentSchemaVersion, byte[] @Nullable [] boundValues, List<ColumnSpec> preparedColumns) {
+        resultColumns = preparedColumns;
         schemaVersion = currentSchemaVersion;
         values = boundValues;
         metadataCache = null;
@@ -416,8 +420,8 @@ final class Request extends BoundedExecution {
     }
 
     @Override
-    public boolean ignoresResultMetadata() {
-        return skipsMetadata() && getSession().getDriver().isGocql();
+    public List<ColumnSpec> getPreparedColumns() {
+        return skipsMetadata() && getSession().getDriver().isGocql() ? resultColumns : List.of();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.rondo.cql.schema.FormerSchemas;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.write.CommandPlan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -85,6 +86,7 @@ final class ResendLookup {
 
     private void startSearch(StoredValue.Snapshot<Schema> schema) {
         schemaVersion = schema.version();
+        checkPreparedColumns();
         try {
             Set<List<String>> tableNames = new HashSet<>();
             for (int index = 0; index < entries.size(); index++) {
@@ -106,6 +108,21 @@ final class ResendLookup {
             e.throwUnlessValidationError();
         }
         tryNextCandidate();
+    }
+
+    /** gocql decodes rows by its own preparation, whose columns this node knows only if it has the same ID. */
+    private void checkPreparedColumns() {
+        PreparedStatement statement = prepared.getFirst();
+        byte[] id = entries.getFirst().id();
+        Driver driver = request.getSession().getDriver();
+        if (statement != null
+                && id != null
+                && driver.isGocql()
+                && !statement.getPlanned().getResultColumns().isEmpty()
+                && !Arrays.equals(id, statement.getId(driver))) {
+            request.getSession().recordUnknownId(id);
+            throw new UnpreparedException(id);
+        }
     }
 
     private void tryNextCandidate() {
@@ -142,7 +159,11 @@ final class ResendLookup {
             request.setRequiredGrants(
                     Grant.extendForRequestId(planned.getRequiredGrants(), planned.getStatement(), true));
         }
-        request.startLookup(schemaVersion, values);
+        PreparedStatement first = prepared.getFirst();
+        request.startLookup(
+                schemaVersion,
+                values,
+                first == null ? List.of() : first.getPlanned().getResultColumns());
         return request.findDenial() == null
                 && plan instanceof CommandPlan command
                 && command.lookUpOutcome(request, triedKeys, () -> request.runAtLowPriority(this::tryNextCandidate));

@@ -4,6 +4,7 @@ import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.UserType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,11 @@ public final class FormerSchemas {
 
     private final Map<List<String>, UserType> types = new HashMap<>();
     private final Map<List<String>, List<Column>> columnsByTable = new HashMap<>();
+    private final Set<List<String>> droppedTables = new HashSet<>();
     private final Set<Schema> candidates = new LinkedHashSet<>();
+
+    /** Candidates in which one table lacks its last key columns, which a recreation may have added. */
+    private final Set<Schema> shortKeyCandidates = new LinkedHashSet<>();
 
     private FormerSchemas(Schema current, Set<List<String>> tableNames) {
         current.keyspaces()
@@ -37,6 +42,10 @@ public final class FormerSchemas {
         List<FormerColumn> history = current.history().formerColumns().stream()
                 .filter(former -> tableNames.contains(getTableName(former)))
                 .toList();
+        history.stream()
+                .filter(FormerSchemas::isFirstColumn)
+                .map(FormerSchemas::getTableName)
+                .forEach(schemas.droppedTables::add);
         schemas.addCandidate(schemas.columnsByTable);
         for (int index = history.size() - 1; index >= 0; index--) {
             schemas.restoreColumn(history.get(index));
@@ -45,6 +54,7 @@ public final class FormerSchemas {
             }
         }
         schemas.addCandidate(schemas.columnsByTable);
+        schemas.candidates.addAll(schemas.shortKeyCandidates);
         return List.copyOf(schemas.candidates);
     }
 
@@ -92,9 +102,35 @@ public final class FormerSchemas {
         List<Table> tables = new ArrayList<>();
         definitions.forEach((name, columns) ->
                 tables.add(new Table(name.getFirst(), name.getLast(), tables.size() + 1, columns, 0, 0, "")));
-        if (tables.stream().allMatch(FormerSchemas::hasCompleteKey)) {
-            candidates.add(Schema.ofDefinitions(tables, types.values()));
+        addIfComplete(tables, candidates);
+        for (int index = 0; index < tables.size() && shortKeyCandidates.size() < MAX_CANDIDATE_COUNT; index++) {
+            List<Table> changed = new ArrayList<>(tables);
+            for (Table shortened : shortenKeys(tables.get(index))) {
+                changed.set(index, shortened);
+                addIfComplete(changed, shortKeyCandidates);
+            }
         }
+    }
+
+    private void addIfComplete(List<Table> tables, Set<Schema> target) {
+        if (tables.stream().allMatch(FormerSchemas::hasCompleteKey)) {
+            target.add(Schema.ofDefinitions(tables, types.values()));
+        }
+    }
+
+    /** For each key column, {@code table} without it and the later ones of its kind. Empty unless the table may have been recreated. */
+    private List<Table> shortenKeys(Table table) {
+        if (!droppedTables.contains(List.of(table.keyspace(), table.name()))) {
+            return List.of();
+        }
+        return table.columns().reversed().stream()
+                .filter(Column::isPrimaryKey)
+                .limit(MAX_CANDIDATE_COUNT)
+                .map(first -> table.columns().stream()
+                        .filter(column -> column.kind() != first.kind() || column.position() < first.position())
+                        .toList())
+                .map(columns -> new Table(table.keyspace(), table.name(), table.id(), columns, 0, 0, ""))
+                .toList();
     }
 
     private static boolean hasCompleteKey(Table table) {

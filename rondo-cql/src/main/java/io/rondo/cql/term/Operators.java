@@ -48,11 +48,10 @@ final class Operators {
         } else {
             left = compileFlexible(compiler, arithmetic.left(), leftName, hint, true);
             DataType rightHint = Conversions.isInstant(left.type()) ? NativeType.DURATION : left.type();
-            // In a selector, the constants of level * (60 * 60) do not take the type of the column.
+            // In a selector, the constants of level * (60 * 60) do not take a type that is narrower than int.
             boolean hasOwnType = compiler.compilesSelectors()
                     && hint == null
-                    && rightHint instanceof NativeType type
-                    && type.isNumeric()
+                    && (rightHint == NativeType.TINYINT || rightHint == NativeType.SMALLINT)
                     && !needsHint(arithmetic.right());
             if (hasOwnType && hasNestedConstant(arithmetic.right())) {
                 compiler.getSchema().recordChangedSelectorType();

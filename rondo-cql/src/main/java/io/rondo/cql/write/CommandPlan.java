@@ -14,6 +14,7 @@ import io.rondo.cql.plan.Result;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.term.VolatileValues;
+import io.rondo.cql.type.ColumnSpec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -136,10 +137,9 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
         Result answer = plan.bind(execution, ProgramBuilder.take(execution), volatileValues)
                 .formatter()
                 .apply(result);
-        return answer instanceof Result.Rows rows
-                        && execution.ignoresResultMetadata()
-                        && !getResultColumns().isEmpty()
-                ? rows.projectColumns(getResultColumns())
+        List<ColumnSpec> preparedColumns = execution.getPreparedColumns();
+        return answer instanceof Result.Rows rows && !preparedColumns.isEmpty()
+                ? rows.projectColumns(preparedColumns)
                 : answer;
     }
 

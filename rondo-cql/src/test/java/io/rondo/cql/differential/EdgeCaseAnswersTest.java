@@ -120,12 +120,7 @@ class EdgeCaseAnswersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "level * (60 * 60), 36000",
-        "level * -(60 * 60), -36000",
-        "level + (level + 40000 * 2), 80020",
-        "d * (1 / 2), 0.0"
-    })
+    @CsvSource({"level * (60 * 60), 36000", "level * -(60 * 60), -36000", "level + (level + 40000 * 2), 80020"})
     void constantsOfASelectorKeepTheirType(String selector, String expected) {
         session.define("ALTER TABLE t ADD level smallint");
         session.run("INSERT INTO t (k, c, level, d) VALUES (1, 1, 10, 10)");

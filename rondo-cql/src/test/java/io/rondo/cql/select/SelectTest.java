@@ -129,4 +129,13 @@ final class SelectTest {
         session.run("DELETE FROM offers WHERE price IN (1.0, 1.00)");
         assertThat(session.run("SELECT item FROM offers")).isEmpty();
     }
+
+    @Test
+    void constantsOfASelectorTakeTheTypeOfAWiderOperand() {
+        session.define("CREATE TABLE packs (k int PRIMARY KEY, price decimal, size bigint)");
+        session.run("INSERT INTO packs (k, price, size) VALUES (1, 10, 8589934592)");
+
+        assertThat(session.run("SELECT price * (0.1 + 0.2), size / (65536 * 65536) FROM packs"))
+                .containsExactly("3.0, 2");
+    }
 }

@@ -73,6 +73,8 @@ class FirstAnswerTest {
                 "ALTER TABLE ks.w RENAME k TO id AND c TO number",
                 "ALTER TYPE ks.item ADD gems int; ALTER TYPE ks.item RENAME kind TO category",
                 "TRUNCATE ks.w",
+                "ALTER TABLE ks.w DROP v; DROP TABLE ks.w; CREATE TABLE ks.w (k int, c int, d int, PRIMARY KEY (k, c, d))",
+                "DROP TABLE ks.w; CREATE TABLE ks.w (k int, c int, d int, PRIMARY KEY (k, c, d)); DROP TABLE ks.w",
                 "DROP TABLE ks.w; CREATE TABLE ks.w (name text, a int, b int, PRIMARY KEY (name, a, b))",
                 "ALTER TABLE ks.w DROP v; DROP KEYSPACE ks"
             })
@@ -217,6 +219,21 @@ class FirstAnswerTest {
 
         assertError(client.query(update, Uuids.timeBased()), ErrorCode.INVALID, "that the request names");
         assertThat(client.query(update, id)).isInstanceOf(Result.class);
+    }
+
+    @Test
+    void gocqlGetsNoColumnThatWasDroppedBeforeItsPreparation() throws IOException {
+        runStatements("ALTER TABLE ks.w DROP item");
+        Prepare transaction = new Prepare("BEGIN TRANSACTION USING REQUEST_ID " + Uuids.timeBased()
+                + " SELECT * FROM ks.w WHERE k = 1; UPDATE ks.w SET v = 1 WHERE k = 1 AND c = 1; COMMIT TRANSACTION");
+        try (RawClient gocql = new RawClient(cluster.nodes.getFirst().address)) {
+            gocql.call(new Startup(Map.of("DRIVER_NAME", "gocql")));
+            Execute execute = createExecute(((Prepared) gocql.call(transaction)).preparedQueryId);
+            Object answer = describeResult(gocql.call(execute));
+            runStatements("ALTER TABLE ks.w DROP v");
+
+            assertThat(describeResult(gocql.call(execute))).isEqualTo(answer);
+        }
     }
 
     private void runStatements(String script) throws IOException {

@@ -405,7 +405,7 @@ class StalePreparedStatementTest {
         try (RawClient gocql = new RawClient(cluster.nodes.getFirst().address)) {
             gocql.call(new Startup(Map.of("DRIVER_NAME", "gocql")));
             byte[] id = ((Prepared)
-                            gocql.call(new Prepare("SELECT CAST(k AS float) * (1 + 0.25) FROM ks.t WHERE k = ?")))
+                            gocql.call(new Prepare("SELECT CAST(k AS smallint) * (60 * 60) FROM ks.t WHERE k = ?")))
                     .preparedQueryId;
 
             assertUnprepared(gocql, createExecute(Arrays.copyOf(id, 16), "0x00000001"));
