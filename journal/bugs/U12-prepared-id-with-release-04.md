@@ -5,5 +5,4 @@
 - **Cause.** Later releases add the new type to the ID, and 0.4.0 does not.
 - **Fix.** None is safe. A node of 0.4.0 gives one ID to the preparations before and after the change, a driver needs one ID on all nodes, and a value carries no type.
   So a node that serves the new client also stores the old client's values as the new type. Refusing such DDL during the upgrade would only fail another valid request.
-  The same holds with nodes of 0.5.0 for the changes that only 0.6.0 adds to an ID: a [renamed field](W45-renamed-field.md) and a [widened column](W52-widened-column.md).
 - **Test.** `StalePreparedStatementTest.idOfARecreatedTableIsThatOfRelease04WhileItsNodesRemain`, expected to fail.

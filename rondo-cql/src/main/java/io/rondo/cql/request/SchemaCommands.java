@@ -49,7 +49,7 @@ final class SchemaCommands {
             Schema changed = editor.apply(statement);
             warnings.clear();
             warnings.addAll(editor.getWarnings());
-            return changed;
+            return environment.cluster().supportsRelease06() ? changed : changed.withIdsOfRelease05(current);
         });
         request.continueAfter(update, change -> {
             List<SchemaChangeEvent> events = SchemaDiff.compute(change.before(), change.after());

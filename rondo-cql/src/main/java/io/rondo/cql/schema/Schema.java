@@ -94,6 +94,17 @@ public record Schema(
         return new Schema(keyspaces, nextTableId, history, version, inheritedHorizon, isRestoring);
     }
 
+    /** This schema, with the statement IDs that release 0.5.0 computes for the changes since {@code previous}. */
+    public Schema withIdsOfRelease05(Schema previous) {
+        return new Schema(
+                keyspaces,
+                nextTableId,
+                history.withCompatibleChangesOf(previous.history),
+                fenceVersion,
+                inheritedHorizon,
+                isRestoring);
+    }
+
     public Schema withRestoreFinished() {
         return new Schema(keyspaces, nextTableId, history, fenceVersion, inheritedHorizon, false);
     }

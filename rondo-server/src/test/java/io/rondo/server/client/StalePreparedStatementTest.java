@@ -433,6 +433,24 @@ class StalePreparedStatementTest {
     }
 
     @Test
+    void renameDuringAnUpgradeKeepsTheIdOfRelease05() throws IOException {
+        cluster.supportsRelease06 = false;
+        client.query("CREATE TYPE ks.purse (gold int)");
+        client.query("ALTER TABLE ks.t ADD purse frozen<purse>");
+        Prepare update = new Prepare("UPDATE ks.t SET purse = ? WHERE k = 1");
+        try (RawClient driver = new RawClient(cluster.nodes.getFirst().address)) {
+            driver.call(new Startup(Map.of("DRIVER_NAME", "DataStax Python Driver")));
+            byte[] id = ((Prepared) driver.call(update)).preparedQueryId;
+
+            client.query("ALTER TYPE ks.purse RENAME gold TO coins");
+
+            assertThat(((Prepared) driver.call(update)).preparedQueryId).isEqualTo(id);
+            var response = driver.call(createExecute(id, "0xffffffff"));
+            KnownBug.expectFailure("W45", () -> assertThat(response).isNotInstanceOf(Result.class));
+        }
+    }
+
+    @Test
     void gocqlIsUnpreparedEvenAfterItsConnectionHasPreparedAgain() throws IOException {
         try (RawClient gocql = new RawClient(cluster.nodes.getFirst().address)) {
             gocql.call(Options.INSTANCE);
