@@ -49,6 +49,9 @@ The tester's script sold 18 items twice before, and none in two runs after. Test
 | Of a write with a TTL | An expiry changes no stored byte, so the copy revived the row. | A late copy that starts a TTL is refused. |
 | Of a batch with a generated partition key | Each copy had another first token. | Such a batch stores a receipt in each token. |
 | Of a write that calls `uuid()` or `now()` | It counted as repeatable, and added a second element to a map. | It gets `WriteTimeout`. If all of its partition keys are generated, it still applies twice. |
+| Of a winning CAS, with a higher timestamp | Its condition failed before the response was checked. | The check comes first. |
+| After the coordinator's restart | The new process reported every response as sent. | Only a peer that knows of a drain does. |
+| Of a retry with the application's timestamp | The retry stored no receipt. | It does, unless its timestamp is below the receipt's. |
 | Behind a refused one | Any lower timestamp on that connection counted as the application's, but threads reorder frames. | Only one that is lower by 250 ms does. `timestampsThatDoNotAdvanceAreRefusedAtMostOnce` therefore steps back by 1 s, not 1 µs. |
 | None: equal writes of gocql in one microsecond | They were taken for copies, and got `WriteTimeout`. | They get `UNPREPARED`, and are resent. |
 
@@ -68,6 +71,7 @@ The tester's script sold 18 items twice before, and none in two runs after. Test
 - An unprepared statement cannot be answered with `UNPREPARED`. Its speculative execution is refused only if it commits twice its delay after the first, or 250 ms late. In the run above, 1 of 9,564 such reads was wrong.
 - If one client sends the same statement and values concurrently, a copy is recognized only once it is 250 ms late, and only the last write's response is checked.
   Otherwise threads that overtake each other would starve.
+- If Node.js abandons a batch that got `UNPREPARED`, the next equal batch on that connection can get `WriteTimeout`.
 - Counter updates have no receipt, and can apply twice, as in Cassandra.
 - Until every node runs 0.6.0, there are no receipts.
 
@@ -80,7 +84,7 @@ It allocates about 6 KB instead of under 2.8 KB, and the two budgets of `Stateme
 of its own that does not advance can get one error on each connection.
 
 A write of Java or gocql that repeats an earlier one on another connection, after its rows have changed, takes up to three rounds and a question to a peer. Clients that alternate
-between two values got 0.4 to 0.6 of their former rate. After a crash, each such write gets one `WriteTimeout`. A Java client can still see errors if its retry policy
+between two values got 0.25 to 0.6 of their former rate. After a crash, each such write gets one `WriteTimeout`. A Java client can still see errors if its retry policy
 ignores `ReadTimeout`, if its throttler has under four permits for each connection, or if another session has prepared the statement.
 
 With speculative execution, the error of a second copy overtook the first copy's success, for 47 of 62,503 writes of Node.js in a tester's (a model's) run.

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseCheckTest {
     private final FakeCluster cluster = FakeCluster.start(3);
@@ -67,6 +68,23 @@ class ResponseCheckTest {
         cluster.events.runFor(2 * SECOND);
 
         assertThat(answers).containsExactly(true, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedCoordinatorHasAnsweredOnlyIfItWasDrained(boolean isDrained) {
+        WriteOrigin origin = new WriteOrigin(coordinator.nodeId, coordinator.incarnation, 1, 10);
+        if (isDrained) {
+            coordinator.run(() -> coordinator.membership.announceDrain(() -> {}));
+            cluster.events.runFor(SECOND);
+        }
+        coordinator.start();
+        cluster.events.runFor(5 * SECOND);
+
+        cluster.nodes.forEach(node -> node.run(() -> node.membership.checkResponseSent(origin, answers::add)));
+        cluster.events.runFor(2 * SECOND);
+
+        assertThat(answers).hasSize(3).containsOnly(isDrained);
     }
 
     private void startCheck(FakeNode node) {

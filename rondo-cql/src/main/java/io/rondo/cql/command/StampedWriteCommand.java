@@ -249,7 +249,10 @@ final class StampedWriteCommand implements Command {
     /** A copy may run again where that undoes nothing, so a resend after a lost response normally succeeds. */
     private @Nullable Refusal findRefusal(
             Refusal refusal, WriteReceipt receipt, Workspace workspace, long timestampMicros) {
-        if (refusal == Refusal.DUPLICATE && stamp.isUnique() && receipt.isApplied() && !isRepeatable()) {
+        boolean mayLackFirstResult = (refusal == Refusal.DUPLICATE && stamp.isUnique())
+                || refusal == Refusal.UNCHECKED_RESPONSE
+                || refusal == Refusal.UNANSWERED;
+        if (mayLackFirstResult && receipt.isApplied() && !isRepeatable()) {
             return refusal;
         }
         if (!write.getProgram().checks().isEmpty()) {

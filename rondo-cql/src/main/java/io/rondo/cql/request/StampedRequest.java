@@ -8,6 +8,7 @@ import io.rondo.protocol.api.WriteOrigin;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,18 +43,21 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
 
     @Override
     public void requestResend(long earlierTimestamp) {
-        if (stamp.renewal() != Renewal.ALWAYS_PREPARED || !request.getSession().tryRequestPreparation()) {
-            request.getSession().setRefusedTimestamp(stamp.getTimestamp());
-            request.fail(new ResendException("This client has sent the same write with the driver timestamp "
-                    + earlierTimestamp + ", and its rows have changed since; nothing was applied"));
-            return;
+        Session session = request.getSession();
+        boolean isPrepared = stamp.renewal() == Renewal.ALWAYS_PREPARED && session.tryRequestPreparation();
+        // The receipt permits the retry of a higher timestamp. That of any other can keep it, and needs an exemption.
+        if (stamp.getTimestamp() <= earlierTimestamp) {
+            // Timestamps that are not unique can come from several clocks, so even a new one can be below
+            // earlierTimestamp.
+            boolean mayHaveOtherClock = !stamp.isUnique() && Driver.isFarLower(stamp.getTimestamp(), earlierTimestamp);
+            LongConsumer exempt =
+                    isPrepared ? session::setRefusedTimestampAtNextPreparation : session::setRefusedTimestamp;
+            exempt.accept(mayHaveOtherClock ? earlierTimestamp : stamp.getTimestamp());
         }
-        // Timestamps that are not unique can come from several clocks, so the resend can be below earlierTimestamp too.
-        request.getSession()
-                .setRefusedTimestampAtNextPreparation(
-                        !stamp.isUnique() && Driver.isFarLower(stamp.getTimestamp(), earlierTimestamp)
-                                ? earlierTimestamp
-                                : stamp.getTimestamp());
-        request.fail(new UnpreparedException(Objects.requireNonNull(preparedId)));
+        request.fail(
+                isPrepared
+                        ? new UnpreparedException(Objects.requireNonNull(preparedId))
+                        : new ResendException("This client has sent the same write with the driver timestamp "
+                                + earlierTimestamp + ", and its rows have changed since; nothing was applied"));
     }
 }

@@ -92,7 +92,7 @@ public final class ResponseChecker {
     }
 
     private void answerRequest(Address sender, WriteOrigin origin) {
-        if (origin.nodeId() == context.getNodeId()) {
+        if (isLocal(origin)) {
             context.send(sender, new ResponseStatusReply(origin, getLocalStatus(origin)));
             return;
         }
@@ -115,12 +115,14 @@ public final class ResponseChecker {
             onStatus(origin, ResponseStatus.SENT);
         } else if (context.getNowMicros() >= query.deadlineMicros) {
             onStatus(origin, ResponseStatus.POSSIBLY_LOST);
-        } else if (origin.nodeId() == context.getNodeId()) {
+        } else if (isLocal(origin)) {
             onStatus(origin, getLocalStatus(origin));
         } else {
             scheduleRequest(origin, query, RESEND_INTERVAL_MICROS);
-            context.send(coordinator.getAddress(), new ResponseStatusRequest(origin));
-            // Only the link to the coordinator may be broken.
+            if (origin.nodeId() != context.getNodeId()) {
+                context.send(coordinator.getAddress(), new ResponseStatusRequest(origin));
+            }
+            // Only the link to the coordinator may be broken, or only a peer may remember its drain.
             if (query.mayUseRelay
                     && context.getNowMicros() >= query.deadlineMicros - TIMEOUT_MICROS + RESEND_INTERVAL_MICROS) {
                 query.mayUseRelay = false;
@@ -138,6 +140,10 @@ public final class ResponseChecker {
 
     private void scheduleRequest(WriteOrigin origin, Query query, long delayMicros) {
         query.timer = context.scheduler.schedule(delayMicros, () -> sendRequest(origin, query));
+    }
+
+    private boolean isLocal(WriteOrigin origin) {
+        return origin.nodeId() == context.getNodeId() && origin.incarnation() == context.identity.incarnation();
     }
 
     private ResponseStatus getLocalStatus(WriteOrigin origin) {

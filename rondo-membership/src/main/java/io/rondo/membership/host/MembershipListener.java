@@ -28,7 +28,7 @@ public interface MembershipListener {
     /** This node has been deleted from the directory. It holds no range, and the host stops it. */
     void onRemoved();
 
-    /** The status of this node's response to a client's write. That of an earlier incarnation is {@code SENT}: any resend is long past. */
+    /** The status of this node's response to a client's write in this incarnation. */
     default ResponseStatus getResponseStatus(WriteOrigin origin) {
         return ResponseStatus.SENT;
     }

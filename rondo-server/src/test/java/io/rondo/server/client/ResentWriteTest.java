@@ -247,10 +247,7 @@ class ResentWriteTest {
         connectDriver(JAVA);
         assertThat(send(stalled, statement, 10)).isInstanceOf(Result.class);
         applyWrite(SET_B, 20);
-        stalled.close();
-        while (cluster.nodes.get(1).initializer.getConnectionCount() > 0) {
-            Thread.sleep(1);
-        }
+        closeStalledConnection();
 
         assertThat(send(healthy, statement, 30_000_000)).isInstanceOf(WriteTimeout.class);
         assertThat(readValues()).containsExactly("b");
@@ -360,6 +357,29 @@ class ResentWriteTest {
     }
 
     @Test
+    void resendOfARetryWithTheTimestampOfTheApplicationUndoesNothing() throws IOException {
+        connectDriver(JAVA);
+        applyPreparedWrite(healthy, SET_A, 10);
+        applyWrite(SET_B, 20);
+        assertThat(stalled.call(new Execute(prepareStatement(stalled, SET_A), createOptions(30))))
+                .isInstanceOf(Unprepared.class);
+        applyPreparedWrite(stalled, SET_A, 30);
+        applyWrite(SET_B, 40);
+
+        assertThat(healthy.call(new Execute(prepareStatement(healthy, SET_A), createOptions(30))))
+                .isInstanceOf(WriteTimeout.class);
+    }
+
+    @Test
+    void resendOfAWinningConditionByJavaIsNotReportedAsFailed() throws Exception {
+        connectDriver(JAVA);
+        assertThat(send(stalled, SET_A + " IF v = null", 10)).isInstanceOf(Result.class);
+        closeStalledConnection();
+
+        assertThat(send(healthy, SET_A + " IF v = null", 11)).isInstanceOf(WriteTimeout.class);
+    }
+
+    @Test
     void fastClockOfAnotherGocqlClientAtTheSameAddressRefusesNothing() throws IOException {
         connectDriver(GOCQL);
         applyPreparedWrite(stalled, SET_A, 1_000_000_000);
@@ -391,6 +411,13 @@ class ResentWriteTest {
 
         assertThat(send(stalled, SET_A, 10)).isInstanceOf(WriteTimeout.class);
         assertThat(readValues()).containsExactly("b");
+    }
+
+    private void closeStalledConnection() throws Exception {
+        stalled.close();
+        while (cluster.nodes.get(1).initializer.getConnectionCount() > 0) {
+            Thread.sleep(1);
+        }
     }
 
     private static Batch createBatch(Object textOrId, long timestamp) {
