@@ -17,8 +17,10 @@ One run each, on four shared and overloaded CPUs. In the second and third, a pat
 | Overwrites of 100,000 keys at full rate, each with a receipt | 45,000 a second; 510 MB after five minutes, rising steadily | 33,000 a second; 100 to 270 MB from minute 3 to 7; no error |
 | Other files leave 30 MB on all disks | not run | reads went on, also after a restart; writes resumed with the space |
 
-**What failed.** A full replica first stopped storing for all its ranges if any one could do without it. A tester (a model) showed that two such nodes of five block their common ranges. It is now decided for each range.
+**What failed.** A full replica first stopped storing for all its ranges if any one could do without it. A tester (a model) showed that two such nodes of five block their common ranges, and that a join of a full cluster deadlocks. It is now decided for each range.
 Before the limit on its commands' latency, one run of the sweep beside other heavy work had client timeouts; the cause was not isolated.
+
+**Open.** The same tester found that deletions never free the disk of a replica that is full alone (`DiskSpaceScenarioTest.deletionReachesTheOnlyFullReplica`). It would first have to store the writes before them.
 
 **Tests.** `FullDiskTest`, `DiskSpaceScenarioTest`, `SweepRateTest` and `DiskSpaceCommandTest`. The simulator injects disk pressure.
 

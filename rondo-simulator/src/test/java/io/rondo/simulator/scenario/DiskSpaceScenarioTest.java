@@ -13,8 +13,13 @@ import io.rondo.protocol.api.DiskPressure;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.ring.NodeSet;
+import io.rondo.protocol.ring.Ranges;
+import io.rondo.protocol.row.Page;
+import io.rondo.protocol.row.Span;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
+import io.rondo.simulator.workload.TestRows;
+import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +98,20 @@ class DiskSpaceScenarioTest {
         assertThat(countCatchUps()).isZero();
         setPressures(NONE, NONE);
         scenario.finish();
+    }
+
+    @Test
+    void deletionReachesTheOnlyFullReplica() {
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        setPressures(HIGH, NONE, NONE);
+        scenario.awaitSuccess(scenario.submit(2, DELETION));
+        scenario.runFor(10 * SECOND);
+
+        Page stored = scenario.getMachine(1)
+                .getDataDirectory()
+                .readRows(new Ranges(2), Span.ofKey(TestRows.getKey(TOKEN_A, 1)));
+
+        KnownBug.expectFailure("K7", () -> assertThat(stored.rows()).isEmpty());
     }
 
     @Test
