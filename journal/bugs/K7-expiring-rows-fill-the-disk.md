@@ -18,6 +18,7 @@ One run each, on four shared and overloaded CPUs. In the second and third, a pat
 | Other files leave 30 MB on all disks | not run | reads went on, also after a restart; writes resumed with the space |
 
 **What failed.** A full replica first stopped storing for all its ranges if any one could do without it. A tester (a model) showed that two such nodes of five block their common ranges, and that a join of a full cluster deadlocks. It is now decided for each range.
+Each removal of damage first aborted all compactions, which delayed reads by a second; `DamagedRowsIT` timed out once. It now aborts them only if the lock stays taken.
 Before the limit on its commands' latency, one run of the sweep beside other heavy work had client timeouts; the cause was not isolated.
 
 **Open.** The same tester found that deletions never free the disk of a replica that is full alone (`DiskSpaceScenarioTest.deletionReachesTheOnlyFullReplica`). It would first have to store the writes before them.

@@ -9,8 +9,10 @@ import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.storage.table.TableCatalog;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -35,6 +37,7 @@ import org.slf4j.LoggerFactory;
 final class GuardedDatabase implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(GuardedDatabase.class);
     private static final long FLUSH_POLL_INTERVAL_NANOS = 500_000;
+    private static final long ABORT_DELAY_MILLIS = 500;
 
     /** A new background error may be that of a compaction, while the flush has yet to start. */
     private static final int MAX_IDLE_FLUSH_POLLS = 4000;
@@ -436,17 +439,24 @@ final class GuardedDatabase implements AutoCloseable {
         removalCount.incrementAndGet();
     }
 
-    /** A {@link FullCompaction} holds the read lock until it is aborted. */
-    private void executeAlone(BlockingTask task) throws IOException {
-        RocksDB openDatabase = database;
-        if (openDatabase != null) {
-            openDatabase.abortAllCompactions();
-        }
-        lock.writeLock().lock();
+    /** A {@link FullCompaction} holds the read lock until it is aborted. After a failed compaction an abort takes a second, so it comes last. */
+    private void acquireWriteLock() throws InterruptedIOException {
         try {
-            if (openDatabase != null) {
-                openDatabase.resumeAllCompactions();
+            if (lock.writeLock().tryLock(ABORT_DELAY_MILLIS, TimeUnit.MILLISECONDS)) {
+                return;
             }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while locking the row store");
+        }
+        getDatabase().abortAllCompactions();
+        lock.writeLock().lock();
+        getDatabase().resumeAllCompactions();
+    }
+
+    private void executeAlone(BlockingTask task) throws IOException {
+        acquireWriteLock();
+        try {
             task.run();
         } catch (RocksDBException e) {
             throw translateException(e);
