@@ -45,6 +45,9 @@ public final class Campaign {
         requiredEvents
                 .filter(event -> mode.hasRingChanges() || !(event instanceof RingEvent || MOVE_EVENTS.contains(event)))
                 .forEach(event -> eventCounts.put(event.name(), 0L));
+        if (mode.hasCql() && mode.hasRingChanges()) {
+            eventCounts.put(Failure.CLOCK_UNSETTLED.name(), 0L);
+        }
     }
 
     /** Runs {@code seedCount} seeds from {@code firstSeed}, and starts no more after {@code maxFailureCount} failures. */

@@ -29,9 +29,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits on the bytes of requests and responses in flight. */
 class ClientMemoryTest {
@@ -139,8 +142,9 @@ class ClientMemoryTest {
         assertThat(client.query(SELECT)).isInstanceOf(Rows.class);
     }
 
-    @Test
-    void resultsForAStalledClientAreDiscardedAndOtherClientsAreServed() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 300})
+    void resultsForAStalledClientAreDiscardedAndOtherClientsAreServed(int burstSize) throws Exception {
         int readCount = 300;
         for (int streamId = 0; streamId < readCount; streamId++) {
             client.send(RawClient.encode(streamId, new Query(SELECT)));
@@ -148,8 +152,10 @@ class ClientMemoryTest {
         client.send(RawClient.encode(readCount, new Query("UPDATE ks.t SET v = 'y' WHERE k = 1 IF v = 'z'")));
         List<Runnable> operations = takeOperations(readCount + 1);
         cluster.interceptor = (operation, _) -> operation.run();
-        for (Runnable operation : operations) {
-            CompletableFuture.runAsync(operation, node.loop).get();
+        for (List<Runnable> burst :
+                operations.stream().gather(Gatherers.windowFixed(burstSize)).toList()) {
+            CompletableFuture.runAsync(() -> burst.forEach(Runnable::run), node.loop)
+                    .get();
             node.awaitLowPriorityJobs();
         }
 

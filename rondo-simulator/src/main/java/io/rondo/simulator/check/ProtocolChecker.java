@@ -41,6 +41,7 @@ public final class ProtocolChecker {
     private final Trace trace;
     private final Map<TxnId, long[]> proposedTokens = new HashMap<>();
     private final Set<TxnId> invalidatedIds = new HashSet<>();
+    private final Set<TxnId> lostInvalidationIds = new HashSet<>();
     private final Map<TxnId, CommittedTransaction> commits = new HashMap<>();
     private final Set<CommittedTransaction> unexecuted = new LinkedHashSet<>();
     private final Map<Long, NavigableMap<Timestamp, CommittedTransaction>> commitsByToken = new HashMap<>();
@@ -74,9 +75,12 @@ public final class ProtocolChecker {
     }
 
     public void checkCommit(TxnId id, Timestamp timestamp, long[] tokens, List<Dependencies> dependencies) {
-        // Only a forced range may have stored the invalidation. The commit then drops the transaction's commands.
-        if (invalidatedIds.remove(id) && LongStream.of(tokens).noneMatch(token -> predatesLoss(id, token))) {
-            throw trace.createViolation(Invariant.AGREEMENT, id, "was invalidated, and commits at", timestamp);
+        if (invalidatedIds.remove(id)) {
+            // Only a forced range may have stored the invalidation. The commit then drops the transaction's commands.
+            if (LongStream.of(tokens).noneMatch(token -> predatesLoss(id, token))) {
+                throw trace.createViolation(Invariant.AGREEMENT, id, "was invalidated, and commits at", timestamp);
+            }
+            lostInvalidationIds.add(id);
         }
         CommittedTransaction transaction = commits.get(id);
         if (transaction == null) {
@@ -116,6 +120,9 @@ public final class ProtocolChecker {
 
     public void checkExecution(TxnId id, List<Effect> effects, List<byte[]> results) {
         CommittedTransaction transaction = getCommit(id);
+        if (!results.isEmpty() && lostInvalidationIds.contains(id)) {
+            throw trace.createViolation(Invariant.AGREEMENT, id, "was invalidated, and executes with results");
+        }
         effects.forEach(effect -> checkPredecessor(transaction, effect));
         if (transaction.results == null) {
             transaction.results = List.copyOf(results);

@@ -26,7 +26,7 @@ public enum Fault {
     /** A sync fails, and the process runs on without a journal until it is restarted. */
     DISK_FAILURE,
     ROW_STORE_BACKLOG,
-    /** A node loses the rows of a key interval in which no other node has damage. */
+    /** A node loses the rows of a key interval, if they stay intact on a majority of their replicas. */
     ROW_DAMAGE,
     /** A node negotiates the message version of the previous release. */
     OLD_MESSAGE_VERSION,

@@ -267,7 +267,7 @@ public final class FaultInjector {
                 startOutage(packet -> side.contains(packet.sender()) != side.contains(packet.receiver())));
     }
 
-    /** With a lost node, the damaged replica could be the only other one that has a write. */
+    /** With a lost node or a damaged majority, the damaged replicas could be the only ones that have a write. */
     private void damageRows(Machine machine) {
         byte[] firstKey = drawRowKey();
         byte[] secondKey = drawRowKey();
@@ -277,9 +277,12 @@ public final class FaultInjector {
                 && !hasLostNode.getAsBoolean()
                 && cluster.getServingProcesses().contains(machine.getProcess())
                 && cluster.getMachines().stream()
-                        .filter(other -> !other.equals(machine))
-                        .flatMap(other -> other.getDataDirectory().getDamage())
-                        .noneMatch(damage -> damage.intersects(start, end))) {
+                                .filter(other -> !other.equals(machine))
+                                .filter(other -> other.getDataDirectory()
+                                        .getDamage()
+                                        .anyMatch(damage -> damage.intersects(start, end)))
+                                .count()
+                        < environment.parameters().replicationFactor() / 2) {
             machine.getDataDirectory().addDamage(environment.parameters().ranges(), start, end);
         }
     }

@@ -3,6 +3,8 @@ package io.rondo.simulator.check;
 import static io.rondo.simulator.Violations.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.ring.Loss;
+import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.Write;
 import io.rondo.protocol.txn.Bound;
@@ -14,6 +16,7 @@ import io.rondo.simulator.core.EventQueue;
 import io.rondo.simulator.core.Invariant;
 import io.rondo.simulator.core.Trace;
 import io.rondo.simulator.workload.TestRows;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +50,18 @@ class ProtocolCheckerTest {
         assertViolation(Invariant.AGREEMENT, () -> checker.checkInvalidation(FIRST));
         checker.checkInvalidation(SECOND);
         assertViolation(Invariant.AGREEMENT, () -> commit(SECOND, 20, ON_FIRST));
+    }
+
+    @Test
+    void acceptsOnlyADropAfterALostInvalidation() {
+        checker.checkInvalidation(FIRST);
+        BitSet forcedRanges = new BitSet();
+        forcedRanges.set(RANGES.getRange(TOKEN));
+        checker.acceptLoss(new Loss(2, 15, NodeSet.of(1, 2), forcedRanges));
+        commit(FIRST, 10, Dependencies.NONE);
+
+        assertViolation(Invariant.AGREEMENT, () -> execute(FIRST, Timestamp.ZERO, 1));
+        checker.checkExecution(FIRST, List.of(), List.of());
     }
 
     @Test
