@@ -48,6 +48,9 @@ public final class LoopRowStore implements RowStore {
 
     private long lastPosition;
 
+    /** The flush count at the last call of {@link #scheduleDetachment} that had an effect. */
+    private long detachedFlushCount;
+
     /** The generation of the store in which the records that are being replayed were journaled, or an earlier one. */
     private long replayedGeneration;
 
@@ -98,6 +101,7 @@ public final class LoopRowStore implements RowStore {
         }
         if (buffers.getActiveBytes() >= fullBytes) {
             flushFullBuffer();
+            scheduleDetachment();
         }
     }
 
@@ -166,13 +170,38 @@ public final class LoopRowStore implements RowStore {
         if (!buffers.tryMarkFlushed(stored)) {
             return;
         }
+        long flushCount = buffers.getFlushCount();
         reader.runAfterPendingReads(() -> {
-            buffers.freeFlushedBuffer();
-            host.requestWriting();
-            while (!flushWaiters.isEmpty() && flushWaiters.getFirst().sequence() <= stored.sequence()) {
-                flushWaiters.removeFirst().onFlushed().run();
+            if (flushCount == buffers.getFlushCount() && buffers.findFlushedBuffer() != null) {
+                freeFlushedBuffer();
             }
         });
+        if (buffers.getActiveBytes() >= fullBytes) {
+            scheduleDetachment();
+        }
+    }
+
+    /** Takes the flushed buffer from the reads that hold it, because writes are about to be refused for lack of a free one. */
+    private void scheduleDetachment() {
+        if (buffers.findFlushedBuffer() != null && detachedFlushCount < buffers.getFlushCount()) {
+            detachedFlushCount = buffers.getFlushCount();
+            host.executeOnLoop(loopIndex, () -> {
+                WriteBuffer flushedBuffer = buffers.findFlushedBuffer();
+                if (flushedBuffer != null && reader.tryDetachReads(flushedBuffer)) {
+                    freeFlushedBuffer();
+                }
+            });
+        }
+    }
+
+    /** No later flush of this loop can have changed the watermark, since it would need this buffer. */
+    private void freeFlushedBuffer() {
+        long flushedSequence = database.getWatermark(loopIndex).sequence();
+        buffers.freeFlushedBuffer();
+        host.requestWriting();
+        while (!flushWaiters.isEmpty() && flushWaiters.getFirst().sequence() <= flushedSequence) {
+            flushWaiters.removeFirst().onFlushed().run();
+        }
     }
 
     @Override

@@ -46,6 +46,9 @@ final class RowReader {
     /** A read that drops this much starts a flush, because only then can a compaction remove the deleted rows. */
     private static final long MAX_RELEASED_BYTES = 32 << 20;
 
+    /** A read that has restarted so often keeps its write buffers, or it might never end. */
+    private static final int MAX_RESTART_COUNT = 3;
+
     private final RowDatabase database;
     private final RowStoreHost host;
     private final int loopIndex;
@@ -76,8 +79,13 @@ final class RowReader {
         final long maxBytes;
         final Cancellation cancellation;
         final Consumer<@Nullable List<Page>> callback;
-        /** The number of flushes when the read began. */
-        final long flushCount;
+        /** The number of flushes when the read began or last restarted. */
+        long flushCount;
+
+        /** Whether a buffer that affects {@link #spans} has been freed, so that the base rows may lack its writes. */
+        boolean needsRestart;
+
+        int restartCount;
 
         /** The spans that need the database next. */
         final List<SpanRead> incompleteReads = new ArrayList<>();
@@ -113,6 +121,19 @@ final class RowReader {
             for (Span span : spans) {
                 spanReads.add(new SpanRead(span));
             }
+        }
+
+        void restartSpanReads(long currentFlushCount) {
+            spanReads.replaceAll(spanRead -> new SpanRead(spanRead.getSpan()));
+            loadedBytes = 0;
+            releasedBytes = 0;
+            flushCount = currentFlushCount;
+            needsRestart = false;
+            restartCount++;
+        }
+
+        boolean isAffectedBy(WriteBuffer buffer) {
+            return spans.stream().anyMatch(span -> buffer.affectsInterval(span.start(), SpanRead.getEnd(span)));
         }
 
         void addPage(SpanRead spanRead, Page page) {
@@ -243,6 +264,9 @@ final class RowReader {
         if (read.cancellation.isCancelled()) {
             finishRead(read, null);
             return;
+        }
+        if (read.needsRestart) {
+            read.restartSpanReads(buffers.getFlushCount());
         }
         if (copiedBytes > MAX_UNDELIVERED_BYTES) {
             undeliveredBytes.addAndGet(read.loadedBytes);
@@ -379,6 +403,19 @@ final class RowReader {
             lastRead.laterTasks = new ArrayList<>();
         }
         lastRead.laterTasks.add(task);
+    }
+
+    /** Restarts the reads that need {@code flushedBuffer}, or returns false and changes nothing if one of them may not restart. */
+    boolean tryDetachReads(WriteBuffer flushedBuffer) {
+        List<PendingRead> affectedReads = pendingReads.stream()
+                .filter(read -> !read.isFinished && !read.needsRestart && read.flushCount < buffers.getFlushCount())
+                .filter(read -> read.isAffectedBy(flushedBuffer))
+                .toList();
+        if (affectedReads.stream().anyMatch(read -> read.restartCount >= MAX_RESTART_COUNT)) {
+            return false;
+        }
+        affectedReads.forEach(read -> read.needsRestart = true);
+        return true;
     }
 
     /** Collects the reads of one iteration of the event loop. A scan of many tokens is slow, and goes alone. */

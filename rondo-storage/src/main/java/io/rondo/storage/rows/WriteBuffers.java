@@ -120,6 +120,12 @@ final class WriteBuffers implements AutoCloseable {
         return true;
     }
 
+    /** The buffer that is flushed and not yet free, or null. */
+    @Nullable
+    WriteBuffer findFlushedBuffer() {
+        return isOtherFree || frozen != null ? null : other;
+    }
+
     void freeFlushedBuffer() {
         other.clear();
         isOtherFree = true;

@@ -1,0 +1,82 @@
+package io.rondo.storage.rows;
+
+import static io.rondo.storage.rows.RowStoreFixture.createKey;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Row;
+import io.rondo.protocol.row.Span;
+import io.rondo.protocol.row.Write;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A read of tokens 0 and 1 that outlasts flushes. */
+class SlowReadTest {
+    private static final int BUFFER_BYTES = 1 << 20;
+
+    private final List<Row> rows = new ArrayList<>();
+    private RowStoreFixture fixture;
+    private byte version;
+
+    @BeforeEach
+    void startRead(@TempDir Path directory) throws IOException {
+        fixture = new RowStoreFixture(directory, 1, BUFFER_BYTES);
+        fixture.syncedPosition = Long.MAX_VALUE;
+        fillBuffer(0);
+        Span span = Span.ofInterval(Keys.getTokenStart(0), Keys.getTokenEnd(1));
+        fixture.getLoop()
+                .read(
+                        List.of(span),
+                        pages -> rows.addAll(requireNonNull(pages).getFirst().rows()));
+    }
+
+    @AfterEach
+    void closeStore() throws IOException {
+        fixture.close();
+    }
+
+    @Test
+    void readBlocksNoWriteAndReturnsTheLatestRow() {
+        Runnable delivery = loadRowsWithoutDelivery();
+        for (int index = 0; index < 8; index++) {
+            fillBuffer(index == 0 ? 0 : 2);
+            assertThat(fixture.getLoop().isBacklogged()).isFalse();
+        }
+        delivery.run();
+        fixture.runTasks();
+
+        assertThat(rows).map(row -> row.value()[0]).containsExactly((byte) 2);
+    }
+
+    @Test
+    void readEndsAlthoughItsRowChangesDuringEveryAttempt() {
+        for (int attempt = 0; attempt < 10 && rows.isEmpty(); attempt++) {
+            Runnable delivery = loadRowsWithoutDelivery();
+            fillBuffer(0);
+            fillBuffer(0);
+            delivery.run();
+        }
+
+        assertThat(rows).map(row -> row.value()[0]).containsExactly(version);
+    }
+
+    private Runnable loadRowsWithoutDelivery() {
+        assertThat(fixture.tasks).hasSize(1);
+        fixture.tasks.removeFirst().run();
+        return fixture.tasks.removeFirst();
+    }
+
+    private void fillBuffer(long token) {
+        byte[] value = new byte[BUFFER_BYTES];
+        value[0] = ++version;
+        fixture.getLoop().write(version, List.of(new Write.Put(createKey(token, 0), value)));
+        fixture.runWriterUntilIdle();
+    }
+}
