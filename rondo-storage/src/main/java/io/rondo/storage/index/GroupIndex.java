@@ -86,7 +86,7 @@ public final class GroupIndex {
             if (write instanceof Write.Put put) {
                 table.addRow(put.key(), put.value().length);
                 if (rebuild != null && rebuild.number() == IndexSegment.getNumber(token)) {
-                    rebuild.segment().addRow(put.key(), put.value().length, table.hasMemory());
+                    rebuild.segment().addRow(put.key(), put.value().length, table.getTokenCount());
                 }
             } else if (write instanceof Write.DeleteInterval interval && Keys.getToken(interval.end()) != token) {
                 clearSegments(interval);
@@ -101,11 +101,11 @@ public final class GroupIndex {
         ingestionCount++;
         file.getSegments().forEach((number, added) -> {
             table.update(number, segment -> {
-                segment.addAll(added, table.hasMemory());
+                segment.addAll(added, table.getTokenCount());
                 return true;
             });
             if (rebuild != null && rebuild.number() == number) {
-                rebuild.segment().addAll(added, table.hasMemory());
+                rebuild.segment().addAll(added, table.getTokenCount());
             }
         });
         return table.createInvalidation(takenSequence);
@@ -192,7 +192,8 @@ public final class GroupIndex {
         loop.execute(() -> source.read(List.of(span), Long.MAX_VALUE, pages -> {
             if (pages != null) {
                 Page page = pages.getFirst();
-                page.rows().forEach(row -> current.segment().addRow(row.key(), row.value().length, table.hasMemory()));
+                page.rows()
+                        .forEach(row -> current.segment().addRow(row.key(), row.value().length, table.getTokenCount()));
                 if (page.isTruncated()) {
                     continueRebuild(
                             current, Keys.getSuccessor(page.rows().getLast().key()));

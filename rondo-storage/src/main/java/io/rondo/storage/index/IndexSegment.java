@@ -26,6 +26,15 @@ final class IndexSegment {
     /** An insertion copies its list, and a flush writes it. */
     private static final int MAX_LIST_CAPACITY = 1 << 15;
 
+    /** Once the lists of an event loop have this many tokens, which take 4 MiB, none grows beyond {@link #MIN_LIST_CAPACITY}. */
+    private static final int SOFT_TOKEN_LIMIT = 1 << 19;
+
+    /** At this many, which take 8 MiB, none grows beyond {@link #SPARSE_LIST_CAPACITY}. */
+    private static final int HARD_TOKEN_LIMIT = 1 << 20;
+
+    /** The smallest groups gain most from a list. */
+    private static final int SPARSE_LIST_CAPACITY = 2;
+
     /** Compared by identity. */
     private static final long[] DENSE = new long[0];
 
@@ -99,23 +108,22 @@ final class IndexSegment {
     /**
      * Returns whether the segment has changed.
      *
-     * @param hasMemory whether a list may exceed its minimum capacity
+     * @param loopTokenCount the number of tokens in all lists of the event loop
      */
-    boolean addRow(byte[] key, int valueLength, boolean hasMemory) {
+    boolean addRow(byte[] key, int valueLength, int loopTokenCount) {
         writtenBytes += key.length + valueLength;
         int group = Keys.getGroup(key);
-        return group != Keys.NO_GROUP && addToken(group, Keys.getToken(key), hasMemory);
+        return group != Keys.NO_GROUP && addToken(group, Keys.getToken(key), loopTokenCount);
     }
 
-    private boolean addToken(int group, long token, boolean hasMemory) {
+    private boolean addToken(int group, long token, int loopTokenCount) {
         long[] tokens = findTokens(group);
         int index = tokens == null ? -1 : -Arrays.binarySearch(tokens, token) - 1;
         if (tokens == null || index < 0) {
             return false;
         }
-        long capacity = MIN_LIST_CAPACITY + (hasMemory ? writtenBytes / BYTES_PER_LISTED_TOKEN : 0);
         long[] extended = DENSE;
-        if (tokens.length < Math.min(capacity, MAX_LIST_CAPACITY)) {
+        if (tokens.length < getListCapacity(loopTokenCount)) {
             extended = Arrays.copyOf(tokens, tokens.length + 1);
             System.arraycopy(tokens, index, extended, index + 1, tokens.length - index);
             extended[index] = token;
@@ -140,14 +148,21 @@ final class IndexSegment {
         return true;
     }
 
-    void addAll(IndexSegment other, boolean hasMemory) {
+    void addAll(IndexSegment other, int loopTokenCount) {
         writtenBytes += other.writtenBytes;
         for (Int2ObjectMap.Entry<long[]> entry : other.tokensByGroup.int2ObjectEntrySet()) {
             if (entry.getValue() == DENSE) {
                 setTokens(entry.getIntKey(), DENSE);
             }
-            Arrays.stream(entry.getValue()).forEach(token -> addToken(entry.getIntKey(), token, hasMemory));
+            Arrays.stream(entry.getValue()).forEach(token -> addToken(entry.getIntKey(), token, loopTokenCount));
         }
+    }
+
+    private long getListCapacity(int loopTokenCount) {
+        if (loopTokenCount < SOFT_TOKEN_LIMIT) {
+            return Math.min(MIN_LIST_CAPACITY + writtenBytes / BYTES_PER_LISTED_TOKEN, MAX_LIST_CAPACITY);
+        }
+        return loopTokenCount < HARD_TOKEN_LIMIT ? MIN_LIST_CAPACITY : SPARSE_LIST_CAPACITY;
     }
 
     private void setTokens(int group, long[] tokens) {

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * after the loss of a block, leave every segment <em>unknown</em>.
  */
 final class SegmentTable {
-    /** Beyond this many tokens, which take 4 MiB, a group becomes dense as soon as its list has the minimum capacity. */
-    private static final int MAX_TOKEN_COUNT = 1 << 19;
-
     private static final int ROOT_NUMBER = IndexSegment.COUNT;
     private static final int INVALIDATION_NUMBER = ROOT_NUMBER + 1;
     private static final byte[] EMPTY_VALUE = {};
@@ -93,8 +90,8 @@ final class SegmentTable {
         return segment == null ? 0 : segment.getWrittenBytes();
     }
 
-    boolean hasMemory() {
-        return tokenCount < MAX_TOKEN_COUNT;
+    int getTokenCount() {
+        return tokenCount;
     }
 
     /** Null if the segment is unknown or {@code group} is dense in it. */
@@ -108,7 +105,7 @@ final class SegmentTable {
         IndexSegment segment = findOrCreate(number);
         if (segment != null) {
             int oldCount = segment.getTokenCount();
-            if (segment.addRow(key, valueLength, hasMemory())) {
+            if (segment.addRow(key, valueLength, tokenCount)) {
                 recordChange(number, segment.getTokenCount() - oldCount);
             }
         }
