@@ -117,6 +117,7 @@ public final class Engine implements Database {
         components.prefetcher.loadBatch();
         components.clock.expireReading();
         components.capacity.recordPoll(nextPollMicros);
+        components.peers.recordPoll(nextPollMicros);
         components.scheduler.finishStep();
         components.outbox.releaseSynced();
         do {

@@ -10,6 +10,7 @@ import java.util.List;
 /** Suspects the peers that owe a response for longer than their timeout. No safety rule depends on it. */
 public final class FailureDetector {
     static final int LONG_SILENCE_IN_MAX_TIMEOUTS = 4;
+    private static final int SILENCE_IN_QUEUE_DELAYS = 4;
     private static final int REPORTED_SILENCE_IN_TIMEOUTS = 4;
 
     private final Identity self;
@@ -98,7 +99,22 @@ public final class FailureDetector {
         return sinceMicros == Peer.NEVER ? 0 : scheduler.getNowMicros() - sinceMicros;
     }
 
+    /** In a saturated cluster, a silent majority is probably queueing. Abandoning its transactions would lengthen those queues. */
     int getResponsiveMask(Shards shards, long minSilenceMicros) {
+        int mask = getMaskWithin(shards, minSilenceMicros);
+        return shards.hasMajority(mask)
+                ? mask
+                : getMaskWithin(
+                        shards, Math.max(minSilenceMicros, SILENCE_IN_QUEUE_DELAYS * peers.getQueueDelayMicros()));
+    }
+
+    /** The time for which a request to {@code shards} may be queued beyond the timeouts of its voters. */
+    long getExtraDelayMicros(Shards shards) {
+        long delayMicros = peers.getQueueDelayMicros();
+        return delayMicros == 0 || shards.hasMajority(getMaskWithin(shards, 0)) ? 0 : delayMicros;
+    }
+
+    private int getMaskWithin(Shards shards, long minSilenceMicros) {
         int mask = 0;
         for (int index = 0; index < shards.voters().size(); index++) {
             mask |= isSilent(shards.voters().get(index), minSilenceMicros) ? 0 : 1 << index;

@@ -26,6 +26,7 @@ public final class Peers {
     private final Network network;
     private final IntPredicate isRingMember;
     private final IntSupplier memberCount;
+    private final QueueDelay queueDelay;
     private @Nullable Peer[] peersByNodeId = {};
 
     public Peers(
@@ -41,6 +42,7 @@ public final class Peers {
         this.scheduler = scheduler;
         this.network = network;
         this.isRingMember = isRingMember;
+        this.queueDelay = new QueueDelay(settings.getMaxTimeoutMicros());
     }
 
     void onRequest(int nodeId) {
@@ -64,10 +66,27 @@ public final class Peers {
         long nowMicros = scheduler.getNowMicros();
         peer.window.acknowledgePing(pong.sentMicros(), nowMicros);
         peer.roundTrip.addSample(pong.sentMicros(), nowMicros);
+        // If the peer has been saturated since the first ping, its lowest round trip is no network distance.
+        long distanceMicros =
+                Math.min(peer.roundTrip.getLowestMicros(), settings.limits().longWaitMicros());
+        queueDelay.addPeerDelay(nodeId, nowMicros - pong.sentMicros() - distanceMicros, nowMicros);
         peer.lastAnsweredPingMicros = Math.max(peer.lastAnsweredPingMicros, pong.sentMicros());
         // A peer that responds is sampled often, so that a timeout inflated by a fault recovers within a second.
         advanceNextPing(peer);
         startPingTimer(peer, nowMicros);
+    }
+
+    /** Records the delay of the current poll, which was due at {@code dueMicros}. */
+    public void recordPoll(long dueMicros) {
+        long nowMicros = scheduler.getNowMicros();
+        if (dueMicros < nowMicros) {
+            queueDelay.addOwnDelay(nowMicros - dueMicros, nowMicros);
+        }
+    }
+
+    /** See {@link QueueDelay}. */
+    long getQueueDelayMicros() {
+        return queueDelay.getPeakMicros(scheduler.getNowMicros());
     }
 
     public void onBackoff(int nodeId, Backoff backoff) {

@@ -32,7 +32,7 @@ public final class RoundTrips {
      * with its network distance, so that requests do not wait for one that is processing a backlog.
      */
     public long getTimeoutMicros(Shards shards) {
-        long timeoutMicros = minTimeoutMicros;
+        long timeoutMicros = Math.max(minTimeoutMicros, 2 * failureDetector.getExtraDelayMicros(shards));
         for (int index = 0; index < shards.voters().size(); index++) {
             int nodeId = shards.voters().get(index);
             if (nodeId != self.getNodeId() && !failureDetector.isSuspected(nodeId)) {

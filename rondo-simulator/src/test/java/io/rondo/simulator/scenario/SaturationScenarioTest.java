@@ -41,11 +41,9 @@ class SaturationScenarioTest {
         List<Operation> trades = runTrades(load, 400).subList(EXEMPT_TRADE_COUNT, STEADY_TRADE_COUNT);
 
         KnownBug.expectFailure("K10", () -> assertThat(trades).allMatch(Operation::isSuccessful));
-        KnownBug.expectFailure(
-                "K10",
-                () -> assertThat(trades)
-                        .extracting(Operation::getAnswer)
-                        .doesNotContain(new Operation.Answer.Failed(Failure.UNAVAILABLE)));
+        assertThat(trades)
+                .extracting(Operation::getAnswer)
+                .doesNotContain(new Operation.Answer.Failed(Failure.UNAVAILABLE));
     }
 
     /** Submits {@code burstCount} trades at once, and returns the steady trades that follow, with their answers. */

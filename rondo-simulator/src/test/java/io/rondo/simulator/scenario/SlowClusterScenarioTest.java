@@ -18,8 +18,10 @@ import io.rondo.protocol.message.Rows;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.simulator.core.SeededRandom;
 import io.rondo.simulator.workload.Operation;
+import io.rondo.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** All nodes are up, but every message takes long, as it does on saturated CPUs. Requests time out after 3 s. */
@@ -31,14 +33,42 @@ class SlowClusterScenarioTest {
     @Test
     void tradesWithinAGroupOfTokensAllSucceed() {
         delayAllPackets(60 * MILLISECOND);
-        SeededRandom random = new SeededRandom(1);
-        List<Operation> trades = new ArrayList<>();
-        for (int index = 0; index < 600; index++) {
-            trades.add(scenario.append(1 + index % NODE_COUNT, ContentionScenarioTest.chooseTokens(random, 3, 6)));
-            scenario.runFor(20 * MILLISECOND);
-        }
 
-        trades.forEach(scenario::awaitSuccess);
+        assertThat(runTrades()).allMatch(Operation::isSuccessful);
+    }
+
+    /** The chain has a transaction of each node, and each takes two messages. */
+    @Test
+    void tradesWithinAGroupOfTokensSucceedWhereOtherTradesDo() {
+        delayAllPackets(200 * MILLISECOND);
+        scenario.awaitSuccess(scenario.append(7, TOKEN_A, TOKEN_B));
+
+        List<Operation> trades = runTrades();
+
+        KnownBug.expectFailure("K16", () -> assertThat(trades).allMatch(Operation::isSuccessful));
+    }
+
+    /** Each range has a majority of fast nodes. A cold node could coordinate its share, but not beside its work as a replica. */
+    @Test
+    void tradesSucceedWithAColdReplicaOfEachRange() {
+        IntStream.of(3, 6).forEach(nodeId -> scenario.getMachine(nodeId).setTaskMicros(10 * MILLISECOND));
+        scenario.awaitSuccess(scenario.append(3, TOKEN_A, TOKEN_B));
+
+        List<Operation> trades = runTrades();
+
+        KnownBug.expectFailure("K20", () -> assertThat(trades).allMatch(Operation::isSuccessful));
+    }
+
+    /** Without the loss, all these trades succeed. */
+    @Test
+    void tradesSucceedDespitePacketLoss() {
+        delayAllPackets(60 * MILLISECOND);
+        SeededRandom random = new SeededRandom(1);
+        scenario.block(packet -> !packet.sender().equals(packet.receiver()) && random.nextInt(100) < 15);
+
+        List<Operation> trades = runTrades();
+
+        KnownBug.expectFailure("K25", () -> assertThat(trades).allMatch(Operation::isSuccessful));
     }
 
     @Test
@@ -116,6 +146,18 @@ class SlowClusterScenarioTest {
         assertThat(scenario.awaitAnswer(older)).isEqualTo(new Operation.Answer.Failed(Failure.TIMEOUT));
         scenario.runFor(200 * MILLISECOND);
         assertThat(younger.isAnswered()).isFalse();
+    }
+
+    /** Sends 50 trades a second among six tokens through all nodes, and returns them with their answers. */
+    private List<Operation> runTrades() {
+        SeededRandom random = new SeededRandom(1);
+        List<Operation> trades = new ArrayList<>();
+        for (int index = 0; index < 600; index++) {
+            trades.add(scenario.append(1 + index % NODE_COUNT, ContentionScenarioTest.chooseTokens(random, 3, 6)));
+            scenario.runFor(20 * MILLISECOND);
+        }
+        trades.forEach(scenario::awaitAnswer);
+        return trades;
     }
 
     /** Returns once the timeouts of all nodes have adapted to {@code delayMicros}. */
