@@ -21,7 +21,7 @@ One run each, on four shared and overloaded CPUs. In the second and third, a pat
 Each removal of damage first aborted all compactions, which delayed reads by a second; `DamagedRowsIT` timed out once. It now aborts them only if the lock stays taken.
 Before the limit on its commands' latency, one run of the sweep beside other heavy work had client timeouts; the cause was not isolated.
 
-**Open.** The same tester found that deletions never free the disk of a replica that is full alone (`DiskSpaceScenarioTest.deletionReachesTheOnlyFullReplica`). It would first have to store the writes before them.
+**Open.** The same tester found that deletions never freed the disk of a replica that was full alone. It now keeps storing until its margin is used up. After that, they still do not reach it (`DiskSpaceScenarioTest.deletionReachesTheOnlyFullReplica`). It would first have to store the writes before them.
 
 **Tests.** `FullDiskTest`, `DiskSpaceScenarioTest`, `SweepRateTest` and `DiskSpaceCommandTest`. The simulator injects disk pressure.
 

@@ -80,4 +80,9 @@ public interface RowStore {
     default DiskPressure getDiskPressure() {
         return DiskPressure.NONE;
     }
+
+    /** Under high pressure, whether further writes would take the space that the next compactions need. */
+    default boolean isDiskMarginExhausted() {
+        return true;
+    }
 }

@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 
 /**
- * Keeps writes from filling the disk of a replica. If a majority has ample space, writes continue, and a replica under high pressure
+ * Keeps writes from filling the disk of a replica. If a majority has ample space, writes continue, and a replica that has used up its margin
  * is <i>suspended</i> for that range: it stores nothing of it, and catches up later. Otherwise coordinators admit only the commands that add no data.
  */
 public final class DiskSpaceGuard {
@@ -74,12 +74,13 @@ public final class DiskSpaceGuard {
     public boolean isSuspended(Shards shards) {
         return switch (rowStore.getDiskPressure()) {
             case NONE, MODERATE -> false;
-            case HIGH -> isVoter(shards) && hasMajorityBelow(shards, DiskPressure.MODERATE);
+            case HIGH ->
+                rowStore.isDiskMarginExhausted() && isVoter(shards) && hasMajorityBelow(shards, DiskPressure.MODERATE);
             case CRITICAL -> true;
         };
     }
 
-    /** Under high pressure, this holds only for the shards that need this engine. */
+    /** Under high pressure, this holds only for the shards in which this engine votes and is not suspended. */
     public boolean mayStoreRows(Shards shards) {
         return !rowStore.getDiskPressure().isAtLeast(DiskPressure.HIGH) || (isVoter(shards) && !isSuspended(shards));
     }

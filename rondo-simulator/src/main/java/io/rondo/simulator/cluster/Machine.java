@@ -38,6 +38,7 @@ public final class Machine {
     private long schemaFence;
     private long ttlDelayMicros;
     private boolean isBacklogged;
+    private boolean hasDiskMargin;
     private DiskPressure diskPressure = DiskPressure.NONE;
     private int messageVersion = MessageCodec.VERSION;
     private boolean isEnabled = true;
@@ -219,6 +220,15 @@ public final class Machine {
     public void setDiskPressure(DiskPressure pressure) {
         environment.trace().log(this, "has disk pressure:", pressure);
         diskPressure = pressure;
+    }
+
+    /** Matters only under high pressure. */
+    public void setDiskMargin(boolean hasMargin) {
+        hasDiskMargin = hasMargin;
+    }
+
+    boolean hasDiskMargin() {
+        return hasDiskMargin;
     }
 
     DiskPressure getDiskPressure() {

@@ -112,6 +112,11 @@ final class SimulatedRowStore implements RowStore {
         return process.getMachine().getDiskPressure();
     }
 
+    @Override
+    public boolean isDiskMarginExhausted() {
+        return !process.getMachine().hasDiskMargin();
+    }
+
     private @Nullable List<Page> readPages(List<Span> spans, long maxBytes) {
         if (spans.stream().anyMatch(table.getDamage()::intersects)) {
             return null;

@@ -101,15 +101,16 @@ class DiskSpaceScenarioTest {
     }
 
     @Test
-    void deletionReachesTheOnlyFullReplica() {
-        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
-        setPressures(HIGH, NONE, NONE);
-        scenario.awaitSuccess(scenario.submit(2, DELETION));
-        scenario.runFor(10 * SECOND);
+    void onlyFullReplicaServesWithinItsMargin() {
+        scenario.getMachine(1).setDiskMargin(true);
 
-        Page stored = scenario.getMachine(1)
-                .getDataDirectory()
-                .readRows(new Ranges(2), Span.ofKey(TestRows.getKey(TOKEN_A, 1)));
+        assertThat(deleteRowAndReadFullReplica().rows()).isEmpty();
+        scenario.awaitSuccess(scenario.submit(1, DELETION));
+    }
+
+    @Test
+    void deletionReachesTheOnlyFullReplica() {
+        Page stored = deleteRowAndReadFullReplica();
 
         KnownBug.expectFailure("K7", () -> assertThat(stored.rows()).isEmpty());
     }
@@ -133,6 +134,16 @@ class DiskSpaceScenarioTest {
             scenario.getMachine(index + 1).setDiskPressure(pressures[index]);
         }
         scenario.runFor(4 * SECOND);
+    }
+
+    private Page deleteRowAndReadFullReplica() {
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        setPressures(HIGH, NONE, NONE);
+        scenario.awaitSuccess(scenario.submit(2, DELETION));
+        scenario.runFor(10 * SECOND);
+        return scenario.getMachine(1)
+                .getDataDirectory()
+                .readRows(new Ranges(2), Span.ofKey(TestRows.getKey(TOKEN_A, 1)));
     }
 
     private long countCatchUps() {

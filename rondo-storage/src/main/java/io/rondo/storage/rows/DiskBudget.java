@@ -55,6 +55,10 @@ record DiskBudget(long capacityBytes, long freeBytes, long tableBytes, long buff
 
     /** For deletions, and for the writes that start before their coordinators learn of the pressure. */
     private long getMarginBytes() {
-        return Math.min(MAX_JOURNAL_MARGIN_BYTES, capacityBytes / 8) + Math.min(2 * flushBytes, tableBytes / 8);
+        return getJournalMarginBytes() + Math.min(2 * flushBytes, tableBytes / 8);
+    }
+
+    long getJournalMarginBytes() {
+        return Math.min(MAX_JOURNAL_MARGIN_BYTES, capacityBytes / 8);
     }
 }

@@ -28,6 +28,7 @@ public final class DiskSpaceMonitor {
     private volatile DiskPressure pressure = DiskPressure.NONE;
     private volatile long tableBytes;
     private volatile boolean needsCompaction;
+    private volatile boolean isMarginExhausted;
     private volatile long maxFlushBytes = Long.MAX_VALUE;
 
     // Guarded by this.
@@ -51,6 +52,10 @@ public final class DiskSpaceMonitor {
         return pressure;
     }
 
+    boolean isMarginExhausted() {
+        return isMarginExhausted;
+    }
+
     /** As of the last measurement. Never blocks. */
     long getTableBytes() {
         return tableBytes;
@@ -68,7 +73,9 @@ public final class DiskSpaceMonitor {
         long temporaryBytes = budget.hasAmpleSpace() ? 0 : compaction.measureTemporaryBytes();
         long compactionBytes = budget.hasAmpleSpace() ? 0 : compaction.estimateInputBytes();
         addSample(budget.getPressure(temporaryBytes, compactionBytes), budget);
-        needsCompaction = budget.getHeadroomBytes(temporaryBytes, compactionBytes) < budget.getWarningBytes();
+        long headroomBytes = budget.getHeadroomBytes(temporaryBytes, compactionBytes);
+        needsCompaction = headroomBytes < budget.getWarningBytes();
+        isMarginExhausted = headroomBytes < -budget.getJournalMarginBytes();
         maxFlushBytes = budget.freeBytes() - budget.getFloorBytes() / 2;
         database.getPacer().setDiskSpace(pressure, budget.freeBytes());
         if (budget.freeBytes() < budget.getFloorBytes()) {

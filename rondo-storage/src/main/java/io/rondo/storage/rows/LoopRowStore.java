@@ -312,6 +312,11 @@ public final class LoopRowStore implements RowStore {
         return diskSpace.getPressure();
     }
 
+    @Override
+    public boolean isDiskMarginExhausted() {
+        return diskSpace.isMarginExhausted();
+    }
+
     /** The journal position of the last write that the database held when it was opened. */
     public long getRecoveredPosition() {
         return recoveredPosition;
