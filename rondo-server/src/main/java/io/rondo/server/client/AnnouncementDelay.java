@@ -17,6 +17,9 @@ public final class AnnouncementDelay {
 
     private static final long POLL_INTERVAL_MILLIS = 250;
 
+    /** A join without progress for this long may never end, and the events can concern other nodes. */
+    private static final long STALL_TIMEOUT_MILLIS = 120_000;
+
     private final Channel channel;
     private final DoubleSupplier joinProgress;
     private final double fraction = ThreadLocalRandom.current().nextDouble();
@@ -32,16 +35,21 @@ public final class AnnouncementDelay {
     /** Runs {@code delivery} on the channel's event loop, unless the channel closes first. */
     void schedule(Runnable delivery) {
         long dueNanos = System.nanoTime() + minDelayNanos;
-        channel.eventLoop().execute(() -> deliverIfDue(delivery, dueNanos));
+        channel.eventLoop().execute(() -> deliverIfDue(delivery, dueNanos, 0, 0));
     }
 
-    private void deliverIfDue(Runnable delivery, long dueNanos) {
+    private void deliverIfDue(Runnable delivery, long dueNanos, double lastProgress, long lastStallMillis) {
         double progress = joinProgress.getAsDouble();
-        if (progress >= NO_DELAY_PROGRESS || (progress > fraction && System.nanoTime() - dueNanos >= 0)) {
+        long stallMillis = progress == lastProgress ? lastStallMillis + POLL_INTERVAL_MILLIS : 0;
+        boolean isDueByProgress = progress > fraction || stallMillis >= STALL_TIMEOUT_MILLIS;
+        if (progress >= NO_DELAY_PROGRESS || (isDueByProgress && System.nanoTime() - dueNanos >= 0)) {
             delivery.run();
         } else if (channel.isActive()) {
             var _ = channel.eventLoop()
-                    .schedule(() -> deliverIfDue(delivery, dueNanos), POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                    .schedule(
+                            () -> deliverIfDue(delivery, dueNanos, progress, stallMillis),
+                            POLL_INTERVAL_MILLIS,
+                            TimeUnit.MILLISECONDS);
         }
     }
 }

@@ -25,4 +25,20 @@ class AnnouncementDelayTest {
 
         assertThat(isDelivered).isTrue();
     }
+
+    @Test
+    void stalledJoinReleasesEvents() {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        channel.freezeTime();
+        AtomicBoolean isDelivered = new AtomicBoolean();
+        new AnnouncementDelay(channel, Duration.ZERO, () -> joinProgress).schedule(() -> isDelivered.set(true));
+
+        int elapsedMillis = 0;
+        for (; elapsedMillis < 600_000 && !isDelivered.get(); elapsedMillis += 250) {
+            channel.advanceTimeBy(250, TimeUnit.MILLISECONDS);
+            channel.runPendingTasks();
+        }
+
+        assertThat(elapsedMillis).isBetween(119_000, 121_000);
+    }
 }
