@@ -5,6 +5,6 @@
 - **Cause.** The JDK checks certificates by the wall clock, and they started two years before their creation.
 - **Fix.** `admin certificates` makes them valid from 1970.
 - **What remains.** Authorities and certificates of earlier releases keep their start until they are replaced. A clock beyond a certificate's expiry still refuses
-  it, and the log does not name that cause.
-- **Test.** `CertificateAuthorityTest`.
+  it, as it must. The log then names the certificate's date and the clock.
+- **Test.** `CertificateAuthorityTest`, `CertificateFailuresTest`.
 - **Cost.** None.
