@@ -1,5 +1,6 @@
 package io.rondo.cli;
 
+import io.rondo.server.RepeatedDamageException;
 import io.rondo.server.Server;
 import io.rondo.server.config.ConfigValues;
 import io.rondo.server.config.NodeConfig;
@@ -54,6 +55,8 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Any key of the configuration file.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
+    private volatile int failureExitCode = CommandLine.ExitCode.SOFTWARE;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Server server = new Server(loadConfig());
@@ -61,6 +64,12 @@ public final class NodeCommand implements Callable<Integer> {
         try {
             server.run();
             return CommandLine.ExitCode.OK;
+        } catch (RepeatedDamageException e) {
+            LOGGER.error(
+                    "Stopping, because data_directory is invalid again after a quarantine; check the disk",
+                    e.getCause());
+            failureExitCode = RepeatedDamageException.EXIT_CODE;
+            return failureExitCode;
         } catch (CompletionException e) {
             LOGGER.error("Stopping after a fatal error", e.getCause());
             return CommandLine.ExitCode.SOFTWARE;
@@ -89,10 +98,10 @@ public final class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private static void stopServer(Server server) {
+    private void stopServer(Server server) {
         try {
             server.stop();
-            server.exitIfFailed(CommandLine.ExitCode.SOFTWARE);
+            server.exitIfFailed(failureExitCode);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

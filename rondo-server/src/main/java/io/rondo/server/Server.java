@@ -24,6 +24,11 @@ import org.slf4j.LoggerFactory;
 public final class Server {
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
 
+    @FunctionalInterface
+    interface NodeRunner {
+        void runNode(DataDirectory directory) throws IOException, InterruptedException;
+    }
+
     private final NodeConfig config;
     private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
     private final CountDownLatch stopped = new CountDownLatch(1);
@@ -44,21 +49,30 @@ public final class Server {
             // This port opens last. A new node would otherwise become a replica, and then exit.
             Sockets.checkCanListen(
                     config.getSocketAddress(config.getDescriptor().clientPort()));
+            runWithOneQuarantine(directory, this::runNode);
+            directory.close();
+        } finally {
+            stopped.countDown();
+        }
+    }
+
+    /** A further quarantine would make the cluster copy the same ranges to a failing disk again and again. */
+    static void runWithOneQuarantine(DataDirectory directory, NodeRunner runner)
+            throws IOException, InterruptedException {
+        for (boolean hasQuarantined = false; ; hasQuarantined = true) {
             try {
-                runNode(directory);
+                runner.runNode(directory);
+                return;
             } catch (IOException | RuntimeException e) {
                 Throwable damage = findDiskDamage(e).orElse(null);
                 if (damage == null) {
                     throw e;
+                } else if (hasQuarantined) {
+                    throw new RepeatedDamageException(damage);
                 }
                 LOGGER.error("The data directory is invalid: {}", damage.getMessage());
                 LOGGER.error("Moved its files to {}; joining as a new node", directory.quarantine());
-                // Only once, so that a failing disk does not make the cluster copy the same ranges again and again.
-                runNode(directory);
             }
-            directory.close();
-        } finally {
-            stopped.countDown();
         }
     }
 
