@@ -8,6 +8,7 @@ import io.rondo.protocol.host.RowStore;
 import io.rondo.protocol.host.StreamingBudget;
 import io.rondo.protocol.message.CatchUpChunk;
 import io.rondo.protocol.message.CatchUpRefusal;
+import io.rondo.protocol.message.CopyPriority;
 import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Placement;
@@ -25,11 +26,15 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** Starts and ends the sessions that copy the ranges which are not current, a few at a time. */
 public final class CatchUp {
     private static final int MAX_SESSIONS = 8;
+
+    private record RateKey(int sourceNodeId, CopyPriority priority) {}
 
     private final Identity self;
     private final DiskSpaceGuard diskSpaceGuard;
@@ -52,6 +57,9 @@ public final class CatchUp {
     private final Long2ObjectMap<CopySession> sessions = new Long2ObjectOpenHashMap<>();
     private final Int2ObjectMap<RangeCopy> copiesByRange = new Int2ObjectOpenHashMap<>();
     private final SlowStart slowStart;
+
+    /** The end of the wait after the last chunks of finished sessions. Their successors must not request rows earlier. */
+    private final Map<RateKey, Long> rowsDueMicrosByKey = new HashMap<>();
 
     public CatchUp(
             Identity self,
@@ -139,6 +147,14 @@ public final class CatchUp {
         copiesByRange.values().removeIf(copy -> !copy.isValid());
     }
 
+    long getRowsDueMicros(CopySession session) {
+        return rowsDueMicrosByKey.getOrDefault(getRateKey(session), scheduler.getNowMicros());
+    }
+
+    private static RateKey getRateKey(CopySession session) {
+        return new RateKey(session.sourceNodeId, session.getPriority());
+    }
+
     void abortSession(CopySession session) {
         session.stop();
         sessions.remove(session.getId());
@@ -150,6 +166,7 @@ public final class CatchUp {
         RangeState range = session.copy.range;
         session.stop();
         sessions.remove(session.getId());
+        rowsDueMicrosByKey.merge(getRateKey(session), session.getRowsDueMicros(), Math::max);
         copiesByRange.remove(range.getIndex());
         observer.countEvent(range.hasRows() ? Event.CATCH_UP_FROM_JOURNAL : Event.CATCH_UP_FROM_SNAPSHOT);
         learner.markComplete(range, lastChunk.complete(), lastChunk.drainedEpoch());

@@ -41,7 +41,7 @@ final class CopySession {
     private final Observer observer;
     private final RowStore rowStore;
     private final StreamingBudget streamingBudget;
-    private final int sourceNodeId;
+    final int sourceNodeId;
     private final boolean canSourceCompare;
     private CatchUpRequest request;
     private @Nullable RowDigests digests;
@@ -90,6 +90,10 @@ final class CopySession {
         return request.sessionId();
     }
 
+    long getRowsDueMicros() {
+        return rowsDueMicros;
+    }
+
     void requestNextChunk() {
         if (!copy.isValid()) {
             return;
@@ -124,6 +128,9 @@ final class CopySession {
         chunkIndex++;
         owner.watermarks.adopt(copy.range, chunk.watermark());
         RowCursor.Changes changes = copy.advance(chunk, digests);
+        if (chunk.chunkIndex() == 0) {
+            rowsDueMicros = owner.getRowsDueMicros(this);
+        }
         reserveRate(chunk, changes);
         keepSourceAlive();
         copy.writer.store(chunk, changes, () -> {
@@ -164,7 +171,7 @@ final class CopySession {
         observer.onEvent(Event.SNAPSHOT_COMPARED_BYTES, Math.toIntExact(changes.comparedBytes()));
     }
 
-    private CopyPriority getPriority() {
+    CopyPriority getPriority() {
         Shards shards = ring.getShards(copy.range.getIndex());
         int otherLiveMask = failureDetector.getLiveMask(shards) & ~shards.getBit(self.getNodeId());
         if (otherLiveMask == shards.getFullMask()) {

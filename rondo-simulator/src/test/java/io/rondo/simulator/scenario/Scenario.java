@@ -55,6 +55,7 @@ final class Scenario {
     static final int MAX_INPUT_BYTES = 100_000;
 
     private static final long TIMEOUT_MICROS = 120 * SECOND;
+    private static final long STREAMING_BYTES_PER_SECOND = 1L << 30;
 
     private final Environment environment;
     private final StaticRing ring;
@@ -70,8 +71,12 @@ final class Scenario {
     }
 
     Scenario(int nodeCount, NodeSet replicasOfA, NodeSet replicasOfB, long maxStateBytes) {
+        this(nodeCount, replicasOfA, replicasOfB, createSettings(maxStateBytes, STREAMING_BYTES_PER_SECOND));
+    }
+
+    Scenario(int nodeCount, NodeSet replicasOfA, NodeSet replicasOfB, Settings settings) {
         Ranges ranges = new Ranges(2);
-        Parameters parameters = createParameters(nodeCount, replicasOfA.size(), ranges, maxStateBytes);
+        Parameters parameters = createParameters(nodeCount, replicasOfA.size(), ranges, settings);
         environment = Environment.create(
                 parameters,
                 new SeededRandom(Long.getLong("rondo.seed", 1)),
@@ -351,6 +356,11 @@ final class Scenario {
     }
 
     static Parameters createParameters(int nodeCount, int replicationFactor, Ranges ranges, long maxStateBytes) {
+        return createParameters(
+                nodeCount, replicationFactor, ranges, createSettings(maxStateBytes, STREAMING_BYTES_PER_SECOND));
+    }
+
+    private static Parameters createParameters(int nodeCount, int replicationFactor, Ranges ranges, Settings settings) {
         return new Parameters(
                 nodeCount,
                 replicationFactor,
@@ -362,10 +372,10 @@ final class Scenario {
                 50 * MILLISECOND,
                 0,
                 4_000,
-                createSettings(maxStateBytes));
+                settings);
     }
 
-    private static Settings createSettings(long maxStateBytes) {
+    static Settings createSettings(long maxStateBytes, long streamingBytesPerSecond) {
         return new Settings(
                 3 * SECOND,
                 2 * MILLISECOND,
@@ -378,7 +388,7 @@ final class Scenario {
                 1_000,
                 MAX_INPUT_BYTES,
                 maxStateBytes,
-                1L << 30,
+                streamingBytesPerSecond,
                 Limits.createDefault(3 * SECOND));
     }
 
