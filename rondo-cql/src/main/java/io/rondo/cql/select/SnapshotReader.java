@@ -70,6 +70,10 @@ final class SnapshotReader implements Callback<ReadResult> {
     private int fetchCount;
     private int reclaimCount;
     private boolean hasReservation;
+    private boolean hasFailedFetch;
+
+    /** They delete the expired rows of the previous fetch, which the current one skips by higher limits. */
+    private List<ReclaimCommand> deferredCommands = List.of();
 
     /** Set once a fetch has met far more bytes than the limits of its spans allow for. */
     private boolean hasLargeRows;
@@ -185,12 +189,13 @@ final class SnapshotReader implements Callback<ReadResult> {
         start();
     }
 
-    /** Deleting a long run of expired rows takes the place of higher limits, so the fetches stay small. */
+    /** Deleting a long run of expired rows takes the place of higher limits once those cannot rise. */
     private void reclaimAndFetch(ReadResult result) {
         List<ReclaimCommand> commands = reclaimCount < MAX_RECLAIM_COUNT && execution.isUpgradeComplete()
                 ? ExpiredRows.createCommands(fetchedSpans, result, MIN_RECLAIMED_ROWS)
                 : List.of();
-        if (commands.isEmpty()) {
+        deferredCommands = canDeferDeletions(result) ? commands : List.of();
+        if (commands.isEmpty() || !deferredCommands.isEmpty()) {
             fetch(result.pages());
             return;
         }
@@ -200,9 +205,23 @@ final class SnapshotReader implements Callback<ReadResult> {
         });
     }
 
+    /** A deletion reads its rows again, so it is faster to skip them, and to delete them after the answer. */
+    private boolean canDeferDeletions(ReadResult result) {
+        return !hasFailedFetch
+                && spans.size() == 1
+                && GROWTH_FACTOR * result.pages().getFirst().byteCount() < MAX_PARTITION_BYTES;
+    }
+
     @Override
     public void onFailure(Failure failure) {
-        if (failure == Failure.RESULT_MEMORY && !hasLargeRows) {
+        if (!deferredCommands.isEmpty()) {
+            // Otherwise every later query could fail at the same size.
+            List<ReclaimCommand> commands = deferredCommands;
+            deferredCommands = List.of();
+            hasFailedFetch = true;
+            fetchCount = 0;
+            ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), _ -> fetch(List.of()));
+        } else if (failure == Failure.RESULT_MEMORY && !hasLargeRows) {
             hasLargeRows = true;
             fetch(List.of());
         } else {

@@ -6,7 +6,6 @@ import io.rondo.cql.plan.Plan;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
-import io.rondo.testing.KnownBug;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +78,16 @@ final class ExpiryTest {
         assertThat(session.run("SELECT slot FROM leases WHERE name = 'a' LIMIT 1"))
                 .containsExactly("30000");
 
-        KnownBug.expectFailure("K23", () -> assertThat(commandCountAtLastRead).hasValueLessThanOrEqualTo(1));
+        assertThat(commandCountAtLastRead).hasValueLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void queryContinuesAfterAFailedFetchOfExpiredRows() {
+        insertLiveRowAmongExpiredOnes();
+        database.setMaxReadRowCount(20_000);
+
+        assertThat(session.run("SELECT slot FROM leases WHERE name = 'a' LIMIT 1"))
+                .containsExactly("30000");
     }
 
     private void insertLiveRowAmongExpiredOnes() {

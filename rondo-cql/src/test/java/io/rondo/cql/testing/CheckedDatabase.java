@@ -46,6 +46,7 @@ public final class CheckedDatabase implements Database, Clock {
     private long timestampLeadMicros;
     private long lossMicros;
     private int readCount;
+    private int maxReadRowCount = Integer.MAX_VALUE;
     private long fetchedBytes;
     private IntConsumer readListener = _ -> {};
     private Runnable beforeNextCommand = () -> {};
@@ -90,6 +91,11 @@ public final class CheckedDatabase implements Database, Clock {
                 throw new AssertionError(cause);
             }
         });
+    }
+
+    /** Makes a read time out if its first span has a higher row limit. */
+    public void setMaxReadRowCount(int rowCount) {
+        maxReadRowCount = rowCount;
     }
 
     /** Makes every request fail with {@code failure}, or with null succeed again. */
@@ -193,6 +199,10 @@ public final class CheckedDatabase implements Database, Clock {
             return;
         }
         readListener.accept(++readCount);
+        if (spans.getFirst().rowLimit() > maxReadRowCount) {
+            callback.onFailure(Failure.TIMEOUT);
+            return;
+        }
         long firstToken = spans.getFirst().getFirstToken();
         boolean isOneToken = spans.stream()
                 .allMatch(span -> span.getFirstToken() == firstToken && span.getLastToken() == firstToken);
