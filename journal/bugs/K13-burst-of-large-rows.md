@@ -1,8 +1,11 @@
-# K13, K23: the first burst of updates to large rows is not bounded (open)
+# K13, K23: the first burst of updates to large rows is not bounded (partly fixed)
 
 - **Found by** the project's own measurements; see [large writes](../large-writes.md).
 - **Symptom.** Of 64 concurrent updates of 9 MB rows, about a third time out. Their outcomes are created faster than they are replicated. Three nodes with heaps of
   512 MiB survived that.
 - **Cause.** Admission learns the size of a row from an outcome, and the whole burst has committed by then.
-- **State.** Their inputs are bounded ([K8](K8-unmeasured-input.md)), but not their outcomes. To refuse the excess in time, a node would have to read each row before it proposes.
-- **Test.** `LargeRowBurstScenarioTest`, expected to fail. The timeouts did not show in the simulator, even at 100 Mbit/s, so they have no test.
+- **Fix.** An event loop remembers the sizes of the last 16,384 rows of at least 512 KiB that it has applied. A command that reads one counts with that size before it is proposed.
+  Of 96 updates of 3 MB rows on three shared CPUs, 2 succeeded and 94 timed out. Now 9 succeeded, and the others got `Overloaded`, unapplied. Each is one run.
+- **Cost.** The first command that reads such a row counts even if it writes nothing.
+- **Open.** A coordinator does not know the rows that it does not replicate, or has not applied since its start or since their last use. It would have to read each row before it proposes.
+- **Test.** `LargeRowBurstScenarioTest`, whose burst of unknown size is expected to fail. The timeouts did not show in the simulator, even at 100 Mbit/s, so they have no test.

@@ -248,6 +248,7 @@ final class Components {
         scrubber = new Scrubber(self, settings, ring, scheduler, outbox, observer, state, rowRepair);
         learner = new Learner(self, ring, outbox, observer, state, waits, effect -> {
             rowSource.onApplied(effect);
+            capacity.recordWrites(effect.writes());
             rowRepair.onApplied(effect);
             scrubber.onApplied(effect);
         });

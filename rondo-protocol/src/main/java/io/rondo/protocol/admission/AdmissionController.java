@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rondo.protocol.Limits;
 import io.rondo.protocol.Settings;
 import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
 import io.rondo.protocol.host.Observer;
@@ -142,8 +143,8 @@ public final class AdmissionController {
     }
 
     /** Counts a command that starts. The bytes of a large one are released when the returned timer runs. */
-    public Scheduler.Timer leaseBytes(int commandBytes) {
-        long byteCount = capacity.estimateLargeBytes(commandBytes);
+    public Scheduler.Timer leaseBytes(Command command, int commandBytes) {
+        long byteCount = capacity.takeLargeBytes(command, commandBytes);
         if (byteCount == 0) {
             return Scheduler.Timer.NONE;
         }

@@ -10,6 +10,7 @@ import io.rondo.protocol.replica.StallDetector;
 import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.ring.Ring;
 import io.rondo.protocol.ring.Shards;
+import io.rondo.protocol.row.Write;
 import io.rondo.protocol.runtime.DiskSpaceGuard;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.FlowControl;
@@ -17,6 +18,7 @@ import io.rondo.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ public final class Capacity {
     private final LongSet reportedBlockedTokens = new LongOpenHashSet();
     private final FullRanges reportedFullRanges;
     private final Set<Shards> reservedWindows = new HashSet<>();
+    private final LargeRows largeRows = new LargeRows();
     private long largeBytesInFlight;
 
     /** The bytes by which recent outcomes exceeded their commands. A short update of a large row writes all of it. */
@@ -106,7 +109,7 @@ public final class Capacity {
             return Bottleneck.ofEngine(Failure.CLOCK_UNSETTLED);
         } else if (memoryGuard.isRowStoreBacklogged()) {
             return Bottleneck.ofEngine(Failure.DISK_BACKLOG);
-        } else if (largeBytesInFlight >= limits.maxLargeBytes() && estimateLargeBytes(commandBytes) > 0) {
+        } else if (largeBytesInFlight >= limits.maxLargeBytes() && estimateLargeBytes(command, commandBytes) > 0) {
             return Bottleneck.ofEngine(Failure.LARGE_WRITES);
         }
         return null;
@@ -144,6 +147,10 @@ public final class Capacity {
         meanGrowthBytes += (Math.max(0, growthBytes) - meanGrowthBytes) / GROWTH_SAMPLE_COUNT;
     }
 
+    public void recordWrites(List<Write> writes) {
+        largeRows.recordWrites(writes);
+    }
+
     public void setShedding(boolean shedsClients) {
         isShedding = shedsClients;
     }
@@ -172,9 +179,19 @@ public final class Capacity {
     }
 
     /** The bytes with which a command counts while it is in flight, which is 0 unless it is large. */
-    long estimateLargeBytes(int commandBytes) {
-        long byteCount = commandBytes + meanGrowthBytes;
+    private long estimateLargeBytes(Command command, int commandBytes) {
+        long rowBytes = largeRows.isEmpty() ? 0 : largeRows.estimateBytes(command.getReads());
+        long byteCount = Math.max(rowBytes, commandBytes + meanGrowthBytes);
         return byteCount > limits.largeCommandBytes() ? byteCount : 0;
+    }
+
+    /** The estimate for a command that starts. Its rows do not count again until they are written. */
+    long takeLargeBytes(Command command, int commandBytes) {
+        long byteCount = estimateLargeBytes(command, commandBytes);
+        if (byteCount > 0 && !largeRows.isEmpty()) {
+            largeRows.removeRows(command.getReads());
+        }
+        return byteCount;
     }
 
     void addLargeBytes(long byteCount) {

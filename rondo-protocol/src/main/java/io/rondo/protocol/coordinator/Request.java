@@ -61,7 +61,7 @@ final class Request implements Waiter {
     }
 
     void leaseBytes() {
-        byteLease = batcher.admission.leaseBytes(encoded.length);
+        byteLease = batcher.admission.leaseBytes(command, encoded.length);
     }
 
     void releaseBytes() {

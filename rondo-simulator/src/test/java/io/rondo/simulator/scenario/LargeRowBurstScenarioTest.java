@@ -2,6 +2,7 @@ package io.rondo.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rondo.protocol.message.PreAccept;
 import io.rondo.protocol.message.StoreOutcome;
 import io.rondo.simulator.workload.Statement;
 import io.rondo.testing.KnownBug;
@@ -27,6 +28,27 @@ class LargeRowBurstScenarioTest {
                 .distinct()
                 .count();
         KnownBug.expectFailure("K13", () -> assertThat(outcomeCount).isLessThan(WRITE_COUNT));
+    }
+
+    @Test
+    void firstUpdatesOfKnownLargeRowsStartOneAtATime() {
+        int rowCount = 4;
+        for (int index = 0; index < rowCount; index++) {
+            scenario.awaitSuccess(
+                    scenario.submit(2, new Statement(Statement.Kind.PUT, Scenario.TOKEN_A + index, 2, ROW_BYTES)));
+        }
+        scenario.runFor(Scenario.SECOND);
+        Interception proposals = scenario.block(Packets.ofType(PreAccept.class));
+
+        for (int index = 0; index < rowCount; index++) {
+            scenario.submit(1, new Statement(Statement.Kind.APPEND, Scenario.TOKEN_A + index, 2, 0));
+        }
+        scenario.runFor(Scenario.MILLISECOND);
+
+        assertThat(proposals.getPayloads().stream()
+                        .map(payload -> ((PreAccept) payload).id())
+                        .distinct())
+                .hasSize(1);
     }
 
     private void submitBurst() {
