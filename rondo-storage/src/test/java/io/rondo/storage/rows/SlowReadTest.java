@@ -46,7 +46,7 @@ class SlowReadTest {
     void readBlocksNoWriteAndReturnsTheLatestRow() {
         Runnable delivery = loadRowsWithoutDelivery();
         for (int index = 0; index < 8; index++) {
-            fillBuffer(index == 0 ? 0 : 2);
+            fillBuffer(2L * index);
             assertThat(fixture.getLoop().isBacklogged()).isFalse();
         }
         delivery.run();
