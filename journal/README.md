@@ -29,6 +29,7 @@ versions are measured against it.
 - [The independent check](independent-check.md)
 - [Large writes](large-writes.md)
 - [The load generator](load-generator.md)
+- [Tests that became milder](loosened-tests.md)
 - [Measurements](measurements.md)
 - [The figures of release 0.4.0](figures-of-0.4.0.md)
 - [Where the engine departs from the model-checked protocol](protocol-changes.md)

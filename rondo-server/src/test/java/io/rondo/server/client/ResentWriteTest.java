@@ -229,6 +229,17 @@ class ResentWriteTest {
     @ParameterizedTest
     @ValueSource(ints = {0, -1_000_000})
     void timestampsThatDoNotAdvanceAreRefusedAtMostOnce(int step) throws IOException {
+        assertThat(countRefusalsOfAlternatingWrites(step)).isEqualTo(step == 0 ? 0 : 1);
+    }
+
+    @Test
+    void slowlyFallingTimestampsAreRefusedAtMostOnce() throws IOException {
+        int refusalCount = countRefusalsOfAlternatingWrites(-1);
+
+        KnownBug.expectFailure("U28", () -> assertThat(refusalCount).isLessThanOrEqualTo(1));
+    }
+
+    private int countRefusalsOfAlternatingWrites(int step) throws IOException {
         connectDriver(JAVA);
         int refusalCount = 0;
         for (int index = 0; index < 20; index++) {
@@ -238,7 +249,7 @@ class ResentWriteTest {
                 refusalCount++;
             }
         }
-        assertThat(refusalCount).isEqualTo(step == 0 ? 0 : 1);
+        return refusalCount;
     }
 
     @ParameterizedTest

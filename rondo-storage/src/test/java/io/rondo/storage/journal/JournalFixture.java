@@ -41,6 +41,10 @@ public final class JournalFixture implements JournalHost, FlushTracker {
         return Integer.MAX_VALUE - directory.remainingOperationCount;
     }
 
+    public void setDiskOperationListener(Runnable listener) {
+        directory.operationListener = listener;
+    }
+
     LoopJournal getLoop(int loopIndex) {
         return journal.getJournal(loopIndex);
     }

@@ -77,7 +77,11 @@ final class MemoryDirectory implements JournalDirectory {
     /** The number of modifying operations that succeed before all fail. */
     int remainingOperationCount = Integer.MAX_VALUE;
 
+    /** Runs before each modifying operation, on its thread. */
+    Runnable operationListener = () -> {};
+
     private void countOperation() throws IOException {
+        operationListener.run();
         if (remainingOperationCount-- <= 0) {
             throw new IOException("injected I/O error");
         }
