@@ -1,0 +1,44 @@
+# Tests that became milder
+
+A reviewer (a model) who wrote none of these tests checked each change. One hid a bug, [U28](bugs/U28-falling-timestamps.md). "Read" means that nothing was run.
+
+## From 0.4.0 to 0.5.0
+
+The list comes from a part of the commits.
+
+| Commit | Change | Check | Verdict |
+|---|---|---|---|
+| `2744e76e` | No node stays down while rows are damaged, and damage never overlaps. | Without both rules, with two replicas overlapping, 1 of 800 seeds stalled: one replica was damaged, one needed a copy, and the third was down. Overlap alone passed 300 seeds with ring changes. | The first is justified. **Restored** overlap on a minority, which needs five replicas. |
+| `72c46047` | A barrier's reply may omit replicated transactions. | Undone: 22 of 23 seeds fail at a reply with a digest. | Justified. Three planted bugs cover the digest. |
+| `ac6912f5` | Quiescence ignores `HealthReport`. | Undone: 20 seeds pass. | Kept, since it answers a `Ping`, which is ignored too. |
+| `b4dd24ad` | A scrub may find differences. | Read | Justified: only after a scenario has altered a row. |
+| `65910b8a` | Cluster time counts from the founding clocks. | Read | Justified, with the same tolerance. |
+| `e9226a00`, `1707be5e` | The `disk` rollback keeps its marker, and an operator confirms disks. | Read | `old-disk` deletes the marker. The operator masks K17, a known issue. |
+| `48575f45` | `RecoverRangeIT` expects "unknown". | Read | Justified: `ABORTED` could be false. |
+| `327c4436` | `ClockIT` retries. | Undone in three tests. Two pass, and `recover-range` refuses a node that has been down for under 5 s. | Justified |
+| `df47b2f5` | Its client's date moves with the nodes'. | Read | Justified: it models a three-day outage. |
+| `25bfeff4`, `e2ffd307`, `87d20cd1` | Schedules of four scenarios | Undone: three pass, and one sends no read to the nearest replica. With seeds 2 and 3, 2 and 1 of all 373 scenarios fail, on two counts and an error's reason. | No invariant was violated. Those three still depend on their seed. |
+| `d86b7ed4` | The replay test skips to a seed with peers. | Read | Justified: it checks each seed on the way. |
+| `43c214fa` | No campaign must reach `CLOCK_UNSETTLED`. | 11 of 100 seeds of `--ring-changes --cql` reach it. | **Restored** for that campaign |
+| `45dd5cb9` | `bench --direct` resends a starting node's refusals. | Read | Drivers do too. It masks K22, a known issue. |
+| `6c0ce3cf` | A fault command ignores an exception. | Read | Justified: only if the process has exited. |
+| `258380fa` | A planted bug was deleted. | Planted again: `ObservingJournalTest` fails. | **Restored** |
+| `700cc1b6`, `95b279ce`, `9cb9de89` | Three more were deleted. | Their code is gone. Scenarios fail with each successor planted. | Justified |
+| `9690fcc6` | `ClientMemoryTest` completes one read at a time. | Undone, it fails by reading early and by assuming an order of responses. Without those, the limit holds. | **Restored** as a second case |
+| `ac6912f5`, `fdbd2b6b` | `sick:cpu` is milder; a scan may take two reads. | Read | Justified: the fault is meant to leave a quarter of the CPU, and that scan test never had a lower bound. |
+
+## The last fixes of 0.6.0
+
+These are the changes after `84bc89f7`.
+
+| Change | Check | Verdict |
+|---|---|---|
+| `ResentWriteTest` lowers timestamps by 1 s, not 1 µs. | Undone, it fails. | **Hid U28.** Restored as an expected failure. |
+| It sleeps for 2 ms before a copy with a higher timestamp, and renews a Node.js timestamp only after `UNPREPARED`. | Read | The sleep avoids a prompt copy of an unprepared write, an open part of W2 without its own test. The second is justified. |
+| The agreement check allows a commit after an invalidation on a forced range. | It did not check that the commands are dropped. | **Tightened**: such a commit must have no results. |
+| `FrozenFileSystemTest` lost the call that it tested. | It passed with a lock that blocks the loop during a write. | **Added** a case that fails with that lock. Neither runs the server's event loop. |
+| `LargeOutcomeIT` allows 3.5 copies, not 2.5. | Undone: 3.09 copies. | Justified: the old bound, an expected failure, omitted the definition. A fourth copy fails. |
+| `LargeInputIT` and `InputSizeCheckTest` expect a paged read to succeed. | Read | Justified: its refusal was U22. |
+| `TransitionChecker` allows two joiners from three to five replicas. `ClonedClusterTest`, `FullDiskTest` and a schedule of `RingChangeTest` were rewritten. | Read | Justified |
+| `RowDamageTest` damages a block without the store's metadata. | Read | Justified for W9. Damage to that metadata still costs a node all of its rows. |
+| `EdgeCaseAnswersTest` lost the case `d * (1 / 2)`. | Read | That part of W50's fix was undone, and is a listed difference from Cassandra. |
