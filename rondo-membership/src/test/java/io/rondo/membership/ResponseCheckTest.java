@@ -87,6 +87,22 @@ class ResponseCheckTest {
         assertThat(answers).hasSize(3).containsOnly(isDrained);
     }
 
+    @Test
+    void drainIsRememberedAcrossARollingRestart() {
+        WriteOrigin origin = new WriteOrigin(coordinator.nodeId, coordinator.incarnation, 1, 10);
+        for (FakeNode node : cluster.nodes) {
+            node.run(() -> node.membership.announceDrain(() -> {}));
+            cluster.events.runFor(SECOND);
+            node.start();
+            cluster.events.runFor(5 * SECOND);
+        }
+
+        cluster.nodes.forEach(node -> node.run(() -> node.membership.checkResponseSent(origin, answers::add)));
+        cluster.events.runFor(2 * SECOND);
+
+        assertThat(answers).containsExactly(true, true, true);
+    }
+
     private void startCheck(FakeNode node) {
         WriteOrigin origin = new WriteOrigin(coordinator.nodeId, coordinator.incarnation, 1, 10);
         node.run(() -> node.membership.checkResponseSent(origin, answers::add));

@@ -43,8 +43,9 @@ record MetadataChange(Environment environment, Request request, StampedFrame fra
                                 + " has already run, and may have been applied. It was not repeated")));
     }
 
+    /** The change has not started, even if its receipt commits. */
     @Override
     public void onFailure(Failure failure) {
-        request.fail(CqlException.ofWriteFailure(failure));
+        request.fail(CqlException.ofWriteFailure(failure == Failure.TIMEOUT ? Failure.UNAVAILABLE : failure));
     }
 }

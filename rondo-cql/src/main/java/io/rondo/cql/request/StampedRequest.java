@@ -6,6 +6,8 @@ import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.protocol.api.WriteOrigin;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 record StampedRequest(Environment environment, Request request, WriteStamp stamp, byte @Nullable [] preparedId)
         implements StampedFrame {
+    private static final long PREPARATION_POLL_MILLIS = 2;
+    private static final int MAX_PREPARATION_POLL_COUNT = 25;
+
     @Override
     public WriteStamp getStamp() {
         return stamp;
@@ -43,8 +48,18 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
 
     @Override
     public void requestResend(long earlierTimestamp) {
+        requestResend(earlierTimestamp, MAX_PREPARATION_POLL_COUNT);
+    }
+
+    /** Waits briefly to send {@code UNPREPARED}, because the driver does not retry a {@link ResendException} after another retry. */
+    private void requestResend(long earlierTimestamp, int remainingPollCount) {
         Session session = request.getSession();
         boolean isPrepared = stamp.renewal() == Renewal.ALWAYS_PREPARED && session.tryRequestPreparation();
+        if (!isPrepared && stamp.renewal() == Renewal.ALWAYS_PREPARED && remainingPollCount > 0) {
+            CompletableFuture.delayedExecutor(PREPARATION_POLL_MILLIS, TimeUnit.MILLISECONDS, environment.executor())
+                    .execute(() -> requestResend(earlierTimestamp, remainingPollCount - 1));
+            return;
+        }
         // The receipt permits the retry of a higher timestamp. That of any other can keep it, and needs an exemption.
         if (stamp.getTimestamp() <= earlierTimestamp) {
             // Timestamps that are not unique can come from several clocks, so even a new one can be below

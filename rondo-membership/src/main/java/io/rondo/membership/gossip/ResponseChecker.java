@@ -72,7 +72,8 @@ public final class ResponseChecker {
                 .filter(node -> node.id() != context.getNodeId())
                 .toList();
         peers.stream().map(Node::id).filter(statuses::isUp).forEach(unacknowledgedNodeIds::add);
-        context.sendToAll(peers, new DrainNotice(context.identity.incarnation()));
+        drainedIncarnations.put(context.getNodeId(), context.identity.incarnation());
+        context.sendToAll(peers, new DrainNotice(drainedIncarnations));
         finishDrainIfAcknowledged();
     }
 
@@ -81,7 +82,8 @@ public final class ResponseChecker {
             case ResponseStatusRequest request -> answerRequest(envelope.address(), request.origin());
             case ResponseStatusReply reply -> onStatus(reply.origin(), reply.status());
             case DrainNotice notice -> {
-                drainedIncarnations.put(envelope.nodeId(), notice.incarnation());
+                notice.incarnations()
+                        .forEach((nodeId, incarnation) -> drainedIncarnations.merge(nodeId, incarnation, Math::max));
                 context.send(envelope.address(), new DrainAcknowledgement());
             }
             case DrainAcknowledgement _ -> {

@@ -32,10 +32,12 @@ import io.rondo.protocol.ring.RangeStatus;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The wire format of control messages. New fields go at the end of a message, where older releases ignore them. */
 public final class ControlCodec {
@@ -200,8 +202,13 @@ public final class ControlCodec {
                     buffer -> new ResponseStatusReply(readOrigin(buffer), ResponseStatus.values()[buffer.readByte()])),
             new Format<>(
                     DrainNotice.class,
-                    (buffer, notice) -> buffer.writeInt(notice.incarnation()),
-                    buffer -> new DrainNotice(buffer.readInt())),
+                    (buffer, notice) -> Wire.writeList(
+                            buffer,
+                            List.copyOf(notice.incarnations().entrySet()),
+                            (output, entry) -> output.writeInt(entry.getKey()).writeInt(entry.getValue())),
+                    buffer -> new DrainNotice(
+                            Wire.readList(buffer, input -> Map.entry(input.readInt(), input.readInt())).stream()
+                                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)))),
             new Format<>(DrainAcknowledgement.class, (_, _) -> {}, _ -> new DrainAcknowledgement()));
 
     private static final List<Class<?>> TYPES =

@@ -8,6 +8,7 @@ import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
 import io.rondo.protocol.ring.RangeStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -99,8 +100,8 @@ public sealed interface ControlMessage {
 
     record ResponseStatusReply(WriteOrigin origin, ResponseStatus status) implements ResponseMessage {}
 
-    /** The sender stops, and has answered every request of {@code incarnation}. */
-    record DrainNotice(int incarnation) implements ResponseMessage {}
+    /** The sender stops, and has answered every request. {@code incarnations} has, by node ID, each drain that it knows of. */
+    record DrainNotice(Map<Integer, Integer> incarnations) implements ResponseMessage {}
 
     record DrainAcknowledgement() implements ResponseMessage {}
 }
