@@ -117,6 +117,25 @@ class CalendarTimeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void zoneThatWasCutOffOutweighsTwoZonesThatJumpedMeanwhile(int restartCount) {
+        startWithLag(HOUR);
+        for (FakeNode node : cluster.nodes.reversed().subList(0, restartCount)) {
+            node.start();
+            cluster.events.runFor(15 * SECOND);
+        }
+        cluster.isolatedNodes.add(cluster.getNode(3));
+        cluster.events.runFor(8 * SECOND);
+        cluster.nodes.subList(0, 2).forEach(node -> node.skewMicros = 24 * HOUR);
+        cluster.events.runFor(15 * SECOND);
+
+        cluster.isolatedNodes.clear();
+        cluster.events.runFor(20 * SECOND);
+
+        assertCalendarIsTrue();
+    }
+
     private void skewAllClocks(long skewMicros) {
         cluster.nodes.forEach(node -> node.skewMicros = skewMicros);
         cluster.events.runFor(130 * SECOND);

@@ -25,6 +25,9 @@ final class CalendarEstimator {
 
     private boolean isWallClockWrong;
 
+    /** The calendar origin before a jump of all zones that answered, until every zone has answered. */
+    private OptionalLong unrefutedOriginMicros = OptionalLong.empty();
+
     CalendarEstimator(Context context, Samples samples) {
         this.context = context;
         this.clock = context.clock;
@@ -39,6 +42,10 @@ final class CalendarEstimator {
             List<Long> voters = selectVoters(zones);
             if (voters.isEmpty() && isEstablished) {
                 formerCalendars.addOrigin(clock.getCalendarOriginMicros());
+                unrefutedOriginMicros = OptionalLong.of(unrefutedOriginMicros.orElse(clock.getCalendarOriginMicros()));
+            }
+            if (samples.coversZones(Integer.MAX_VALUE)) {
+                unrefutedOriginMicros = OptionalLong.empty();
             }
             clock.setCalendarOrigin(Samples.selectMedian(voters.isEmpty() ? zones : voters, clock.getOriginMicros()));
             boolean mayChoose = isEstablished
@@ -56,7 +63,9 @@ final class CalendarEstimator {
 
     /** The value of {@link Pong#wallOffsetMillis}. */
     OptionalLong findWallOffsetMillis() {
-        return isEstablished ? OptionalLong.of(clock.getOffsetMicros() / 1000) : OptionalLong.empty();
+        return isEstablished && unrefutedOriginMicros.isEmpty()
+                ? OptionalLong.of(clock.getOffsetMicros() / 1000)
+                : OptionalLong.empty();
     }
 
     /** The zones that agree with the best reference that any zone agrees with. Empty if all zones have jumped. */
@@ -78,6 +87,12 @@ final class CalendarEstimator {
                 isFromPeers = false;
                 return voters;
             }
+        }
+        voters = unrefutedOriginMicros.isPresent()
+                ? selectAgreeing(zones, unrefutedOriginMicros.getAsLong())
+                : List.of();
+        if (!voters.isEmpty()) {
+            return voters;
         }
         List<Long> peerCalendars = zones.stream().filter(this::isCalendarOfPeer).toList();
         return peerCalendars.stream()
