@@ -25,11 +25,11 @@ The list comes from a part of the commits.
 | `258380fa` | A planted bug was deleted. | Planted again: `ObservingJournalTest` fails. | **Restored** |
 | `700cc1b6`, `95b279ce`, `9cb9de89` | Three more were deleted. | Their code is gone. Scenarios fail with each successor planted. | Justified |
 | `9690fcc6` | `ClientMemoryTest` completes one read at a time. | Undone, it fails by reading early and by assuming an order of responses. Without those, the limit holds. | **Restored** as a second case |
-| `ac6912f5`, `fdbd2b6b` | `sick:cpu` is milder; a scan may take two reads. | Read | Justified: the fault is meant to leave a quarter of the CPU, and that scan test never had a lower bound. |
+| `ac6912f5`, `fdbd2b6b` | `sick:cpu` is milder; a scan may take two reads. | Read | Justified: the fault is meant to leave a quarter of the CPU, and the only such scan test found, in `GroupIndexTest`, always allowed two. |
 
 ## The last fixes of 0.6.0
 
-These are the changes after `84bc89f7`.
+These are the changes from `84bc89f7` to `65c5c06f`.
 
 | Change | Check | Verdict |
 |---|---|---|
