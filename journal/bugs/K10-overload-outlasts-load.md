@@ -1,10 +1,18 @@
 # K10: overload outlasts its load
 
-**Found by** the developers (models). **Open; no fix was tried.**
+**Found by** the developers (models). **Partly fixed.**
 
 **Symptom.** 24 simulated nodes with slow CPUs serve ten trades a second on 200 tokens. After one burst of 400, every trade of the next 8 s fails, four fifths as `UNAVAILABLE`, with all nodes up.
 That is with the fix of [K9](K9-burst-of-trades.md).
 
-**Likely cause**, from reading the code: `FailureDetector` caps a peer's timeout at a third of the request timeout, so a peer with a longer queue counts as dead.
+**Causes.** (1) Each coordinator pinged a slow peer at the shortest interval, which made 9,422 pings against 1,534 proposals. (2) Timeouts end at a third of the request timeout, so a majority with longer
+queues counted as dead. Coordinators abandoned their transactions, and replicas restarted recoveries whose answers were still queued.
 
-**Test.** `SaturationScenarioTest.overloadOfManyCoordinatorsEndsWithItsLoad`, which is expected to fail.
+**Partial fix.** (1) Pings back off while they are unanswered. (2) `QueueDelay` extends the timeouts for a silent majority while the engine itself, or two of its peers, have recently been slow.
+Over six seeds, the failures among the trades of seconds 3 to 30 fell from 789 to 340 of 1,620 with (2), and none is `UNAVAILABLE`. Those figures are simulated.
+
+Extending the timeouts of every peer gave 236. It was not kept, because it delays the takeover from a cold coordinator.
+
+**Cost.** Just after such delays, the loss of a majority is detected up to 2 s later. The return of a peer after a short silence is noticed up to 250 ms later.
+
+**Test.** `SlowClusterScenarioTest.pingsToAPeerWithALongQueueBackOff`. `SaturationScenarioTest.overloadOfManyCoordinatorsEndsWithItsLoad` allows no `UNAVAILABLE`; its other assertion is expected to fail.

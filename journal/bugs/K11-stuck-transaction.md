@@ -5,7 +5,7 @@
 | Blocked tokens | State |
 |---|---|
 | Those of the stuck request | Inherent. An unreachable node may have executed and acknowledged it, so neither an abort nor a read of the old rows is safe. The tester's script reads only such tokens, so it was not rerun. |
-| Those of other requests in its batch | Fixed with [K4](K4-recover-range-limits.md): every request of a batch needs the same replica sets. |
+| Those of other requests in its batch | Fixed with [K4](K4-recover-range-limits.md), except for a backlog of 50 ms whose requests shared tokens connect. Those share a batch, because a transaction for each replica set, each waiting for the last, refuses a drop. |
 | Those of a transaction that has committed behind it | Open. |
 
 **Cause of the last.** `VoteDeferral` lets a batch pass until the token is late, defers on at most 16 tokens, and never defers an `Accept`.

@@ -18,3 +18,5 @@ batched. The batches of all loops conflicted with each other, and formed one cha
 **Cost.** With syncs of 20 ms and a short link, an event loop starts only a few thousand multi-token commands a second. That is calculated, not measured.
 
 **Test.** `CommandWindowScenarioTest`.
+
+**Still open.** The other three benchmarks were not run again: `hot-row` on 24 nodes, `batch:200` after large writes, and a node that shed its clients. None has a test.

@@ -22,16 +22,20 @@ Failed writes of 4,000 on 1,000 tokens, 3,000 of them at once, with 150 µs for 
 
 **Test.** `HeldRequestScenarioTest`.
 
+## The burst on real nodes
+
+Its commands started at once, conflicted, and became large batches, which are half as fast as single commands here. The window of [K21](K21-errors-under-heavy-load.md) keeps them single.
+Six nodes of one loop on 4 CPUs, with 4,500 trades a second among 1,000 players, from `bench --direct`, which was stopped for 1.3 s:
+
+| Build | Errors in each run | Batched commands |
+|---|---|---|
+| No window | 14,064 | 33,993 |
+| With the window, in two runs beside other variants that were not kept | 0, 0, 0 | 135 to 257 |
+
+With the window, the p99 was normal within 2 s of the generator's return.
+
 ## Still open
 
-A burst far beyond capacity fails later writes for longer than a request timeout: `SaturationScenarioTest.burstOnSixNodesDrainsWithinOneRequestTimeout` is expected to fail.
-The two removed parts (`8b3dcf37`) are not restored, because they have not been measured with the fix. `allWritesSucceedAfterALargeBurst` passes, but was not run on other seeds.
+A burst far beyond capacity fails later writes for longer than a request timeout: `SaturationScenarioTest.burstOnSixNodesDrainsWithinOneRequestTimeout` is expected to fail. A window of 32 removes only a quarter of those failures.
 
-The original 4,500 trades a second need more than the 3 cores that were available. `NODES=6 LOOPS=1 START_OPTIONS=--profile=small trade-contention RONDO ADDRESS 1000:600/s:uniform`, once each:
-
-| Batches | Errors | Seconds with a p99 above 1 s after the generator's stop | p99 afterwards |
-|---|---|---|---|
-| Only of equal replica sets (K4, chosen) | 2 | 2 | 84 to 230 ms |
-| Of any commands | 0 | 1 | 39 to 123 ms |
-
-On three cold nodes that shared those cores with the generator, `1000:3000:uniform` collapsed both before and after the fixes of K9 and K16: 22 and 57 trades a second, with 8,320 and 8,530 errors.
+On the same six nodes, 6,000 clients of 900 players still end in large batches, with 83 to 8,336 errors in 4 s. One queue, larger batches and no deferred votes gave 0 to 6,822, which decides nothing.
