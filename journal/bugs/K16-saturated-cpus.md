@@ -28,28 +28,36 @@ In a simulated [burst beyond capacity](K9-burst-of-trades.md), separate queues r
 
 **Test.** `BatchQueueScenarioTest.slowBatchDoesNotDelayCommandsOnUnconnectedTokens`. The time slice has none.
 
+## Second attempt
+
+Counts by reason showed that seven in ten failures of a `resize` were `contention` of requests over several partitions, in the seconds in which the cold joiners got their first clients.
+
+| Cause | Fix |
+|---|---|
+| A command waited one cycle of the chain for each replica set in its queue. | [Mixed batches](K4-recover-range-limits.md) |
+| A wait counted as contention only above one timeout, which a slow cluster inflates. | 50 ms suffice while few tokens are claimed. |
+| Deferred votes put each commit into the chain. | No deferral behind a chain that advances. |
+| Replicas relayed decisions past a mere queue. | A silence is reported after four timeouts. |
+| Windows shrank to 8 requests on seven nodes. | A lower bound that follows from the cluster's size. |
+| Requests timed out up to a tenth early. | A hundredth. |
+
+Not kept: a second transaction for commands that have waited for 500 ms, together with longer timeouts for all peers. `resize` then left 88 and 382 unserved.
+
+**Test.** `SlowClusterScenarioTest` and `RequestWindowTest`. **Cost.** More transactions can commit behind a [stuck one](K11-stuck-transaction.md) within its first timeout.
+
 ## Still open
 
-Unserved requests in every run of `verify`, with seed 2 on 3 cores, in order. `ring` was not run. The spread within one version is as large as that between versions,
-so these runs only suggest a gain over 0.5.0, and **do not show parity with 0.4.0**.
+Unserved requests in every alternation, with seed 2 on 3 cores of a busy machine. Bold runs failed `AVAILABILITY`. **They do not show parity with 0.4.0.**
 
-| Build | Scenario | Unserved, of requests | `AVAILABILITY` |
-|---|---|---|---|
-| Before the fix | `resize`, which had only one of its two faults | 110 of 13,594 | passed |
-| 0.4.0 | `resize` | 1,290 of 51,717 | failed |
-| 0.5.0, while a compiler briefly shared its cores | `resize` | 3,271 of 54,296 | failed |
-| Default slice and slack | `resize` | 1,838 of 38,660 | failed |
-| That, and an unbounded number of queues | `resize` | 704 of 42,090 | failed |
-| That, and iterations 3 ms apart | `resize` | 836 of 44,383 | failed |
-| The fix, before those of K4 and K9 | `resize` | 2,332 of 53,180 | failed |
-| **The fix** | `resize` | 1,063 of 49,113 | failed |
-| The fix, without K4's rule for batches | `resize` | 614 of 42,721 | failed |
-| **The fix** | `rejoin`; `all-down` | 6 of 22,979; 0 | passed |
-| 0.4.0 | `rejoin`; `all-down` | 0; 0 | passed |
-| 0.4.0 | `resize` | 8 of 35,087 | passed |
-| **The fix** | `resize` | 904 of 38,316 | failed |
+| Build | `ring` | `resize` | `rejoin` | `all-down` |
+|---|---|---|---|---|
+| `792dea5d` | 0, 1, 1 | 2, 277, 7 | 0, 0, 0 | 0, 0, 8 |
+| 0.4.0, in turn on the same cores | 0, 0, 0 | 0, 1, 61 | 0, 0, 0 | 0, 0, 0 |
+| About `75af8f94` | **207**, **1,583**, **956** | 71, **671**, 265 | 0, 0, **76** | 0, 0, 0 |
+| 0.4.0, at the same time on other cores | 21, 0, 1 | 0, 0, 44 | 0, 7, 0 | 0, 4, 0 |
 
-Not examined: deferred votes, the low-priority scheduler, the scrub, which `verify` runs every 100 ms and which covers all rows since 0.5.0, and why `replicas_busy` appears at 700 requests a second.
-A profile of the loops had no method of Rondo above 0.5%. No commits were bisected; that needs an idle machine.
+The later build is worse, and the commits between were not bisected. Without the second fix of [K10](K10-overload-outlasts-load.md), a profiled `resize` left 1,895 unserved. Its journal thread took 18 times the
+earlier CPU time, but one pair of runs without and with `6304f739` gave 152 and 233, which decides nothing.
 
-What remains has no test, and neither has K20 (cold nodes). In the simulator, slow CPUs fail contended writes but serve uncontended ones only in a narrow band of speeds, where the seed decides.
+A chain still has a transaction of each node, and each takes two messages. A cold node (K20) delays every chain that it coordinates; its profile has no single cause.
+`SlowClusterScenarioTest` has a test for each, which is expected to fail.

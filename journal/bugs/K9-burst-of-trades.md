@@ -30,11 +30,13 @@ Six nodes of one loop on 4 CPUs, with 4,500 trades a second among 1,000 players,
 | Build | Errors in each run | Batched commands |
 |---|---|---|
 | No window | 14,064 | 33,993 |
-| With the window, in two runs beside other variants that were not kept | 0, 0, 0 | 135 to 257 |
+| With the window; two of the runs also had variants that were not kept | 0, 0, 0 | 135 to 257 |
 
 With the window, the p99 was normal within 2 s of the generator's return.
 
 ## Still open
+
+At `792dea5d`, `allWritesSucceedAfterALargeBurst` passed on 98 of the seeds 1 to 100. Seeds 81 and 88 got `CONTENTION` with 1,000 tokens: that burst takes about 1.8 s, and requests may wait for 2 s.
 
 A burst far beyond capacity fails later writes for longer than a request timeout: `SaturationScenarioTest.burstOnSixNodesDrainsWithinOneRequestTimeout` is expected to fail. A window of 32 removes only a quarter of those failures.
 
