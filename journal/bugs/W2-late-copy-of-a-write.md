@@ -49,7 +49,7 @@ The tester's script sold 18 items twice before, and none in two runs after. Test
 | Of a write with a TTL | An expiry changes no stored byte, so the copy revived the row. | A late copy that starts a TTL is refused. |
 | Of a batch with a generated partition key | Each copy had another first token. | Such a batch stores a receipt in each token. |
 | Of a write that calls `uuid()` or `now()` | It counted as repeatable, and added a second element to a map. | It gets `WriteTimeout`. If all of its partition keys are generated, it still applies twice. |
-| Of a winning CAS, with a higher timestamp | Its condition failed before the response was checked. | The check comes first. |
+| Of a winning CAS, with another timestamp | Its condition failed before the response was checked. | The check comes first. |
 | After the coordinator's restart | The new process reported every response as sent. | Only a peer that knows of a drain does. |
 | Of a retry with the application's timestamp | The retry stored no receipt. | It does, unless its timestamp is below the receipt's. |
 | Behind a refused one | Any lower timestamp on that connection counted as the application's, but threads reorder frames. | Only one that is lower by 250 ms does. `timestampsThatDoNotAdvanceAreRefusedAtMostOnce` therefore steps back by 1 s, not 1 µs. |

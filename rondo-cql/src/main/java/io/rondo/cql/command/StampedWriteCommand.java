@@ -249,6 +249,13 @@ final class StampedWriteCommand implements Command {
     /** A copy may run again where that undoes nothing, so a resend after a lost response normally succeeds. */
     private @Nullable Refusal findRefusal(
             Refusal refusal, WriteReceipt receipt, Workspace workspace, long timestampMicros) {
+        // The failure of a lower copy's condition must not overtake the success of the higher one.
+        if (refusal == Refusal.SUPERSEDED
+                && earlierResponse == EarlierResponse.UNCHECKED
+                && receipt.isApplied()
+                && !isRepeatable()) {
+            return Refusal.UNCHECKED_RESPONSE;
+        }
         boolean mayLackFirstResult = (refusal == Refusal.DUPLICATE && stamp.isUnique())
                 || refusal == Refusal.UNCHECKED_RESPONSE
                 || refusal == Refusal.UNANSWERED;

@@ -268,11 +268,7 @@ class ResentWriteTest {
     @Test
     void speculativeExecutionUndoesNothingWhileTheFirstIsUnanswered() throws Exception {
         connectDriver(JAVA);
-        CountDownLatch commit = new CountDownLatch(1);
-        cluster.resultInterceptor = _ -> commit.countDown();
-        stalled.send(RawClient.encode(1, new Query(SET_A, createOptions(10))));
-        commit.await();
-        cluster.resultInterceptor = Runnable::run;
+        runWithoutResponse(SET_A);
         applyWrite(SET_B, 20);
 
         assertThat(send(healthy, SET_A, 30_000_000)).isInstanceOf(WriteTimeout.class);
@@ -391,6 +387,27 @@ class ResentWriteTest {
     }
 
     @Test
+    void firstExecutionIsNotReportedAsFailedWhileTheWinningOneIsUnanswered() throws Exception {
+        connectDriver(JAVA);
+        runWithoutResponse(SET_A + " IF v = null");
+
+        assertThat(send(healthy, SET_A + " IF v = null", 9)).isInstanceOf(WriteTimeout.class);
+    }
+
+    @Test
+    void newBatchOfNodeJsAppliesAfterAnEqualOneWasAbandoned() throws IOException {
+        connectDriver(NODE);
+        byte[] id = prepareStatement(healthy, SET_A);
+        healthy.call(createBatch(id, 10));
+        assertThat(stalled.call(createBatch(id, 10))).isInstanceOf(Unprepared.class);
+        applyWrite(SET_B, 20);
+
+        Message response = stalled.call(createBatch(prepareStatement(stalled, SET_A), 30));
+
+        KnownBug.expectFailure("U32", () -> assertThat(response).isInstanceOf(Result.class));
+    }
+
+    @Test
     void fastClockOfAnotherGocqlClientAtTheSameAddressRefusesNothing() throws IOException {
         connectDriver(GOCQL);
         applyPreparedWrite(stalled, SET_A, 1_000_000_000);
@@ -422,6 +439,14 @@ class ResentWriteTest {
 
         assertThat(send(stalled, SET_A, 10)).isInstanceOf(WriteTimeout.class);
         assertThat(readValues()).containsExactly("b");
+    }
+
+    private void runWithoutResponse(String statement) throws Exception {
+        CountDownLatch commit = new CountDownLatch(1);
+        cluster.resultInterceptor = _ -> commit.countDown();
+        stalled.send(RawClient.encode(1, new Query(statement, createOptions(10))));
+        commit.await();
+        cluster.resultInterceptor = Runnable::run;
     }
 
     private void closeStalledConnection() throws Exception {

@@ -72,6 +72,22 @@ class SlowClusterScenarioTest {
     }
 
     @Test
+    void slowReplicaSetDelaysNoTransactionOfAnother() {
+        ContentionScenarioTest.delayPackets(scenario, sentTo(2).or(sentTo(3)), 180 * MILLISECOND);
+        for (int index = 0; index < 20; index++) {
+            scenario.awaitSuccess(scenario.append(7, TOKEN_A));
+        }
+        for (int index = 0; index < 400; index++) {
+            scenario.append(7, TOKEN_A + 2L * index, TOKEN_A + 2L * index + 1);
+        }
+
+        Operation write = scenario.append(7, TOKEN_B, TOKEN_B + 1);
+        scenario.runFor(100 * MILLISECOND);
+
+        KnownBug.expectFailure("U33", () -> assertThat(write.isSuccessful()).isTrue());
+    }
+
+    @Test
     void waitShorterThanATimeoutMarksTokensAsContended() {
         delayAllPackets(80 * MILLISECOND);
         scenario.append(1, TOKEN_A, TOKEN_B);
