@@ -1,15 +1,15 @@
-# K14: a role could abort, or take the ID of, another role's request
+# K14: a role can abort another role's request, and could take its ID (partly fixed)
 
 - **Found by** the developers (models), as a documented limit.
 - **Symptom.** A role with `MODIFY` on one table predicted a UUID, and queried its status or wrote with it. Another role's request on another table was then refused.
+  After the write, its status was `APPLIED`.
 - **Cause.** An outcome decided every request with its token and UUID.
-- **Fix.** An outcome has an owner: a role, and tables that it may modify. It decides the requests of that role, and those that name such a table. A row holds one outcome
-  for each unrelated owner. An ID for each role would be simpler, but a resend under a second role would apply twice, and a query by it would answer `ABORTED` for an applied request.
-- **Test.** `RequestOwnerTest`.
+- **Fix, for writes.** The outcome of a request with a version 1 ID has an owner: a role, and tables that it may modify. It decides the requests of that role, and those that name such a table.
+  A row holds one outcome for each unrelated owner. An ID for each role would be simpler, but a resend under a second role would apply twice.
+- **Tried and undone, for aborts.** With an owner, an abort did not stop other roles. A tester (a model) then got `ABORTED` for another role's pending request, which was applied later.
+- **No fix exists for aborts.** A query on `system.transactions` names no table, and finds nothing in two executions: the role's own request was lost, or another role's is still in transit.
+  The first needs the final answer `ABORTED`, so the second gets it too. That answer is true only if the other request never applies. An error instead would leave the first without a final status.
+  Refusing IDs from the future would stop most predictions, but also the queries of a client with a fast clock.
+- **Tests.** `RequestOwnerTest`. `requestNeverAppliesAfterAnotherRoleWasToldOfItsAbort` covers the regression, and `roleCannotAbortARequestOnTablesThatItMayNotModify` is expected to fail.
 - **Cost.** With logins, a command carries the names of its role and tables, and so does an outcome, unless the role may modify all keyspaces. Owners need 0.6.0 on every node.
-- **Limit.** A role that may modify a request's table can abort it, as it can delete its rows. A query on `system.transactions` names no table. If the role's own request has not run,
-  it gets the status of another role's request with that ID on any table that both may modify.
-
-**Regressions, found by a tester (a model).** A superuser got no status on a table that the request had only read, and a role's `ABORTED` became `APPLIED` after a grant. Both are fixed.
-A role also got `ABORTED` for another role's request on other tables, which was then applied. IDs of version 7 cannot be predicted, so they have no owner again. For version 1
-no fix exists: the query must answer `ABORTED` in case the request is its role's own, and that must not stop the other role's. `reportedAbortOutlastsAGrant` has the expected failure.
+- **Limit.** If the role's own request has not run, a query on `system.transactions` gets the status of another role's request with that ID on any table that both may modify.

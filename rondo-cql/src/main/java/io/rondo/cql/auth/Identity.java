@@ -60,7 +60,7 @@ public final class Identity {
     }
 
     /**
-     * This role as the sender of a statement with a request ID that needs {@code required}. A status query aborts a request on
+     * This role as the sender of a statement with a request ID that needs {@code required}. A status query finds the requests on
      * any table that the role may modify, and a write takes its ID only on those of them that it names.
      */
     public Requester createRequester(List<Grant> required, boolean isStatusQuery) {

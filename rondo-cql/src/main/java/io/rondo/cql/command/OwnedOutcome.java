@@ -1,6 +1,5 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.CqlException;
 import io.rondo.cql.plan.Requester;
 import io.rondo.cql.plan.Requester.Owner;
 import io.rondo.protocol.api.Workspace;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An entry of the row under a {@link RequestId}. Roles that may modify none of each other's tables can each store one, so that
- * none can abort or take the ID of another's request.
+ * none can take the ID of another's request and give it a wrong status. An abort has no owner: its query may mean the request of any role.
  *
  * @param owner null if the outcome decides the requests of all roles. Alone in its row, it is stored as a plain {@link Outcome}.
  */
@@ -22,13 +21,10 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
     /** In place of the format version of an {@link Outcome}. */
     private static final int LIST_FORMAT = 0x40;
 
-    /** Above this size, a row takes no abort, and no further scope or large result. It must fit the request of a restore. */
+    /** Above this size, a row takes no further scope or large result. It must fit the request of a restore. */
     private static final int MAX_ROW_BYTES = 24 << 20;
 
     private static final int MAX_SMALL_RESULT_BYTES = 1 << 10;
-
-    /** A role stores a further abort only after it has gained a grant. */
-    private static final int MAX_ABORTS_PER_ROLE = 4;
 
     /** What an entry means to a status query, in the order of precedence. */
     private enum Relevance {
@@ -71,31 +67,20 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
         return conflict;
     }
 
-    /** The entry that answers a status query. Of equally relevant ones, it is the first. An abort that the role was told of stays its answer, whatever it has been granted since. */
+    /** The entry that answers a status query. Of equally relevant ones, it is the first. */
     static @Nullable OwnedOutcome findForQuery(List<OwnedOutcome> entries, @Nullable Requester requester) {
-        OwnedOutcome best = entries.stream()
+        return entries.stream()
                 .filter(entry -> entry.getRelevance(requester) != Relevance.NONE)
                 .sorted(Comparator.comparing(entry -> entry.getRelevance(requester)))
                 .findFirst()
                 .orElse(null);
-        return best == null
-                ? null
-                : entries.stream()
-                        .filter(entry -> entry.isEarlierAnswerTo(requester))
-                        .findFirst()
-                        .orElse(best);
     }
 
     boolean hasRun() {
         return outcome.status() == Status.APPLIED || outcome.status() == Status.NOT_APPLIED;
     }
 
-    /** Whether this entry has aborted every request that {@code requester} can have sent. */
-    boolean isAbortOfRole(@Nullable Requester requester) {
-        return outcome.status() == Status.ABORTED && getRelation(requester) == Relevance.OWN_REQUEST;
-    }
-
-    /** Adds this entry to the row of each of {@code keys}. Only an abort can be refused, with a {@code CqlException}. */
+    /** Adds this entry to the row of each of {@code keys}. */
     void appendTo(Workspace workspace, List<byte[]> keys) {
         byte[] newRow = keys.isEmpty() ? new byte[0] : encodeRow(List.of(this));
         for (byte[] key : keys) {
@@ -106,47 +91,22 @@ record OwnedOutcome(@Nullable Owner owner, Outcome outcome) {
     }
 
     private OwnedOutcome fitIntoRow(List<OwnedOutcome> entries, int entryBytes) {
-        boolean isFull = encodeRow(entries).length + entryBytes > MAX_ROW_BYTES;
-        Owner roleOnly = owner == null ? null : owner.withoutResources();
-        if (roleOnly != null && outcome.status() == Status.ABORTED) {
-            Requester role = new Requester(roleOnly, List.of());
-            if (isFull
-                    || entries.stream()
-                                    .filter(entry -> entry.isAbortOfRole(role))
-                                    .count()
-                            >= MAX_ABORTS_PER_ROLE) {
-                throw CqlException.invalid("The request ID has too many outcomes; query its status as a superuser");
-            }
-        }
-        if (!isFull) {
+        if (encodeRow(entries).length + entryBytes <= MAX_ROW_BYTES) {
             return this;
         }
         return new OwnedOutcome(
-                roleOnly,
+                owner == null ? null : owner.withoutResources(),
                 outcome.result().length <= MAX_SMALL_RESULT_BYTES
                         ? outcome
                         : new Outcome(outcome.status(), outcome.fingerprint(), new byte[0]));
     }
 
-    /** An abort answers a query only if it has the effect that the query's own would have. */
     private Relevance getRelevance(@Nullable Requester requester) {
-        if (outcome.status() != Status.ABORTED) {
-            Relevance relation = hasRun() ? getRelation(requester) : Relevance.LOSS;
-            return relation == Relevance.NONE && isQueriedOnReadTable(requester) ? Relevance.READ_TABLE : relation;
+        if (outcome.status() == Status.ABORTED) {
+            return Relevance.ABORT;
         }
-        return owner == null
-                        || (requester != null
-                                && isAbortOfRole(requester)
-                                && requester.targets().stream().allMatch(owner::containsResource))
-                ? Relevance.ABORT
-                : Relevance.NONE;
-    }
-
-    private boolean isEarlierAnswerTo(@Nullable Requester requester) {
-        return owner != null
-                && requester != null
-                && isAbortOfRole(requester)
-                && requester.targets().stream().anyMatch(owner::overlapsResource);
+        Relevance relation = hasRun() ? getRelation(requester) : Relevance.LOSS;
+        return relation == Relevance.NONE && isQueriedOnReadTable(requester) ? Relevance.READ_TABLE : relation;
     }
 
     /** Whether the query names a table that the request has only read, and its role may modify one that the request has written. */

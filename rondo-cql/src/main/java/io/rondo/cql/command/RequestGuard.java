@@ -187,10 +187,7 @@ public record RequestGuard(
             return stored;
         }
         if (mayBeDeleted(workspace, timestampMicros, token)) {
-            return entries.stream()
-                    .filter(entry -> entry.isAbortOfRole(requester))
-                    .findFirst()
-                    .orElse(null);
+            return null;
         }
         // The query may mean that request, or one of its own role that has not arrived.
         if (entries.stream().anyMatch(OwnedOutcome::hasRun)) {
@@ -205,7 +202,7 @@ public record RequestGuard(
             throw createLossError(workspace, token);
         }
         // A late copy of the request finds this until it is deleted, and the horizon from then on.
-        OwnedOutcome abort = OwnedOutcome.create(requester, Outcome.ABORTED);
+        OwnedOutcome abort = new OwnedOutcome(null, Outcome.ABORTED);
         abort.appendTo(workspace, List.of(id.getOutcomeKey(token)));
         return abort;
     }

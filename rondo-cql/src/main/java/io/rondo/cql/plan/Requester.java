@@ -39,7 +39,7 @@ public record Requester(Owner owner, List<Resource> targets) {
             return scope.stream().anyMatch(resource -> resource.keyspace() == null);
         }
 
-        public boolean containsResource(Resource target) {
+        private boolean containsResource(Resource target) {
             return scope.stream().anyMatch(resource -> resource.contains(target));
         }
 

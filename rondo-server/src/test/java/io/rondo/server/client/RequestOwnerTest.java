@@ -39,16 +39,26 @@ class RequestOwnerTest extends LoginTestBase {
 
     @ParameterizedTest
     @ValueSource(strings = {STATUS_BY_ID, STATUS_OF_T})
-    void roleCannotAbortARequestOnTablesThatItMayNotModify(String query) throws IOException {
+    void requestNeverAppliesAfterAnotherRoleWasToldOfItsAbort(String query) throws IOException {
         assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
 
-        runStatement(shop, credit);
+        assertError(shop.query(credit), ErrorCode.INVALID, "ABORTED");
 
-        assertThat(readStatus(shop, STATUS_BY_ID)).isEqualTo("APPLIED");
-        assertThat(readStatus(admin, STATUS_BY_ID)).isEqualTo("APPLIED");
+        assertThat(readStatus(shop, STATUS_BY_ID)).isEqualTo("ABORTED");
+        assertThat(readStatus(admin, STATUS_OF_WALLETS)).isEqualTo("ABORTED");
         assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
         assertError(guest.query(insert), ErrorCode.INVALID, "ABORTED");
-        assertThat(readCoins()).isEqualTo(1);
+        assertThat(readCoins()).isZero();
+    }
+
+    @Test
+    void roleCannotAbortARequestOnTablesThatItMayNotModify() throws IOException {
+        queryStatus(guest, STATUS_BY_ID);
+
+        shop.query(credit);
+
+        int coins = readCoins();
+        KnownBug.expectFailure("K14", () -> assertThat(coins).isEqualTo(1));
     }
 
     @Test
@@ -71,25 +81,13 @@ class RequestOwnerTest extends LoginTestBase {
 
     @Test
     void requestAppliesOnceWhicheverRoleSendsIt() throws IOException {
-        assertThat(readStatus(guest, STATUS_OF_T)).isEqualTo("ABORTED");
+        runStatement(guest, insert);
 
         for (RawClient client : List.of(shop, admin, shop)) {
             runStatement(client, credit);
         }
 
         assertThat(readCoins()).isEqualTo(1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {STATUS_BY_ID, STATUS_OF_WALLETS})
-    void abortAppliesToEveryRoleOnTheTablesOfItsOwner(String query) throws IOException {
-        assertThat(readStatus(guest, STATUS_OF_T)).isEqualTo("ABORTED");
-        runStatement(admin, "GRANT MODIFY ON KEYSPACE ks TO guest");
-
-        assertThat(readStatus(guest, query)).isEqualTo("ABORTED");
-
-        assertError(shop.query(credit), ErrorCode.INVALID, "ABORTED");
-        assertError(admin.query(credit), ErrorCode.INVALID, "ABORTED");
     }
 
     @Test
@@ -148,25 +146,12 @@ class RequestOwnerTest extends LoginTestBase {
     }
 
     @Test
-    void reportedAbortOutlastsAGrant() throws IOException {
-        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
-        runStatement(shop, credit);
+    void statusOfARequestIsNotThatOfAnotherRolesUseOfItsId() throws IOException {
+        runStatement(guest, insert);
+        runStatement(shop, credit + " IF coins = 7");
 
-        runStatement(admin, "GRANT MODIFY ON ks.wallets TO guest");
-
-        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("ABORTED");
-        int coins = readCoins();
-        KnownBug.expectFailure("K14", () -> assertThat(coins).isZero());
-    }
-
-    @Test
-    void abortOfAnUnpredictableIdAppliesToEveryRole() throws IOException {
-        UUID randomId = new UUID(
-                System.currentTimeMillis() << 16 | 0x7000, UUID.randomUUID().getLeastSignificantBits());
-
-        runStatement(guest, STATUS_OF_T.formatted(0, randomId));
-
-        assertError(shop.query("UPDATE ks.wallets SET coins = 1 WHERE k = 1", randomId), ErrorCode.INVALID, "ABORTED");
+        assertThat(readStatus(guest, STATUS_BY_ID)).isEqualTo("APPLIED");
+        assertThat(readStatus(shop, STATUS_BY_ID)).isEqualTo("NOT_APPLIED");
     }
 
     private Message queryStatus(RawClient client, String query) throws IOException {
