@@ -46,6 +46,28 @@ class ReplacementTest {
         assertThat(cancelChange(3).message()).contains("stop");
     }
 
+    /** A coordinator that was suspended still lists the original as up, and has not heard from the replacement. */
+    @Test
+    void replacementThatIsCancelledAsItStartsDoesNotClaimTheAddress() {
+        FakeNode coordinator = cluster.getNode(2);
+        node.wipe();
+        coordinator.suspend(10 * SECOND);
+        cluster.isLinkCut =
+                (sender, _) -> sender == node && cluster.getNewestState().findNode(4) != null;
+        node.start();
+        cluster.waitUntil(20 * SECOND, () -> coordinator.membership.getState().findNode(4) != null);
+        AdminResult result = cluster.request(coordinator, (membership, callback) -> membership.cancel(3, callback));
+        assertThat(result.isAccepted()).as(result.message()).isTrue();
+        cluster.isLinkCut = (_, _) -> false;
+
+        for (int index = 0; index < 5000; index++) {
+            cluster.events.runFor(1000);
+            assertThat(coordinator.membership.getState().nodes())
+                    .map(Node::getAddress)
+                    .doesNotHaveDuplicates();
+        }
+    }
+
     private void startEmptyNode() {
         node.wipe();
         node.start();

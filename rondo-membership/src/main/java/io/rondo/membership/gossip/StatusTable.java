@@ -6,6 +6,7 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
+import io.rondo.membership.state.NodeState;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Map;
@@ -119,7 +120,13 @@ public final class StatusTable implements Liveness {
     /** Gossips this node's address from now on if {@code registered} lists another: registering it needs the peers to know it. */
     void publishAddressIfNew(ClusterState registered) {
         Node self = registered.findNode(context.getNodeId());
-        if (!hasNewAddress && self != null && !self.getAddress().equals(context.descriptor.address())) {
+        // The address of a cancelled replacement has gone back to its predecessor.
+        if (self == null
+                || (self.state() == NodeState.CANCELLED
+                        && self.getAddress().equals(context.descriptor.address().toVacated()))) {
+            return;
+        }
+        if (!hasNewAddress && !self.getAddress().equals(context.descriptor.address())) {
             hasNewAddress = true;
             publishOwnStatus(getHealth(self.id()).schemaVersion());
         }

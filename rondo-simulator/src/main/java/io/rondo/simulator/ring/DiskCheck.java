@@ -75,7 +75,10 @@ final class DiskCheck implements RollbackCheck.Host {
             }
         };
         schedule(ANSWER_TIMEOUT_MICROS, () -> answerOnce.accept(Optional.empty()));
-        Machine peerMachine = MembershipRing.getMachine(cluster, peer.getAddress());
+        Machine peerMachine = MembershipRing.findMachine(cluster, peer.getAddress());
+        if (peerMachine == null) {
+            return;
+        }
         cluster.getNetwork().send(new Packet(machine, peerMachine, new Question(context.incarnation())), () -> {
             DiskCheck peerCheck = findCheck(peer);
             if (peerCheck == null) {
@@ -138,7 +141,8 @@ final class DiskCheck implements RollbackCheck.Host {
 
     /** The check of the process that runs as {@code peer}, or null. */
     private @Nullable DiskCheck findCheck(Node peer) {
-        MembershipNode peerNode = ring.findNode(MembershipRing.getMachine(cluster, peer.getAddress()));
+        Machine peerMachine = MembershipRing.findMachine(cluster, peer.getAddress());
+        MembershipNode peerNode = peerMachine == null ? null : ring.findNode(peerMachine);
         DiskCheck peerCheck = peerNode == null ? null : peerNode.getDiskCheck();
         return peerCheck != null && peerCheck.context.nodeId() == peer.id() ? peerCheck : null;
     }

@@ -228,7 +228,10 @@ final class MembershipNode implements MembershipListener, SystemClock, FileStore
     }
 
     private void send(Address address, byte[] message) {
-        Machine receiver = MembershipRing.getMachine(process.getCluster(), address);
+        Machine receiver = MembershipRing.findMachine(process.getCluster(), address);
+        if (receiver == null) {
+            return;
+        }
         process.getCluster().reportStep(machine, ControlMessage.class);
         process.getCluster().getNetwork().send(new Packet(machine, receiver, new ControlMessage(message)), () -> {
             MembershipNode node = ring.findNode(receiver);

@@ -51,8 +51,9 @@ public final class MembershipRing implements ControlPlane {
         return machine.getNumber() % ZONE_COUNT;
     }
 
-    static Machine getMachine(Cluster cluster, Address address) {
-        return cluster.getMachines().get(address.port() - 1);
+    /** Null if {@code address} is vacated. */
+    static @Nullable Machine findMachine(Cluster cluster, Address address) {
+        return address.isVacated() ? null : cluster.getMachines().get(address.port() - 1);
     }
 
     /** Founds the cluster on the machines of {@code cluster}, and waits until all of them serve. */

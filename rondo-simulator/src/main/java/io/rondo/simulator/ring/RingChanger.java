@@ -103,10 +103,9 @@ public final class RingChanger {
     private void removeDeadNodes() {
         ClusterState state = ring.getState();
         for (Node node : state.nodes()) {
-            if (!getMachine(node).isEnabled() && node.state() != NodeState.REMOVING) {
+            if (!isEnabled(findMachine(node)) && node.state() != NodeState.REMOVING) {
                 long leaverCount = state.nodes().stream()
-                        .filter(other ->
-                                !other.state().isOwner() && getMachine(other).isEnabled())
+                        .filter(other -> !other.state().isOwner() && isEnabled(findMachine(other)))
                         .count();
                 if (cluster.getMachines().stream().filter(Machine::isEnabled).count() - leaverCount
                         < state.replicationFactor()) {
@@ -124,10 +123,10 @@ public final class RingChanger {
     private void restartNodesWithoutSeeds() {
         for (MembershipNode node : ring.getRunningNodes()) {
             Machine machine = node.getProcess().getMachine();
-            if (ring.getState().nodes().stream().map(this::getMachine).noneMatch(machine::equals)
+            if (ring.getState().nodes().stream().map(this::findMachine).noneMatch(machine::equals)
                     && node.getKnownAddresses()
-                            .map(address -> MembershipRing.getMachine(cluster, address))
-                            .noneMatch(other -> !other.equals(machine) && other.isEnabled())) {
+                            .map(address -> MembershipRing.findMachine(cluster, address))
+                            .noneMatch(other -> !machine.equals(other) && isEnabled(other))) {
                 environment.trace().log(machine, "knows no enabled machine, and gets new seeds");
                 machine.crash(Machine.CrashKind.KILL);
                 machine.start();
@@ -135,8 +134,12 @@ public final class RingChanger {
         }
     }
 
-    private Machine getMachine(Node node) {
-        return MembershipRing.getMachine(cluster, node.getAddress());
+    private @Nullable Machine findMachine(Node node) {
+        return MembershipRing.findMachine(cluster, node.getAddress());
+    }
+
+    private static boolean isEnabled(@Nullable Machine machine) {
+        return machine != null && machine.isEnabled();
     }
 
     private void join() {
@@ -230,8 +233,8 @@ public final class RingChanger {
 
     /** Returns the machine of {@code node} if the cluster can lose it, and then counts it as lost. */
     private @Nullable Machine tryToLose(Node node) {
-        Machine machine = getMachine(node);
-        NodeProcess process = machine.getProcess();
+        Machine machine = findMachine(node);
+        NodeProcess process = machine == null ? null : machine.getProcess();
         if (environment.parameters().replicationFactor() == 1
                 || hasLostNode()
                 || cluster.hasDamagedRows()
