@@ -72,7 +72,7 @@ The tester's script sold 18 items twice before, and none in two runs after. Test
 - If one client sends the same statement and values concurrently, a copy is recognized only once it is 250 ms late, and only the last write's response is checked.
   Otherwise threads that overtake each other would starve.
 - If Node.js abandons a batch that got `UNPREPARED`, the next equal batch on that connection can get `WriteTimeout`.
-- Counter updates have no receipt, and can apply twice, as in Cassandra.
+- Counter updates have a receipt only from [Python](W64-resent-counter-update.md). Other drivers resend one only if the application wrongly marks it as idempotent.
 - Until every node runs 0.6.0, there are no receipts.
 
 ## Cost

@@ -46,6 +46,19 @@ public final class StoredValue<T> {
         }
     }
 
+    /** Is consulted between the edit of a version and its result. */
+    public interface Guard {
+        Guard NONE = (_, _) -> CompletableFuture.completedFuture(true);
+
+        /**
+         * True permits the attempt, and false repeats it on the cluster's current value. A guard that has answered the request
+         * itself never completes.
+         *
+         * @param isNoOp whether the edit has succeeded without changing the value
+         */
+        CompletableFuture<Boolean> checkAttempt(long version, boolean isNoOp);
+    }
+
     public record Snapshot<T>(long version, T value) {}
 
     public record Change<T>(T before, T after) {}
@@ -130,25 +143,39 @@ public final class StoredValue<T> {
 
     /** Like {@link #update}. A changed value gets the version after that of the snapshot. */
     public CompletableFuture<Change<T>> updateSnapshot(Function<Snapshot<T>, T> edit) {
-        return refresh().thenComposeAsync(_ -> attemptUpdate(edit, MAX_ATTEMPT_COUNT), executor);
+        return updateSnapshot(edit, Guard.NONE);
     }
 
-    private CompletableFuture<Change<T>> attemptUpdate(Function<Snapshot<T>, T> edit, int remainingAttemptCount) {
+    public CompletableFuture<Change<T>> updateSnapshot(Function<Snapshot<T>, T> edit, Guard guard) {
+        return refresh().thenComposeAsync(_ -> attemptUpdate(edit, guard, MAX_ATTEMPT_COUNT), executor);
+    }
+
+    private CompletableFuture<Change<T>> attemptUpdate(
+            Function<Snapshot<T>, T> edit, Guard guard, int remainingAttemptCount) {
         if (remainingAttemptCount == 0) {
             throw CqlException.ofWriteFailure(Failure.METADATA_CONTENTION);
         }
         Snapshot<T> current = getSnapshot();
-        Change<T> change = new Change<>(current.value(), edit.apply(current));
-        if (change.after().equals(change.before())) {
-            return CompletableFuture.completedFuture(change);
-        }
+        CompletableFuture<T> edited = CompletableFuture.completedFuture(current).thenApply(edit);
+        boolean isNoOp = !edited.isCompletedExceptionally() && edited.join().equals(current.value());
+        return guard.checkAttempt(current.version(), isNoOp)
+                .thenCompose(isPermitted -> {
+                    if (!isPermitted) {
+                        return refresh().thenApply(_ -> false);
+                    }
+                    return isNoOp
+                            ? CompletableFuture.completedFuture(true)
+                            : writeValue(current.version(), edited.join());
+                })
+                .thenCompose(isDone -> isDone
+                        ? CompletableFuture.completedFuture(new Change<>(current.value(), edited.join()))
+                        : attemptUpdate(edit, guard, remainingAttemptCount - 1));
+    }
+
+    private CompletableFuture<Boolean> writeValue(long expectedVersion, T value) {
         CompletableFuture<Boolean> written = new CompletableFuture<>();
-        register.compareAndSet(current.version(), encode(change.after()), createCallback(written, Failure.TIMEOUT));
-        return written.thenComposeAsync(
-                isWritten -> isWritten
-                        ? CompletableFuture.completedFuture(change)
-                        : attemptUpdate(edit, remainingAttemptCount - 1),
-                executor);
+        register.compareAndSet(expectedVersion, encode(value), createCallback(written, Failure.TIMEOUT));
+        return written.thenApplyAsync(Function.identity(), executor);
     }
 
     private byte[] encode(T value) {

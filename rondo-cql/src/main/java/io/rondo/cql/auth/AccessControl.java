@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,17 +97,20 @@ public final class AccessControl {
                 .thenRun(() -> getCurrent(identity).checkHolds(required));
     }
 
-    public CompletableFuture<Result> execute(RoleStatement statement, Identity actor, SchemaScope scope) {
+    public CompletableFuture<Result> execute(
+            RoleStatement statement, Identity actor, SchemaScope scope, StoredValue.Guard guard) {
         String password = switch (statement) {
             case RoleStatement.CreateRole create -> create.options().password();
             case RoleStatement.AlterRole alter -> alter.options().password();
             default -> null;
         };
-        Function<@Nullable PasswordHash, CompletableFuture<StoredValue.Change<Roles>>> update =
-                hash -> roles.update(current -> new RoleEditor(current, actor, scope).apply(statement, hash));
-        return (password == null
-                        ? update.apply(null)
-                        : hashIfPermitted(password, statement, actor, scope).thenCompose(update))
+        CompletableFuture<@Nullable PasswordHash> hash = password == null
+                ? CompletableFuture.completedFuture(null)
+                : hashIfPermitted(password, statement, actor, scope);
+        // The guard must also see a statement that fails, or another of its copies could apply later.
+        return hash.handle((_, _) -> true)
+                .thenCompose(_ -> roles.updateSnapshot(
+                        current -> new RoleEditor(current.value(), actor, scope).apply(statement, hash.join()), guard))
                 .thenApply(change -> new RoleEditor(change.before(), actor, scope).getResult(statement));
     }
 
@@ -126,7 +128,7 @@ public final class AccessControl {
                 }))));
     }
 
-    private CompletableFuture<PasswordHash> hashIfPermitted(
+    private CompletableFuture<@Nullable PasswordHash> hashIfPermitted(
             String password, RoleStatement statement, Identity actor, SchemaScope scope) {
         return roles.refresh().thenCompose(snapshot -> {
             new RoleEditor(snapshot.value(), actor, scope).apply(statement, null);

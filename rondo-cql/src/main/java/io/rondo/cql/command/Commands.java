@@ -32,7 +32,7 @@ public final class Commands {
         return switch (tag) {
             case WRITE, BOUNDED_WRITE -> WriteCommand.read(reader, encoded);
             case STAMPED_WRITE -> StampedWriteCommand.read(reader, encoded);
-            case METADATA_RECEIPT -> new MetadataReceiptCommand(reader.readLong(), reader.readLong());
+            case METADATA_RECEIPT -> MetadataReceiptCommand.read(reader);
             case BOUNDED -> BoundedCommand.read(reader);
             case READ -> ReadCommand.read(reader);
             case STATUS_BEFORE_UPGRADE -> StatusCommand.readBeforeUpgrade(reader);

@@ -5,6 +5,7 @@ import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.cql.type.ListType;
+import io.rondo.cql.type.NativeType;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.api.Workspace;
 import io.rondo.protocol.api.WriteOrigin;
@@ -66,6 +67,10 @@ final class StampedWriteCommand implements Command {
         POSSIBLY_LOST;
 
         private static final EarlierResponse[] VALUES = values();
+
+        static EarlierResponse read(ByteReader reader) {
+            return VALUES[reader.readByte()];
+        }
     }
 
     private record DryRun(Workspace workspace) implements Workspace {
@@ -129,27 +134,34 @@ final class StampedWriteCommand implements Command {
             Volatility volatility,
             boolean readsDeletedSpans,
             EarlierResponse earlierResponse) {
-        ByteWriter writer =
-                Writers.takeScratch().writeByte(Commands.STAMPED_WRITE).writeLong(stamp.hash());
-        byte[] encoded = Writers.releaseToArray(WriteReceipt.writeOrigin(writer, stamp.origin())
-                .writeBoolean(stamp.isUnique())
-                .writeByte(stamp.renewal().ordinal())
-                .writeBoolean(volatility.hasGeneratedValue())
-                .writeBoolean(volatility.hasGeneratedToken())
-                .writeBoolean(readsDeletedSpans)
-                .writeByte(earlierResponse.ordinal())
-                .writeRaw(write.encode()));
+        byte[] encoded =
+                Writers.releaseToArray(writeStamp(Writers.takeScratch().writeByte(Commands.STAMPED_WRITE), stamp)
+                        .writeBoolean(volatility.hasGeneratedValue())
+                        .writeBoolean(volatility.hasGeneratedToken())
+                        .writeBoolean(readsDeletedSpans)
+                        .writeByte(earlierResponse.ordinal())
+                        .writeRaw(write.encode()));
         return new StampedWriteCommand(write, stamp, volatility, readsDeletedSpans, earlierResponse, encoded);
     }
 
     static StampedWriteCommand read(ByteReader reader, byte[] encoded) {
-        WriteStamp stamp = new WriteStamp(
-                reader.readLong(), WriteReceipt.readOrigin(reader), reader.readBoolean(), RENEWALS[reader.readByte()]);
+        WriteStamp stamp = readStamp(reader);
         Volatility volatility = new Volatility(reader.readBoolean(), reader.readBoolean());
         boolean readsDeletedSpans = reader.readBoolean();
-        EarlierResponse earlierResponse = EarlierResponse.VALUES[reader.readByte()];
+        EarlierResponse earlierResponse = EarlierResponse.read(reader);
         WriteCommand write = (WriteCommand) Commands.decode(reader.readRaw(reader.getRemaining()));
         return new StampedWriteCommand(write, stamp, volatility, readsDeletedSpans, earlierResponse, encoded);
+    }
+
+    static ByteWriter writeStamp(ByteWriter writer, WriteStamp stamp) {
+        return WriteReceipt.writeOrigin(writer.writeLong(stamp.hash()), stamp.origin())
+                .writeBoolean(stamp.isUnique())
+                .writeByte(stamp.renewal().ordinal());
+    }
+
+    static WriteStamp readStamp(ByteReader reader) {
+        return new WriteStamp(
+                reader.readLong(), WriteReceipt.readOrigin(reader), reader.readBoolean(), RENEWALS[reader.readByte()]);
     }
 
     @Override
@@ -195,15 +207,10 @@ final class StampedWriteCommand implements Command {
     @Override
     public byte[] execute(Workspace workspace, long timestampMicros) {
         WriteReceipt receipt = loadReceipt(workspace);
-        Refusal suspicion = findSuspicion(receipt, timestampMicros);
+        Refusal suspicion = receipt.findSuspicion(stamp, earlierResponse, timestampMicros);
         Refusal refusal = suspicion == null ? null : findRefusal(suspicion, receipt, workspace, timestampMicros);
         if (refusal != null) {
-            WriteReceipt updated = switch (refusal) {
-                case SUPERSEDED -> receipt.recordSuperseded(stamp, timestampMicros);
-                case UNANSWERED -> receipt.replaceOrigin(stamp, timestampMicros);
-                case POSSIBLY_ABANDONED -> receipt.permitRetry(stamp);
-                default -> receipt;
-            };
+            WriteReceipt updated = receipt.recordRefusal(refusal, stamp, timestampMicros);
             if (!updated.equals(receipt)) {
                 storeReceipt(workspace, updated);
             }
@@ -229,26 +236,13 @@ final class StampedWriteCommand implements Command {
         receiptKeys.forEach(key -> workspace.write(new Write.Put(key, encoded)));
     }
 
-    /** How the write is refused if it would undo another, or null if it is no copy. */
-    private @Nullable Refusal findSuspicion(WriteReceipt receipt, long timestampMicros) {
-        if (earlierResponse == EarlierResponse.POSSIBLY_LOST) {
-            return Refusal.UNANSWERED;
-        }
-        if (receipt.matchesStamp(stamp, timestampMicros)) {
-            return stamp.getTimestamp() == receipt.origin().timestamp() ? Refusal.DUPLICATE : Refusal.SUPERSEDED;
-        }
-        if (!receipt.mayPrecedeCopy(stamp)) {
-            return null;
-        }
-        if (earlierResponse == EarlierResponse.UNCHECKED) {
-            return Refusal.UNCHECKED_RESPONSE;
-        }
-        return receipt.mayBeAbandoned(stamp, timestampMicros) ? Refusal.POSSIBLY_ABANDONED : null;
-    }
-
     /** A copy may run again where that undoes nothing, so a resend after a lost response normally succeeds. */
     private @Nullable Refusal findRefusal(
             Refusal refusal, WriteReceipt receipt, Workspace workspace, long timestampMicros) {
+        // Several Python processes can update a counter in the same microsecond. A resend needs a lost response.
+        if (refusal == Refusal.DUPLICATE && updatesCounter() && !receipt.isLate(stamp, timestampMicros)) {
+            return earlierResponse == EarlierResponse.UNCHECKED ? Refusal.UNCHECKED_RESPONSE : null;
+        }
         // The failure of a lower copy's condition must not overtake the success of the higher one.
         if (refusal == Refusal.SUPERSEDED
                 && earlierResponse == EarlierResponse.UNCHECKED
@@ -295,12 +289,21 @@ final class StampedWriteCommand implements Command {
         return program.checks().isEmpty()
                 && !volatility.hasGeneratedValue()
                 && !program.alwaysReturnsRows()
-                && program.mutations().stream()
-                        .flatMap(mutation -> mutation instanceof Mutation.Update update
-                                ? update.operations().stream()
-                                : Stream.<Operation>empty())
+                && !updatesCounter()
+                && streamOperations()
                         .allMatch(operation -> operation.operand().reference() == null
                                 && (operation.kind() == Operation.Kind.SET || !(operation.type() instanceof ListType)));
+    }
+
+    private boolean updatesCounter() {
+        return streamOperations().anyMatch(operation -> operation.type() == NativeType.COUNTER);
+    }
+
+    private Stream<Operation> streamOperations() {
+        return write.getProgram().mutations().stream()
+                .flatMap(mutation -> mutation instanceof Mutation.Update update
+                        ? update.operations().stream()
+                        : Stream.<Operation>empty());
     }
 
     private long digestRows(Workspace workspace) {

@@ -2,6 +2,8 @@ package io.rondo.cql.command;
 
 import io.rondo.cql.bytes.KeySpace;
 import io.rondo.cql.bytes.Writers;
+import io.rondo.cql.command.StampedWriteCommand.EarlierResponse;
+import io.rondo.cql.command.StampedWriteCommand.Refusal;
 import io.rondo.cql.plan.WriteStamp;
 import io.rondo.cql.plan.WriteStamp.Renewal;
 import io.rondo.protocol.api.WriteOrigin;
@@ -104,8 +106,47 @@ public record WriteReceipt(
         return Writers.releaseToArray(writer);
     }
 
+    /** How the write with {@code stamp} is refused if it would undo another, or null if it is no copy. */
+    @Nullable
+    Refusal findSuspicion(WriteStamp stamp, EarlierResponse earlierResponse, long timestampMicros) {
+        if (earlierResponse == EarlierResponse.POSSIBLY_LOST) {
+            return Refusal.UNANSWERED;
+        }
+        if (matchesStamp(stamp, timestampMicros)) {
+            return stamp.getTimestamp() == origin.timestamp() ? Refusal.DUPLICATE : Refusal.SUPERSEDED;
+        }
+        if (!mayPrecedeCopy(stamp)) {
+            return null;
+        }
+        if (earlierResponse == EarlierResponse.UNCHECKED) {
+            return Refusal.UNCHECKED_RESPONSE;
+        }
+        return mayBeAbandoned(stamp, timestampMicros) ? Refusal.POSSIBLY_ABANDONED : null;
+    }
+
+    WriteReceipt recordRefusal(Refusal refusal, WriteStamp stamp, long timestampMicros) {
+        return switch (refusal) {
+            case SUPERSEDED -> recordSuperseded(stamp, timestampMicros);
+            case UNANSWERED -> replaceOrigin(stamp, timestampMicros);
+            case POSSIBLY_ABANDONED -> permitRetry(stamp);
+            default -> this;
+        };
+    }
+
+    /** Makes the write of {@link #origin} a duplicate of one on the connection of {@code stamp}. */
+    WriteReceipt replaceConnection(WriteStamp stamp) {
+        WriteOrigin other = stamp.origin();
+        return new WriteReceipt(
+                commitMicros,
+                new WriteOrigin(other.nodeId(), other.incarnation(), other.connectionId(), origin.timestamp()),
+                rowDigest,
+                isApplied,
+                burstLength,
+                retryNodeIds);
+    }
+
     /** Whether the write with {@code stamp} may be a copy that the driver sent no later than one that has run. */
-    boolean matchesStamp(WriteStamp stamp, long timestampMicros) {
+    private boolean matchesStamp(WriteStamp stamp, long timestampMicros) {
         if (stamp.getTimestamp() >= origin.timestamp()) {
             return stamp.getTimestamp() == origin.timestamp() && !hasConnection(stamp);
         }
@@ -113,7 +154,7 @@ public record WriteReceipt(
     }
 
     /** Whether the write with {@code stamp} may be a copy that the driver sent after the write of {@link #origin}. */
-    boolean mayPrecedeCopy(WriteStamp stamp) {
+    private boolean mayPrecedeCopy(WriteStamp stamp) {
         return stamp.renewal() != Renewal.RARE
                 && stamp.getTimestamp() > origin.timestamp()
                 && stamp.getTimestamp() - MAX_RESEND_DELAY_MICROS < origin.timestamp()
@@ -122,7 +163,7 @@ public record WriteReceipt(
     }
 
     /** Whether such a write may be a speculative execution that the driver abandoned when it got the first response. */
-    boolean mayBeAbandoned(WriteStamp stamp, long timestampMicros) {
+    private boolean mayBeAbandoned(WriteStamp stamp, long timestampMicros) {
         long delayMicros = stamp.getTimestamp() - origin.timestamp();
         // Not every retry policy resends the refusal of an unprepared write, so that needs a sign of delay.
         long maxDelayMicros = stamp.renewal() == Renewal.ALWAYS_PREPARED
@@ -147,7 +188,7 @@ public record WriteReceipt(
     }
 
     /** Lets the retry of a write that was refused as possibly abandoned run. */
-    WriteReceipt permitRetry(WriteStamp stamp) {
+    private WriteReceipt permitRetry(WriteStamp stamp) {
         List<Integer> nodeIds = Stream.concat(Stream.of(stamp.origin().nodeId()), retryNodeIds.stream())
                 .limit(MAX_REFUSAL_COUNT)
                 .toList();
@@ -155,13 +196,13 @@ public record WriteReceipt(
     }
 
     /** A retry on any connection is then compared with the refused write, and so is not refused for the same reason. */
-    WriteReceipt replaceOrigin(WriteStamp stamp, long timestampMicros) {
+    private WriteReceipt replaceOrigin(WriteStamp stamp, long timestampMicros) {
         return stamp.getTimestamp() > origin.timestamp()
                 ? new WriteReceipt(timestampMicros, stamp.origin(), rowDigest, isApplied, burstLength, retryNodeIds)
                 : this;
     }
 
-    WriteReceipt recordSuperseded(WriteStamp stamp, long timestampMicros) {
+    private WriteReceipt recordSuperseded(WriteStamp stamp, long timestampMicros) {
         return stamp.renewal() == Renewal.ALWAYS_PREPARED && !isInSameBatch(timestampMicros)
                 ? this
                 : new WriteReceipt(commitMicros, origin, rowDigest, isApplied, burstLength + 1, retryNodeIds);

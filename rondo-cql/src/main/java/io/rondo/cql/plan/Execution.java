@@ -46,6 +46,11 @@ public interface Execution {
         return null;
     }
 
+    /** Whether the driver, at its defaults, also resends writes that are not marked as idempotent. */
+    default boolean resendsAnyWrite() {
+        return false;
+    }
+
     /** The version of the schema from which the plan was made. */
     default long getSchemaVersion() {
         return Command.ANY_SCHEMA_VERSION;

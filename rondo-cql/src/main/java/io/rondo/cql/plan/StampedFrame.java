@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 public interface StampedFrame {
     WriteStamp getStamp();
 
-    /** Passes false to {@code action} if the response to the write of {@code origin} may not have been sent. */
+    /** Passes false to {@code action} if the response to the write of {@code origin} may not have been sent, or that to this one cannot be. */
     void checkResponseSent(WriteOrigin origin, Consumer<Boolean> action);
 
     /** Fails the request because a write with its timestamp has run. */

@@ -50,7 +50,7 @@ public record Driver(String name, String clientId, String clientAddress) {
         Renewal renewal = getRenewal(isPrepared);
         if (timestamp == StatementMessage.NO_TIMESTAMP
                 || timestamp == refusedTimestamp
-                || (renewal == Renewal.RARE ? isGocql() : isFarLower(timestamp, refusedTimestamp))) {
+                || (renewal != Renewal.RARE && isFarLower(timestamp, refusedTimestamp))) {
             return null;
         }
         Digest digest = digestContent(message).addText(clientId);
@@ -83,13 +83,16 @@ public record Driver(String name, String clientId, String clientAddress) {
     }
 
     /**
-     * Version 4 of the Java driver and gocql generate a timestamp for each copy. Version 3 sends no client ID. Nor does gocql, which
-     * retries nothing but {@code UNPREPARED}, and prepares every write except a batch without values.
+     * Version 4 of the Java driver and gocql generate a timestamp for each copy. Version 3 sends no client ID, nor does gocql,
+     * which resends even an unprepared request after {@code UNPREPARED}.
      */
     private Renewal getRenewal(boolean isPrepared) {
+        if (isGocql()) {
+            return Renewal.ALWAYS_PREPARED;
+        }
         if (isJava() && !clientId.isEmpty()) {
             return isPrepared ? Renewal.ALWAYS_PREPARED : Renewal.ALWAYS;
         }
-        return isPrepared && isGocql() ? Renewal.ALWAYS_PREPARED : Renewal.RARE;
+        return Renewal.RARE;
     }
 }

@@ -13,6 +13,7 @@ import io.rondo.cql.UnknownNameException;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Grant;
 import io.rondo.cql.auth.Identity;
+import io.rondo.cql.command.MetadataGuard;
 import io.rondo.cql.command.OutcomeLookup;
 import io.rondo.cql.horizon.InheritedHorizon;
 import io.rondo.cql.plan.Plan;
@@ -116,6 +117,10 @@ final class Request extends BoundedExecution {
         if (planned.getKeyspace() == null || Objects.equals(planned.getKeyspace(), getKeyspace())) {
             preparedId = id;
         }
+    }
+
+    StoredValue.Guard createMetadataGuard() {
+        return MetadataGuard.create(this, environment.database(), environment.executor());
     }
 
     private RequestStamper getStamper() {
@@ -460,6 +465,11 @@ final class Request extends BoundedExecution {
     @Override
     public @Nullable StampedFrame stampFrame() {
         return getStamper().stampFrame(arrival.refusedTimestamp(), preparedId);
+    }
+
+    @Override
+    public boolean resendsAnyWrite() {
+        return getSession().getDriver().isPython();
     }
 
     @Override

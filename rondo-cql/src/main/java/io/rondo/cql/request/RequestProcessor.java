@@ -357,18 +357,9 @@ public final class RequestProcessor {
                 request.resolve(
                         schema -> new Describer(schema.value(), keyspace, environment.cluster()).describe(describe),
                         request::complete);
-            case Statement.Truncate truncate ->
-                MetadataChange.runOnce(
-                        environment, request, () -> schemaCommands.truncate(request, truncate, keyspace));
-            case SchemaStatement change ->
-                MetadataChange.runOnce(
-                        environment, request, () -> schemaCommands.changeSchema(request, change, keyspace));
-            case RoleStatement roleStatement
-            when statement instanceof RoleStatement.ListRoles || statement instanceof RoleStatement.ListPermissions ->
-                executeRoleStatement(request, roleStatement, keyspace);
-            case RoleStatement roleStatement ->
-                MetadataChange.runOnce(
-                        environment, request, () -> executeRoleStatement(request, roleStatement, keyspace));
+            case Statement.Truncate truncate -> schemaCommands.truncate(request, truncate, keyspace);
+            case SchemaStatement change -> schemaCommands.changeSchema(request, change, keyspace);
+            case RoleStatement roleStatement -> executeRoleStatement(request, roleStatement, keyspace);
             case DataStatement _ -> throw new IllegalArgumentException("A data statement runs through its plan");
         }
     }

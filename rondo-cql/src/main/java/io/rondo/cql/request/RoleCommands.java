@@ -6,6 +6,7 @@ import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.request.AuthResponse;
 import com.datastax.oss.protocol.internal.response.AuthSuccess;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.AccessControl;
 import io.rondo.cql.auth.Identity;
 import io.rondo.cql.syntax.RoleStatement;
@@ -69,12 +70,16 @@ public final class RoleCommands {
     void executeStatement(Request request, RoleStatement statement, @Nullable String keyspace) {
         Identity actor = request.getSession().getIdentity(accessControl);
         request.markWriteStarted();
+        StoredValue.Guard guard =
+                statement instanceof RoleStatement.ListRoles || statement instanceof RoleStatement.ListPermissions
+                        ? StoredValue.Guard.NONE
+                        : request.createMetadataGuard();
         request.continueAfter(
                 environment
                         .schema()
                         .refresh()
                         .thenCompose(schema -> accessControl.execute(
-                                statement, actor, SystemSchema.createScope(schema.value(), keyspace)))
+                                statement, actor, SystemSchema.createScope(schema.value(), keyspace), guard))
                         .thenCompose(result -> needsFence(statement)
                                 ? fenceOldRoles(actor.isSuperuser() ? superuserFence : unprivilegedFence)
                                         .thenApply(_ -> result)

@@ -44,7 +44,7 @@ final class SchemaCommands {
         checkUserKeyspace(statement.getTarget(), keyspace);
         startChange(request);
         List<String> warnings = new ArrayList<>();
-        var update = updateSchema(current -> {
+        var update = updateSchema(request.createMetadataGuard(), current -> {
             SchemaEditor editor = createEditor(request, current, keyspace);
             Schema changed = editor.apply(statement);
             warnings.clear();
@@ -82,7 +82,9 @@ final class SchemaCommands {
         checkUserKeyspace(statement.table(), keyspace);
         startChange(request);
         request.continueAfter(
-                updateSchema(current -> createEditor(request, current, keyspace).truncateTable(statement.table())),
+                updateSchema(
+                        request.createMetadataGuard(),
+                        current -> createEditor(request, current, keyspace).truncateTable(statement.table())),
                 change -> awaitFence(request, change.after(), () -> request.complete(Result.EMPTY)));
     }
 
@@ -105,18 +107,23 @@ final class SchemaCommands {
         Schema schema = environment.schema().getSnapshot().value();
         return schema.equals(Schema.EMPTY) || applyUpgrade(schema).equals(schema)
                 ? CompletableFuture.completedFuture(true)
-                : updateSchema(UnaryOperator.identity());
+                : updateSchema(StoredValue.Guard.NONE, UnaryOperator.identity());
     }
 
-    private CompletableFuture<StoredValue.Change<Schema>> updateSchema(UnaryOperator<Schema> edit) {
-        return environment.schema().updateSnapshot(current -> {
-            Schema upgraded = applyUpgrade(current.value());
-            Schema edited = edit.apply(upgraded);
-            // A restore needs a register that has never been written.
-            return current.version() == 0 && edited.equals(upgraded)
-                    ? current.value()
-                    : edited.withFenceAfter(upgraded, current.version() + 1);
-        });
+    private CompletableFuture<StoredValue.Change<Schema>> updateSchema(
+            StoredValue.Guard guard, UnaryOperator<Schema> edit) {
+        return environment
+                .schema()
+                .updateSnapshot(
+                        current -> {
+                            Schema upgraded = applyUpgrade(current.value());
+                            Schema edited = edit.apply(upgraded);
+                            // A restore needs a register that has never been written.
+                            return current.version() == 0 && edited.equals(upgraded)
+                                    ? current.value()
+                                    : edited.withFenceAfter(upgraded, current.version() + 1);
+                        },
+                        guard);
     }
 
     private void startChange(Request request) {

@@ -36,6 +36,9 @@ public final class Session {
     /** The Java driver's {@code PREPARE} needs a permit of its throttler, while the write keeps its own. */
     private static final int MAX_AWAITED_PREPARATION_COUNT = 4;
 
+    /** A driver sends no {@code PREPARE} for a write that it has abandoned. This is the Java driver's timeout. */
+    private static final long PREPARATION_TIMEOUT_MICROS = 2_000_000;
+
     private final Responder responder;
     private final long connectionId = ThreadLocalRandom.current().nextLong();
     private final Map<PreparedStatement.Key, Preparation> preparations = new ConcurrentHashMap<>();
@@ -54,6 +57,7 @@ public final class Session {
     private boolean hasRefusedMissingField;
     private long nextRefusedTimestamp = StatementMessage.NO_TIMESTAMP;
     private int awaitedPreparationCount;
+    private long preparationRequestMicros;
 
     public Session(Responder responder) {
         this.responder = responder;
@@ -184,11 +188,15 @@ public final class Session {
     }
 
     /** Whether a statement that this node has may get {@code UNPREPARED}. */
-    synchronized boolean tryRequestPreparation() {
+    synchronized boolean tryRequestPreparation(long nowMicros) {
+        if (nowMicros - preparationRequestMicros > PREPARATION_TIMEOUT_MICROS) {
+            awaitedPreparationCount = 0;
+        }
         if (awaitedPreparationCount == MAX_AWAITED_PREPARATION_COUNT) {
             return !driver.isJava();
         }
         awaitedPreparationCount++;
+        preparationRequestMicros = nowMicros;
         return true;
     }
 

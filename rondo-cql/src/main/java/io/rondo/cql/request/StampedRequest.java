@@ -35,7 +35,8 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
                         .cluster()
                         .checkResponseSent(origin)
                         .thenApplyAsync(Function.identity(), environment.executor()),
-                action);
+                // A driver that has lost this connection may have resent this very request.
+                isSent -> action.accept(isSent && !request.getSession().isClosed()));
     }
 
     /** A driver that renews its timestamps repeats none, so this one and all lower ones are then the application's. */
@@ -54,8 +55,9 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
     /** Waits briefly to send {@code UNPREPARED}, because the driver does not retry a {@link ResendException} after another retry. */
     private void requestResend(long earlierTimestamp, int remainingPollCount) {
         Session session = request.getSession();
-        boolean isPrepared = stamp.renewal() == Renewal.ALWAYS_PREPARED && session.tryRequestPreparation();
-        if (!isPrepared && stamp.renewal() == Renewal.ALWAYS_PREPARED && remainingPollCount > 0) {
+        boolean isPrepared = preparedId != null
+                && session.tryRequestPreparation(environment.clock().getMonotonicMicros());
+        if (!isPrepared && preparedId != null && remainingPollCount > 0) {
             CompletableFuture.delayedExecutor(PREPARATION_POLL_MILLIS, TimeUnit.MILLISECONDS, environment.executor())
                     .execute(() -> requestResend(earlierTimestamp, remainingPollCount - 1));
             return;
@@ -69,9 +71,10 @@ record StampedRequest(Environment environment, Request request, WriteStamp stamp
                     isPrepared ? session::setRefusedTimestampAtNextPreparation : session::setRefusedTimestamp;
             exempt.accept(mayHaveOtherClock ? earlierTimestamp : stamp.getTimestamp());
         }
+        // gocql resends any request after UNPREPARED, and none after another error.
         request.fail(
-                isPrepared
-                        ? new UnpreparedException(Objects.requireNonNull(preparedId))
+                isPrepared || session.getDriver().isGocql()
+                        ? new UnpreparedException(Objects.requireNonNullElse(preparedId, new byte[0]))
                         : new ResendException("This client has sent the same write with the driver timestamp "
                                 + earlierTimestamp + ", and its rows have changed since; nothing was applied"));
     }

@@ -146,7 +146,9 @@ final class Submitter {
         execution.expectCost(knownNanos);
         if (requestId == null) {
             WriteCommand command = createCommand(execution, tokens, null, program, callback);
-            StampedFrame frame = canOverwrite && execution.supportsRelease06() ? execution.stampFrame() : null;
+            StampedFrame frame = (canOverwrite || execution.resendsAnyWrite()) && execution.supportsRelease06()
+                    ? execution.stampFrame()
+                    : null;
             if (frame == null) {
                 InputSizeCheck.submit(execution, command, callback);
             } else {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.protocol.internal.request.AuthResponse;
+import io.rondo.cql.StoredValue;
 import io.rondo.cql.auth.Identity;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.syntax.RoleStatement;
@@ -61,7 +62,8 @@ class LoginOverloadTest {
         cluster.hashExecutor = _ -> {};
 
         for (int count = 0; count < 300; count++) {
-            var _ = node.accessControl.execute(statement, guest, SystemSchema.createScope(Schema.EMPTY, null));
+            var _ = node.accessControl.execute(
+                    statement, guest, SystemSchema.createScope(Schema.EMPTY, null), StoredValue.Guard.NONE);
         }
 
         assertThat(node.accessControl.setSuperuser("admin", "other")).isNotDone();

@@ -22,7 +22,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +38,7 @@ class ResentWriteTest {
     private static final String NODE = "Apache Cassandra Node.js Driver";
     private static final String GOCQL = "gocql";
     private static final String SET_A = "UPDATE ks.t SET v = 'a' WHERE k = 1";
+    private static final String INCREMENT = "UPDATE ks.counters SET c = c + 1 WHERE k = 1";
     private static final String SET_B = "UPDATE ks.t SET v = 'b' WHERE k = 1";
 
     static final List<String> PLAIN_WRITES = List.of(
@@ -153,16 +157,116 @@ class ResentWriteTest {
         assertThat(readValues()).containsExactly("b");
     }
 
-    @Test
-    void lateCopyOfATruncationWithItsOwnTimestampErasesNothing() throws IOException {
-        connectDriver(JAVA);
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA, GOCQL})
+    void lateCopyOfATruncationWithItsOwnTimestampErasesNothing(String driverName) throws Exception {
+        connectDriver(driverName);
         applyWrite("TRUNCATE ks.t", 11);
         applyWrite(SET_B, 20);
+        Thread.sleep(2);
 
-        send(stalled, "TRUNCATE ks.t", 10);
+        for (long timestamp : new long[] {10, 12}) {
+            assertThat(send(stalled, "TRUNCATE ks.t", timestamp))
+                    .isInstanceOf(driverName.equals(JAVA) ? ReadTimeout.class : Unprepared.class);
+            assertThat(readValues()).containsExactly("b");
+        }
+        assertThat(send(stalled, "TRUNCATE ks.t", 30))
+                .as("the retry of a driver that still waits")
+                .isInstanceOf(Result.class);
+        assertThat(readValues()).isEmpty();
+    }
 
-        List<String> values = readValues();
-        KnownBug.expectFailure("W54", () -> assertThat(values).containsExactly("b"));
+    @Test
+    void resentTruncationErasesNothingAfterAClosedConnection() throws Exception {
+        connectDriver(JAVA);
+        assertThat(send(stalled, "TRUNCATE ks.t", 10)).isInstanceOf(Result.class);
+        applyWrite(SET_B, 20);
+        closeStalledConnection();
+
+        assertThat(send(healthy, "TRUNCATE ks.t", 30_000_000)).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA, NODE, GOCQL})
+    void copyOfASchemaChangeThatChangesNothingSucceeds(String driverName) throws IOException {
+        connectDriver(driverName);
+        String statement = "CREATE TABLE IF NOT EXISTS ks.other (k int PRIMARY KEY)";
+        applyWrite(statement, 10);
+
+        assertThat(send(stalled, statement, 10)).isInstanceOf(Result.class);
+    }
+
+    @Test
+    void onlyOneOfTwoCopiesOnTheSameSchemaVersionApplies() throws Exception {
+        connectDriver(NODE);
+        CompletableFuture<Runnable> receiptDelivery = new CompletableFuture<>();
+        cluster.resultInterceptor = receiptDelivery::complete;
+        stalled.send(RawClient.encode(1, new Query("TRUNCATE ks.t", createOptions(10))));
+        receiptDelivery.get();
+        cluster.resultInterceptor = Runnable::run;
+        applyWrite("TRUNCATE ks.t", 10);
+        applyWrite(SET_B, 20);
+
+        receiptDelivery.get().run();
+
+        assertThat(stalled.receive().message).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void secondCopyThatLosesItsSchemaVersionDoesNotApply() throws Exception {
+        connectDriver(NODE);
+        BlockingQueue<Runnable> receiptDeliveries = new LinkedBlockingQueue<>();
+        cluster.resultInterceptor = receiptDeliveries::add;
+        healthy.send(RawClient.encode(1, new Query("TRUNCATE ks.t", createOptions(10))));
+        Runnable firstDelivery = receiptDeliveries.take();
+        stalled.send(RawClient.encode(1, new Query("TRUNCATE ks.t", createOptions(10))));
+        Runnable secondDelivery = receiptDeliveries.take();
+        cluster.resultInterceptor = Runnable::run;
+        firstDelivery.run();
+        assertThat(healthy.receive().message).isInstanceOf(Result.class);
+        applyWrite(SET_B, 20);
+
+        secondDelivery.run();
+
+        assertThat(stalled.receive().message).isInstanceOf(WriteTimeout.class);
+        assertThat(readValues()).containsExactly("b");
+    }
+
+    @Test
+    void counterUpdateThatPythonResendsAppliesOnce() throws Exception {
+        createCounter();
+        assertThat(send(stalled, INCREMENT, 10)).isInstanceOf(Result.class);
+        closeStalledConnection();
+
+        assertThat(send(healthy, INCREMENT, 10)).isInstanceOf(WriteTimeout.class);
+        assertThat(readCounter()).isEqualTo(1);
+    }
+
+    @Test
+    void counterUpdatesOfTwoPythonProcessesInOneMicrosecondBothApply() throws Exception {
+        createCounter();
+        assertThat(send(stalled, INCREMENT, 10)).isInstanceOf(Result.class);
+
+        applyWrite(INCREMENT, 10);
+
+        assertThat(readCounter()).isEqualTo(2);
+    }
+
+    private void createCounter() throws IOException {
+        connectDriver("DataStax Python Driver");
+        healthy.query("CREATE TABLE ks.counters (k int PRIMARY KEY, c counter)");
+        long nowMicros = cluster.clusterMicros.getAsLong();
+        cluster.clusterMicros = () -> nowMicros;
+    }
+
+    private long readCounter() throws IOException {
+        return ((Rows) healthy.query("SELECT c FROM ks.counters WHERE k = 1"))
+                .getData()
+                .element()
+                .getFirst()
+                .getLong();
     }
 
     @Test
@@ -320,6 +424,27 @@ class ResentWriteTest {
     }
 
     @Test
+    void executionIsNotResentWhileAnotherThatRanSinceItsCheckIsUnanswered() throws Exception {
+        connectDriver(GOCQL);
+        applyWrite(SET_A, 10);
+        applyWrite(SET_B, 20);
+        try (RawClient third = openConnection(2, GOCQL, "")) {
+            BlockingQueue<Runnable> deliveries = new LinkedBlockingQueue<>();
+            cluster.resultInterceptor = deliveries::add;
+            third.send(RawClient.encode(1, new Query(SET_A, createOptions(31))));
+            Runnable checkRequest = deliveries.take();
+            healthy.send(RawClient.encode(1, new Query(SET_A, createOptions(30))));
+            deliveries.take();
+            cluster.resultInterceptor = Runnable::run;
+            assertThat(send(stalled, "DELETE FROM ks.t WHERE k = 1", 40)).isInstanceOf(Result.class);
+
+            checkRequest.run();
+
+            assertThat(third.receive().message).isInstanceOf(WriteTimeout.class);
+        }
+    }
+
+    @Test
     void lateCopyWithAHigherTimestampUndoesNothing() throws Exception {
         connectDriver(JAVA);
         applyWrite(SET_A, 10);
@@ -333,6 +458,7 @@ class ResentWriteTest {
     @Test
     void fewWritesOfAConnectionWaitForAPreparationAtOnce() throws IOException {
         connectDriver(JAVA);
+        byte[] idOfSetA = prepareStatement(stalled, SET_A);
         List<byte[]> ids = new ArrayList<>();
         for (int index = 0; index < 10; index++) {
             String statement = "UPDATE ks.t SET v = '" + index + "' WHERE k = 1";
@@ -348,6 +474,13 @@ class ResentWriteTest {
 
         assertThat(responses.subList(4, 10))
                 .allMatch(response -> response instanceof ReadTimeout error && error.received == error.blockFor);
+
+        cluster.monotonicOffsetMicros.addAndGet(3_000_000);
+        applyPreparedWrite(healthy, SET_A, 50);
+        applyWrite(SET_B, 60);
+        assertThat(stalled.call(new Execute(idOfSetA, createOptions(70))))
+                .as("after the driver has abandoned those writes")
+                .isInstanceOf(Unprepared.class);
     }
 
     @Test

@@ -43,6 +43,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Nodes in this process that serve real sockets and share one {@link MemoryDatabase}. */
 final class TestCluster implements AutoCloseable {
@@ -52,10 +53,12 @@ final class TestCluster implements AutoCloseable {
     final AtomicLong monotonicOffsetMicros = new AtomicLong();
     final AtomicLong schedulerNanos = new AtomicLong();
 
+    volatile LongSupplier clusterMicros = () -> System.currentTimeMillis() * 1000;
+
     private final Clock clock = new Clock() {
         @Override
         public long getClusterMicros() {
-            return System.currentTimeMillis() * 1000;
+            return clusterMicros.getAsLong();
         }
 
         @Override
