@@ -16,5 +16,8 @@ which overlaps random intervals with and without a node down.
 The node now keeps a copy of the file's Bloom filter until the repair, and serves each single key that it excludes (`RowDamageTest.intactRowBetweenTheKeysOfADamagedBlockIsReadable`).
 Taking those keys out of the damage instead would have split one repair into thousands. It costs a file for each block, and up to about 32 MiB of heap.
 
+**`recover-range` deleted those rows too,** since it deleted the whole interval. `RowSalvage` now rewrites it in chunks, with each row that the filter excludes
+(`DamageScenarioTest.forcedRecovery…`). Only clearing the damage would have revived older versions. The progress is not durable, so a restart needs the command again.
+
 **Open.** No replica can list the keys that the lost blocks wrote, so no slice over them can be answered (`RowDamageTest.sliceBetweenTheKeysOfADamagedBlockIsReadable`).
-Where two damaged blocks of one node overlap, neither filter is kept. `recover-range` still deletes the whole interval, so intact rows must be read out first.
+Where two damaged blocks of one node overlap, neither filter is kept. About 1% of the intact keys match the filter; they are unreadable, and `recover-range` deletes them.

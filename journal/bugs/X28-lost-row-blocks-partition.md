@@ -9,6 +9,8 @@
 **Test.** `DamageScenarioTest.rowThatIsLostOnAllReplicasBlocksNoOtherRow`.
 
 **Open.** A write that commits before the loss is known, such as the one whose read finds it, still blocks its partition (`writeThatCommitsBeforeALossIsKnownBlocksNoOtherRow`).
-Dropping it needs proof that no replica has executed it, which only `recover-range` collects.
+No safe rule can drop it. A coordinator answers before the outcome is stored elsewhere, and may have read the row before the damage.
+If it then crashes, every disk looks as if the write had never run. Dropping it would lose an acknowledged write to the transaction's intact rows, which needs the operator's consent.
+A coordinator that has not restarted could vouch that it has answered nobody. That narrower case was not built: every engine that has read the row would have to be fenced too.
 
 **Cost.** None without damage.

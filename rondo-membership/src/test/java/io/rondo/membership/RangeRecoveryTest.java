@@ -45,15 +45,28 @@ class RangeRecoveryTest {
     }
 
     @Test
-    void refusesRangeWithoutSurvivor() {
+    void rangeWithoutSurvivorNeedsConsentAndBlocksNoOtherRange() {
         FakeCluster cluster = FakeCluster.start(6);
         int[] replicas = cluster.getNewestState().getReplicas(0).stream().toArray();
         loseNodes(cluster, replicas);
         int contact = cluster.getRunningNodes().getFirst().nodeId;
+
+        assertThat(recover(cluster, contact, AcceptedLoss.NOTHING, replicas).ranges())
+                .anyMatch(loss -> loss.range() == 0 && loss.completeMicros() == LossReport.RangeLoss.NO_COPY)
+                .anyMatch(loss -> !loss.isPartial());
         assertThat(recover(cluster, contact, AcceptedLoss.RECENT_WRITES, replicas)
                         .result()
                         .message())
-                .contains("no survivor");
+                .contains("no copy", "--accept-partial-copies");
+        assertThat(cluster.getNewestState().getEpoch()).isEqualTo(1);
+
+        assertThat(recover(cluster, contact, AcceptedLoss.ANY_ROWS, replicas)
+                        .result()
+                        .isAccepted())
+                .isTrue();
+        cluster.waitUntilStable();
+        assertThat(cluster.getNewestState().topology().placements())
+                .allMatch(placement -> placement.source().size() == 3);
     }
 
     @Test

@@ -218,7 +218,7 @@ public final class Engine implements Database {
             int lossEpoch = components.ring.getLossEpoch(index);
             if (range != null && range.getFenceEpoch() < lossEpoch) {
                 if (placement.source().contains(components.self.getNodeId())) {
-                    components.rowRepair.deleteDamagedRows(index);
+                    components.rowRepair.abandonDamagedRows(index);
                     components.state.acceptLoss(range, lossEpoch);
                 } else {
                     // This copy may have writes that the survivor lacks, so it cannot be caught up.
@@ -226,7 +226,12 @@ public final class Engine implements Database {
                     range = null;
                 }
             }
-            if (range == null && placement.isHolder(components.self.getNodeId())) {
+            if (range == null
+                    && placement.epoch() == lossEpoch
+                    && placement.source().contains(components.self.getNodeId())) {
+                components.rowRepair.deleteDamagedRows(index);
+                components.state.createEmptyRange(index, lossEpoch);
+            } else if (range == null && placement.isHolder(components.self.getNodeId())) {
                 components.state.createRange(index, placement);
             } else if (range != null && !placement.isHolder(components.self.getNodeId())) {
                 components.observer.countEvent(Event.RANGE_DROPPED);

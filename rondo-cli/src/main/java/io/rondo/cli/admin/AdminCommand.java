@@ -157,8 +157,8 @@ public final class AdminCommand {
                     boolean isLossAccepted,
             @Option(
                             names = "--accept-partial-copies",
-                            description =
-                                    "Also continue from survivors whose copy was interrupted or has damaged rows.")
+                            description = "Also continue from survivors whose copy was interrupted or has damaged rows,"
+                                    + " and empty the ranges that have no copy left.")
                     boolean arePartialCopiesAccepted)
             throws IOException {
         LossReport report = target.options
@@ -274,7 +274,9 @@ public final class AdminCommand {
     }
 
     private static String describeLoss(LossReport.RangeLoss loss) {
-        if (loss.isPartial()) {
+        if (loss.completeMicros() == LossReport.RangeLoss.NO_COPY) {
+            return "all rows (no copy)";
+        } else if (loss.isPartial()) {
             return "any row (partial copy)";
         }
         return loss.completeMicros() == 0

@@ -5,6 +5,7 @@ import io.rondo.membership.state.ClusterState;
 import io.rondo.membership.state.Liveness;
 import io.rondo.membership.state.LossReport.RangeLoss;
 import io.rondo.membership.state.Node;
+import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.ring.NodeSet;
 import io.rondo.protocol.ring.Placement;
@@ -63,9 +64,9 @@ record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
             return "every range has a majority without the nodes " + lostIds + "; use 'remove', which loses nothing";
         }
         for (int range : findRanges().stream().toArray()) {
-            if (state.getReplicas(range).stream().allMatch(this::isLost)) {
+            if (hasNoCopy(range) && listEmptyRangeHosts().isEmpty()) {
                 return "range " + range + " has lost all of its replicas " + state.getReplicas(range)
-                        + ", so it has no survivor";
+                        + ", and only an active node of release 0.6.0 or later can recreate it";
             }
         }
         // Without consensus, two nodes could force two different states.
@@ -105,7 +106,7 @@ record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
     /**
      * Chooses the most complete replica of each range that lacks a majority. A joiner or leaver is chosen only if no
      * replica has a whole copy. Completeness advances only with barriers, so the last applied write breaks a tie.
-     * {@code replies} are by node ID.
+     * A range without any copy continues empty. {@code replies} are by node ID.
      */
     List<RangeLoss> selectSurvivors(Map<Integer, SurveyReply> replies) {
         Ranges ranges = state.topology().ranges();
@@ -124,6 +125,14 @@ record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
                 }
             }
         });
+        List<Node> hosts = listEmptyRangeHosts();
+        findRanges().stream()
+                .filter(range -> !hosts.isEmpty() && hasNoCopy(range))
+                .forEach(range -> survivors.put(
+                        range,
+                        new Candidate(
+                                hosts.get(survivors.size() % hosts.size()).id(),
+                                new RangeStatus(range, true, true, 0, RangeLoss.NO_COPY, 0))));
         List<RangeLoss> losses = new ArrayList<>();
         survivors.forEach((range, survivor) -> losses.add(new RangeLoss(
                 range,
@@ -133,6 +142,19 @@ record LossRules(ClusterState state, NodeSet lostIds, BitSet damagedRanges) {
                 survivor.getCompleteMicros(),
                 survivor.status().pendingCount())));
         return losses;
+    }
+
+    private boolean hasNoCopy(int range) {
+        Placement placement = state.topology().getPlacement(range);
+        return placement.source().union(placement.target()).stream().allMatch(this::isLost);
+    }
+
+    /** An earlier release would wait for a copy of the range. */
+    private List<Node> listEmptyRangeHosts() {
+        return getRemainingNodes().stream()
+                .filter(node ->
+                        node.state() == NodeState.ACTIVE && node.descriptor().release() >= NodeDescriptor.RELEASE_0_6)
+                .toList();
     }
 
     void forceRanges(StateEditor editor, List<RangeLoss> losses, long lossMicros) {

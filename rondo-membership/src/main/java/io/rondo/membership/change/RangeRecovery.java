@@ -175,7 +175,7 @@ public final class RangeRecovery {
             long partialCount = losses.stream().filter(RangeLoss::isPartial).count();
             if (partialCount > 0 && finished.acceptedLoss != AcceptedLoss.ANY_ROWS) {
                 return AdminResult.refuse("the survivors of " + partialCount
-                        + " ranges were copying or repairing them, and lack rows of any age."
+                        + " ranges were copying or repairing them, or have no copy, and lack rows of any age."
                         + " Nothing was changed; restore a backup, or add --accept-partial-copies");
             }
             rules.forceRanges(editor, losses, context.clock.getLatestMicros());

@@ -15,19 +15,20 @@ public record LossReport(AdminResult result, List<RangeLoss> ranges) {
      * What one range may lose.
      *
      * @param completeMicros the survivor has every write that finished before this date; 0 if it can vouch for none;
-     *     {@link #PARTIAL} if it holds only a part of the rows
+     *     {@link #PARTIAL} if it holds only a part of the rows; {@link #NO_COPY} if no remaining node holds the range
      * @param droppedCount the transactions that the survivor has witnessed and not applied, counted once per token
      */
     public record RangeLoss(
             int range, long firstToken, long lastToken, int survivorId, long completeMicros, int droppedCount) {
         public static final long PARTIAL = RangeStatus.PARTIAL;
+        public static final long NO_COPY = -2;
 
         public RangeLoss withCompleteMicros(long micros) {
             return new RangeLoss(range, firstToken, lastToken, survivorId, micros, droppedCount);
         }
 
         public boolean isPartial() {
-            return completeMicros == PARTIAL;
+            return completeMicros == PARTIAL || completeMicros == NO_COPY;
         }
     }
 

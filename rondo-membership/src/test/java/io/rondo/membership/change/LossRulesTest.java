@@ -40,7 +40,10 @@ class LossRulesTest {
         List<RangeLoss> losses = new LossRules(editor.build(), NodeSet.of(1, 2, 3), new BitSet())
                 .selectSurvivors(Map.of(4, transmitReply(11), 5, transmitReply(12)));
 
-        assertThat(losses).map(RangeLoss::survivorId).containsExactly(5);
+        assertThat(losses)
+                .filteredOn(loss -> loss.range() == 0)
+                .map(RangeLoss::survivorId)
+                .containsExactly(5);
     }
 
     @Test

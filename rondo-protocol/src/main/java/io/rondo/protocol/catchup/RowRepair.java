@@ -72,6 +72,7 @@ public final class RowRepair {
     private final RowStore rowStore;
     private final ReplicaState state;
     private final FrontierSync frontierSync;
+    private final RowSalvage salvage;
     /** The rest of this pass over the damage, each interval within one range. One that fails waits for the next pass. */
     private final ArrayDeque<Write.DeleteInterval> queue = new ArrayDeque<>();
 
@@ -107,10 +108,12 @@ public final class RowRepair {
         this.rowStore = rowStore;
         this.state = state;
         this.frontierSync = new FrontierSync(watermarks, waits);
+        this.salvage = new RowSalvage(settings, ring, outbox, rowStore, state, this::mayRepair);
     }
 
     public void startPassIfDue(long nowMicros) {
         rowDamage.removeRepairedKeys();
+        salvage.salvageNextChunk();
         if (state.getDamage().isEmpty() || !chunks.isEmpty() || nowMicros < nextPassMicros) {
             return;
         }
@@ -130,7 +133,12 @@ public final class RowRepair {
         startChunk(interval, agreeingNodes);
     }
 
-    /** Gives up the damaged rows of a range that this engine does not hold, or that has no other replica left. */
+    /** Gives up the damaged rows of a range that has no other replica left. */
+    public void abandonDamagedRows(int rangeIndex) {
+        salvage.addRange(rangeIndex);
+    }
+
+    /** Gives up the damaged rows of a range that this engine does not hold. */
     public void deleteDamagedRows(int rangeIndex) {
         Ranges ranges = ring.getRanges();
         state.getCopyWriter().deleteDamagedRows(ranges.getStartKey(rangeIndex), ranges.getEndKey(rangeIndex));
@@ -168,6 +176,7 @@ public final class RowRepair {
     }
 
     public void onApplied(Effect effect) {
+        salvage.recordWrites(effect.writes());
         for (int index = 0; index < chunks.size(); index++) {
             chunks.get(index).recordWrites(effect);
         }

@@ -45,6 +45,12 @@ public interface RowStore {
         return getDamage().intersects(span);
     }
 
+    /** The part of {@link #getDamage} in which {@link #isDamaged} can know single keys to be intact. */
+    KeyIntervals getFilteredDamage();
+
+    /** Reads {@code span} at the instant of the callback. The rows of damaged keys may be absent or outdated. */
+    void readIgnoringDamage(Span span, Consumer<Page> callback);
+
     /**
      * Calls {@code onFlushed} later, once the writes up to {@code writePosition} are durable and a replay would skip them.
      *

@@ -59,6 +59,20 @@ public final class KeyIntervals {
         return new KeyIntervals(result);
     }
 
+    public KeyIntervals intersect(KeyIntervals other) {
+        NavigableMap<byte[], byte[]> result = new TreeMap<>(Keys.ORDER);
+        other.endsByStart.forEach((start, end) -> result.putAll(intersect(start, end).endsByStart));
+        return new KeyIntervals(result);
+    }
+
+    public boolean covers(byte[] start, byte[] end) {
+        KeyIntervals missingKeys = EMPTY.union(start, end);
+        for (Write.DeleteInterval interval : intersect(start, end).toDeletions()) {
+            missingKeys = missingKeys.subtract(interval.key(), interval.end());
+        }
+        return missingKeys.isEmpty();
+    }
+
     public boolean intersects(byte[] start, byte[] end) {
         Map.Entry<byte[], byte[]> last = endsByStart.lowerEntry(end);
         return last != null && Keys.ORDER.compare(Keys.min(last.getValue(), end), start) > 0;

@@ -484,6 +484,11 @@ public final class ReplicaState {
         range.statusPosition = records.appendRange(range);
     }
 
+    /** Creates a range that has lost every replica in {@code lossEpoch}, with one journal record. */
+    public void createEmptyRange(int index, int lossEpoch) {
+        acceptLoss(indexes.getOrCreateRange(index), lossEpoch);
+    }
+
     public void dropRange(RangeState range) {
         records.appendDrop(range);
     }

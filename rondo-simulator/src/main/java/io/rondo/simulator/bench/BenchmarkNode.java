@@ -1,5 +1,7 @@
 package io.rondo.simulator.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rondo.protocol.Engine;
@@ -236,6 +238,16 @@ final class BenchmarkNode implements Network, Journal, RowStore {
 
     @Override
     public void requireVersion(long version) {}
+
+    @Override
+    public KeyIntervals getFilteredDamage() {
+        return KeyIntervals.EMPTY;
+    }
+
+    @Override
+    public void readIgnoringDamage(Span span, Consumer<Page> callback) {
+        read(List.of(span), pages -> callback.accept(requireNonNull(pages).getFirst()));
+    }
 
     @Override
     public boolean isBacklogged() {

@@ -59,6 +59,21 @@ final class SimulatedRowStore implements RowStore {
     }
 
     @Override
+    public boolean isDamaged(Span span) {
+        return table.isDamaged(span);
+    }
+
+    @Override
+    public KeyIntervals getFilteredDamage() {
+        return table.getFilteredDamage();
+    }
+
+    @Override
+    public void readIgnoringDamage(Span span, Consumer<Page> callback) {
+        runLater(() -> callback.accept(span.readFrom(table.getRows())));
+    }
+
+    @Override
     public void flush(long writePosition, long journalPosition, Runnable onFlushed) {
         table.write(journalPosition, List.of());
         runLater(() -> awaitFlush(writePosition, onFlushed));
@@ -118,7 +133,7 @@ final class SimulatedRowStore implements RowStore {
     }
 
     private @Nullable List<Page> readPages(List<Span> spans, long maxBytes) {
-        if (spans.stream().anyMatch(table.getDamage()::intersects)) {
+        if (spans.stream().anyMatch(table::isDamaged)) {
             return null;
         }
         List<Page> pages =

@@ -2,6 +2,7 @@ package io.rondo.simulator.disk;
 
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.simulator.core.Invariant;
 import java.util.ArrayDeque;
@@ -37,6 +38,10 @@ public final class RowTable {
     private final Contents flushed = new Contents();
     private final Contents current = new Contents();
     private final Deque<Batch> unflushedBatches = new ArrayDeque<>();
+    /** The bounds of damaged blocks whose keys are known, and those keys. */
+    private KeyIntervals filterBounds = KeyIntervals.EMPTY;
+
+    private KeyIntervals filterKeys = KeyIntervals.EMPTY;
     private long flushedPosition;
     private long writtenPosition;
     private boolean isCacheFull;
@@ -56,10 +61,29 @@ public final class RowTable {
 
     /** Loses the rows from {@code start} inclusive to {@code end} exclusive. */
     public void addDamage(byte[] start, byte[] end) {
+        filterBounds = filterBounds.subtract(start, end);
         for (Contents contents : List.of(current, flushed)) {
             contents.rows.subMap(start, end).clear();
             contents.damage = contents.damage.union(start, end);
         }
+    }
+
+    /** Damages an interval in which only {@code lostKeys} are unreadable. Their rows remain, like versions in older files. */
+    public void addFilteredDamage(byte[] start, byte[] end, List<byte[]> lostKeys) {
+        filterBounds = filterBounds.union(start, end);
+        lostKeys.forEach(key -> filterKeys = filterKeys.union(key, Keys.getSuccessor(key)));
+        for (Contents contents : List.of(current, flushed)) {
+            contents.damage = contents.damage.union(start, end);
+        }
+    }
+
+    public KeyIntervals getFilteredDamage() {
+        return current.damage.intersect(filterBounds);
+    }
+
+    public boolean isDamaged(Span span) {
+        return current.damage.intersects(span)
+                && (span.end() != null || !filterBounds.intersects(span) || filterKeys.intersects(span));
     }
 
     /** Like the production row store, it skips the replay of writes below the last flushed position. */

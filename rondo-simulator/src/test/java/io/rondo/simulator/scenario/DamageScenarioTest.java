@@ -21,10 +21,12 @@ import io.rondo.protocol.ring.Ranges;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Span;
+import io.rondo.simulator.disk.RowTable;
 import io.rondo.simulator.workload.Operation;
 import io.rondo.simulator.workload.Statement;
 import io.rondo.simulator.workload.TestRows;
 import io.rondo.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -229,6 +231,79 @@ class DamageScenarioTest {
 
         assertThat(scenario.readVersion(1, TOKEN_A)).isEqualTo(TestRows.NO_WRITER);
         assertThat(scenario.readVersion(1, TOKEN_A2)).isEqualTo(firstWrite.getId());
+    }
+
+    @Test
+    void forcedRecoveryKeepsIntactRowsBetweenTheKeysOfADamagedBlock() {
+        List<ByteBuf> expectedRows = damageSparseBlockOfSurvivor();
+        scenario.forceRange(1, 1, 4);
+        awaitRepair(1);
+        scenario.restart(1);
+        scenario.moveRange(NodeSet.of(1, 4), 1, 4);
+
+        assertThat(readStoredRows(1)).isEqualTo(expectedRows);
+        assertThat(readStoredRows(4)).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void forcedRecoveryThatARestartInterruptsCanBeRepeated() {
+        List<ByteBuf> expectedRows = damageSparseBlockOfSurvivor();
+        scenario.getMachine(1).setBacklogged(true);
+        scenario.forceRange(1, 1, 4);
+        scenario.runFor(SECOND);
+        scenario.restart(1);
+        scenario.getMachine(1).setBacklogged(false);
+        scenario.runFor(SECOND);
+        assertThat(getRowTable(1).getDamage().isEmpty()).isFalse();
+
+        scenario.forceRange(1, 1, 4);
+        awaitRepair(1);
+
+        assertThat(readStoredRows(1)).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void forcedRecoveryKeepsDamageThatIsFoundAfterIt() {
+        damageSparseBlockOfSurvivor();
+        scenario.getMachine(1).setBacklogged(true);
+        scenario.forceRange(1, 1, 4);
+        scenario.runFor(SECOND);
+        damageToken(1, TOKEN_A);
+        scenario.getMachine(1).setBacklogged(false);
+        scenario.runFor(5 * SECOND);
+
+        assertThat(getRowTable(1).isDamaged(Span.ofKey(TestRows.getKey(TOKEN_A, 1))))
+                .isTrue();
+    }
+
+    /** Loses the nodes 2 and 3, and the rows 2 and 4 of node 1. Returns the rows of the token without those. */
+    private List<ByteBuf> damageSparseBlockOfSurvivor() {
+        for (int rowIndex = 1; rowIndex < TestRows.ROW_COUNT; rowIndex++) {
+            scenario.awaitSuccess(scenario.submit(1, new Statement(Statement.Kind.PUT, TOKEN_A, rowIndex, 300)));
+        }
+        scenario.runFor(2 * SECOND);
+        scenario.loseNodes(2, 3);
+        List<ByteBuf> expectedRows = new ArrayList<>(readStoredRows(1));
+        List<Integer> lostIndexes = List.of(2, 4);
+        lostIndexes.forEach(rowIndex -> expectedRows.set(rowIndex, TestRows.encode(List.of())));
+        getRowTable(1)
+                .addFilteredDamage(
+                        Keys.getTokenStart(TOKEN_A2),
+                        Keys.getTokenEnd(TOKEN_A),
+                        lostIndexes.stream()
+                                .map(rowIndex -> TestRows.getKey(TOKEN_A, rowIndex))
+                                .toList());
+        return expectedRows;
+    }
+
+    private RowTable getRowTable(int nodeId) {
+        return scenario.getMachine(nodeId).getDataDirectory().rowTables().getFirst();
+    }
+
+    private List<ByteBuf> readStoredRows(int nodeId) {
+        return IntStream.range(0, TestRows.ROW_COUNT)
+                .mapToObj(rowIndex -> readStoredRow(nodeId, rowIndex))
+                .toList();
     }
 
     static IntStream listSeeds() {

@@ -67,6 +67,27 @@ class LossScenarioTest {
     }
 
     @Test
+    void rangeWithoutSurvivorContinuesEmptyAndReleasesItsTransactions() {
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        Operation retained = scenario.awaitSuccess(scenario.append(4, TOKEN_B));
+        scenario.runFor(SECOND);
+        scenario.block(decisions().and(sentBy(1)));
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A, TOKEN_B));
+        scenario.loseNodes(1, 2, 3);
+        scenario.runFor(5 * SECOND);
+
+        scenario.forceRange(4, 4, 5, 6);
+        assertThat(scenario.readVersion(5, TOKEN_A)).isEqualTo(TestRows.NO_WRITER);
+        assertThat(scenario.readVersion(5, TOKEN_B)).isEqualTo(retained.getId());
+        Operation write = scenario.awaitSuccess(scenario.append(5, TOKEN_A, TOKEN_B));
+        scenario.restart(4);
+        scenario.moveRange(NodeSet.of(4, 5), 4, 5, 6);
+        scenario.moveRange(NodeSet.of(4, 5, 6), 4, 5, 6);
+        assertThat(scenario.readVersion(6, TOKEN_A)).isEqualTo(write.getId());
+        scenario.finishAfterLoss();
+    }
+
+    @Test
     void survivorThatTheWatermarkHasPassedServesItsOldRows() {
         Operation retained = scenario.awaitSuccess(scenario.append(1, TOKEN_A));
         scenario.runFor(SECOND);

@@ -47,6 +47,15 @@ final class DamageFilters {
         return filtersByPath.values().stream().anyMatch(filter -> filter.excludesKey(key));
     }
 
+    /** The keys within the bounds of any filter. Never blocks. */
+    KeyIntervals getBounds() {
+        KeyIntervals bounds = KeyIntervals.EMPTY;
+        for (BlockFilter filter : filtersByPath.values()) {
+            bounds = bounds.union(filter.getBounds().start(), filter.getBounds().end());
+        }
+        return bounds;
+    }
+
     /** No other damage may intersect {@code block}. */
     void addFilter(DamagedBlock block) throws IOException {
         if (filtersByPath.size() >= MAX_FILTER_COUNT

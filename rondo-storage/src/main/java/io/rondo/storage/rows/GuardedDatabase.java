@@ -212,6 +212,10 @@ final class GuardedDatabase implements AutoCloseable {
         return losses.get().damage();
     }
 
+    KeyIntervals getFilteredDamage() {
+        return getDamage().intersect(damageFilters.getBounds());
+    }
+
     boolean isDamaged(Span span) {
         return getDamage().intersects(span) && (span.end() != null || !damageFilters.excludesKey(span.start()));
     }

@@ -236,6 +236,16 @@ public final class LoopRowStore implements RowStore {
     }
 
     @Override
+    public KeyIntervals getFilteredDamage() {
+        return database.getFilteredDamage();
+    }
+
+    @Override
+    public void readIgnoringDamage(Span span, Consumer<Page> callback) {
+        reader.readIgnoringDamage(span, callback);
+    }
+
+    @Override
     public boolean isDamaged(Span span) {
         return database.isDamaged(span);
     }

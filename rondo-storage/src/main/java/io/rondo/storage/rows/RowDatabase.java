@@ -71,6 +71,10 @@ final class RowDatabase implements AutoCloseable {
         return guarded.getDamage();
     }
 
+    KeyIntervals getFilteredDamage() {
+        return guarded.getFilteredDamage();
+    }
+
     boolean isDamaged(Span span) {
         return guarded.isDamaged(span);
     }

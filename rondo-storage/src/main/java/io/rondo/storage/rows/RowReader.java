@@ -1,5 +1,7 @@
 package io.rondo.storage.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rondo.protocol.host.Cancellation;
 import io.rondo.protocol.row.KeyIntervals;
 import io.rondo.protocol.row.Keys;
@@ -99,6 +101,7 @@ final class RowReader {
         long loadNanos;
 
         int pendingLookupCount;
+        boolean ignoresDamage;
         boolean needsThread;
         boolean isFinished;
 
@@ -170,6 +173,18 @@ final class RowReader {
         } else {
             startRead(spans, maxBytes, cancellation, callback);
         }
+    }
+
+    void readIgnoringDamage(Span span, Consumer<Page> callback) {
+        PendingRead read = new PendingRead(
+                List.of(span),
+                Long.MAX_VALUE,
+                Cancellation.NEVER,
+                pages -> callback.accept(requireNonNull(pages).getFirst()),
+                buffers.getFlushCount());
+        read.ignoresDamage = true;
+        pendingReads.add(read);
+        continueRead(read);
     }
 
     private @Nullable List<Page> readOneFromMemory(Span span) {
@@ -382,7 +397,11 @@ final class RowReader {
 
     private void finishRead(PendingRead read, @Nullable List<Page> pages) {
         read.isFinished = true;
-        deliverPages(read.spans, pages, read.callback);
+        if (read.ignoresDamage) {
+            read.callback.accept(pages);
+        } else {
+            deliverPages(read.spans, pages, read.callback);
+        }
         read.spanReads.forEach(SpanRead::releaseRows);
         while (!pendingReads.isEmpty() && pendingReads.getFirst().isFinished) {
             List<Runnable> tasks = pendingReads.removeFirst().laterTasks;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rondo.protocol.host.RowFile;
 import io.rondo.protocol.row.Keys;
+import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
 import io.rondo.testing.KnownBug;
@@ -165,6 +166,23 @@ class RowDamageTest {
                 "W9",
                 () -> assertThat(fixture.tryReadPage(Span.ofInterval(createKey(1), createKey(10))))
                         .isPresent());
+    }
+
+    @Test
+    void intactRowsBetweenTheKeysOfADamagedBlockCanBeListed() throws IOException {
+        writeRows(1);
+        damageSparseBlock();
+        LoopRowStore loop = fixture.getLoop();
+        assertThat(loop.getFilteredDamage().covers(createKey(1), createKey(100)))
+                .isTrue();
+
+        List<Page> pages = new ArrayList<>();
+        loop.readIgnoringDamage(Span.ofInterval(createKey(1), createKey(10)), pages::add);
+        fixture.runTasks();
+
+        assertThat(RowStoreFixture.describePage(pages.getFirst()))
+                .isEqualTo(RowStoreFixture.describePage(
+                        Span.ofInterval(createKey(1), createKey(10)).readFrom(expectedRows)));
     }
 
     @Test
