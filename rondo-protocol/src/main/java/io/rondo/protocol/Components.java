@@ -129,12 +129,19 @@ final class Components {
         healthReports = new HealthReports(self, settings, ring, scheduler, peers, failureDetector, outbox);
         diskSpaceGuard =
                 new DiskSpaceGuard(self, settings, scheduler, failureDetector, healthReports, outbox, rowStore);
-        healthCheck = new HealthCheck(settings, peers, failureDetector, healthReports, diskSpaceGuard, outbox);
         relay = new DecisionRelay(self, ring, healthReports, outbox, observer);
         Retransmitter retransmitter = new Retransmitter(settings, scheduler, flowControl, outbox, observer);
         StreamingBudget streamingBudget = host.streamingBudget();
 
         state = new ReplicaState(self, settings, ring, scheduler, outbox, observer, clock, journal, rowStore);
+        healthCheck = new HealthCheck(
+                settings,
+                peers,
+                failureDetector,
+                healthReports,
+                diskSpaceGuard,
+                outbox,
+                state.getCheckpointWriter()::saveScrubCursor);
         prefetcher = state.createPrefetcher();
         voteHold = new VoteHold(ring, scheduler, outbox, state, dispatcher::dispatchParked);
         watermarks = new Watermarks(self, settings, ring, scheduler, failureDetector, outbox, observer, state);

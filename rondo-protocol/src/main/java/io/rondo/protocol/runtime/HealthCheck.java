@@ -24,38 +24,50 @@ public final class HealthCheck {
     private final HealthReports reports;
     private final DiskSpaceGuard diskSpaceGuard;
     private final Outbox outbox;
+    private final Runnable noOpRecordAppender;
     private final long marginMicros;
     private final long maxSilenceMicros;
 
     /** A coordinator bypasses shorter syncs at the cost of one round trip, which is also the cost of a refusal. */
     private final long minSlowSyncMicros;
 
+    /** {@code noOpRecordAppender} appends a journal record that changes no state, so that a sync reaches the disk. */
     public HealthCheck(
             Settings settings,
             Peers peers,
             FailureDetector failureDetector,
             HealthReports reports,
             DiskSpaceGuard diskSpaceGuard,
-            Outbox outbox) {
+            Outbox outbox,
+            Runnable noOpRecordAppender) {
         this.peers = peers;
         this.failureDetector = failureDetector;
         this.reports = reports;
         this.diskSpaceGuard = diskSpaceGuard;
         this.outbox = outbox;
+        this.noOpRecordAppender = noOpRecordAppender;
         this.marginMicros = settings.minRetryMicros() / 2;
         this.maxSilenceMicros = settings.getMaxTimeoutMicros();
         this.minSlowSyncMicros = maxSilenceMicros / 10;
     }
 
-    /** Pings the other replicas while any of them may be impaired, so that later calls, theirs too, have current measurements. */
+    /**
+     * Pings the other replicas and syncs the journal while any replica may be impaired, so that later calls, theirs too, have current
+     * measurements even without requests.
+     */
     public HealthAssessment assessHealth(ClientLoad load, boolean isCatchingUp) {
         reports.setLoad(load);
-        Health health = compareWithReplicas();
+        Health health = compareWithReplicas(load);
         long lastMicros = getMinimum(RoundTripEstimator::getRecentMicros);
         if (health != Health.GOOD
                 || !load.isServing()
                 || streamReports().anyMatch(report -> needsMeasurement(report, lastMicros))) {
             reports.getOtherReplicas().stream().forEach(failureDetector::probeNode);
+        }
+        if (health == Health.SLOW_DISK
+                || streamReports()
+                        .anyMatch(report -> isSlowSync(report.syncMicros(), outbox.getExpectedSyncMicros()))) {
+            measureSyncIfStale();
         }
         return new HealthAssessment(
                 health,
@@ -64,7 +76,7 @@ public final class HealthCheck {
                 getPeerLoad());
     }
 
-    private Health compareWithReplicas() {
+    private Health compareWithReplicas(ClientLoad load) {
         NodeSet others = reports.getOtherReplicas();
         if (others.stream().allMatch(nodeId -> failureDetector.getSilenceMicros(nodeId) > maxSilenceMicros)) {
             return others.size() == 0 ? Health.UNKNOWN : Health.ISOLATED;
@@ -73,8 +85,9 @@ public final class HealthCheck {
             return Health.FULL_DISK;
         }
         long syncMicros = outbox.getExpectedSyncMicros();
-        if (syncMicros > minSlowSyncMicros
-                && hasServingMajorities(report -> syncMicros > SYNC_FACTOR * report.syncMicros()
+        // A sync includes the time for which the journal's thread and the event loop wait for a processor.
+        if (isMuchLonger(syncMicros, load.loopDelayMicros())
+                && hasServingMajorities(report -> isSlowSync(syncMicros, report.syncMicros())
                         && isMuchLonger(syncMicros, report.roundTripMicros()))) {
             return Health.SLOW_DISK;
         }
@@ -86,6 +99,17 @@ public final class HealthCheck {
                                 && isMuchLonger(roundTripMicros, report.roundTripMicros() + report.syncMicros()))
                 ? Health.SLOW
                 : Health.GOOD;
+    }
+
+    private void measureSyncIfStale() {
+        if (outbox.isSyncEstimateStale(minSlowSyncMicros)) {
+            noOpRecordAppender.run();
+            outbox.runAfterSync(() -> {});
+        }
+    }
+
+    private boolean isSlowSync(long syncMicros, long otherSyncMicros) {
+        return syncMicros > minSlowSyncMicros && syncMicros > SYNC_FACTOR * otherSyncMicros;
     }
 
     private boolean needsMeasurement(HealthReport report, long lastRoundTripMicros) {

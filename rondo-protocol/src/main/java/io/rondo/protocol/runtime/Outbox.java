@@ -167,6 +167,11 @@ public final class Outbox {
         return syncTimer.getExpectedMicros(scheduler.getNowMicros());
     }
 
+    /** Whether {@link #getExpectedSyncMicros} rests on syncs that were requested at least {@code ageMicros} ago. */
+    boolean isSyncEstimateStale(long ageMicros) {
+        return syncTimer.isIdleSince(scheduler.getNowMicros() - ageMicros);
+    }
+
     /** Runs the tasks whose records are durable, and returns whether there were any. */
     public boolean releaseSynced() {
         long syncedPosition = journal.getSyncedPosition();

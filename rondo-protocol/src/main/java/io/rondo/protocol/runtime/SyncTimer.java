@@ -24,6 +24,11 @@ final class SyncTimer {
         }
     }
 
+    /** Whether no sync is in progress, and none was requested after {@code micros}. */
+    boolean isIdleSince(long micros) {
+        return awaitedPosition == NONE && requestMicros <= micros;
+    }
+
     /** The shorter of the last two syncs, so that a single stall counts only while it lasts. */
     long getExpectedMicros(long nowMicros) {
         return Math.max(Math.min(lastMicros, previousMicros), awaitedPosition == NONE ? 0 : nowMicros - requestMicros);

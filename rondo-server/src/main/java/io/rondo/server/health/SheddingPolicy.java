@@ -13,6 +13,7 @@ final class SheddingPolicy {
     /** How long a node that has returned waits for the reports of the other replicas, which follow their backlog. */
     private static final long REPORT_WAIT_MICROS = 1_000_000;
 
+    private static final long PEER_LOAD_LIFETIME_MICROS = 2_000_000;
     private static final long MIN_RECOVERY_MICROS = 500_000;
     private static final long MAX_RECOVERY_MICROS = 8_000_000;
     private static final long RELAPSE_WINDOW_MICROS = 30_000_000;
@@ -39,6 +40,7 @@ final class SheddingPolicy {
     private long impairedMicros;
 
     private long healthyMicros;
+    private long unreportedMicros;
     private long otherCauseMicros;
     private long remainingPauseRefusalMicros;
     private long servingMicros = RELAPSE_WINDOW_MICROS;
@@ -61,9 +63,9 @@ final class SheddingPolicy {
         uptimeMicros += sample.elapsedMicros();
         hasStartedUnderLoad |= uptimeMicros < START_MICROS && sample.hasBusyPeers();
         Health observed = classifySample(sample);
-        hadBusyPeers = sample.peerLoad().isServing() ? sample.hasBusyPeers() : hadBusyPeers;
         // A single late sample confirms nothing.
         long elapsedMicros = Math.min(sample.elapsedMicros(), CONFIRMATION_MICROS / 3);
+        updatePeerLoad(sample, elapsedMicros);
         if (observed == Health.GOOD) {
             impairedMicros = Math.max(0, impairedMicros - elapsedMicros / 2);
             healthyMicros += elapsedMicros;
@@ -98,6 +100,17 @@ final class SheddingPolicy {
         closesConnections = (confirmed == Health.SLOW || (confirmed == Health.SLOW_DISK && sample.hasBlockedLoop()))
                 && sample.peerLoad().requestsPerSecond() > 0
                 && (closesConnections || impairedMicros >= 2 * CONFIRMATION_MICROS);
+    }
+
+    /** Reports also end when the requests do, so a node that serves forgets the last ones. */
+    private void updatePeerLoad(HealthSample sample, long elapsedMicros) {
+        if (sample.peerLoad().isServing()) {
+            hadBusyPeers = sample.hasBusyPeers();
+            unreportedMicros = 0;
+        } else if (!isInDoubt()) {
+            unreportedMicros += elapsedMicros;
+            hadBusyPeers &= unreportedMicros < PEER_LOAD_LIFETIME_MICROS;
+        }
     }
 
     private void shedIfConfirmed(Health observed) {

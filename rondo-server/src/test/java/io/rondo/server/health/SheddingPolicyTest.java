@@ -136,6 +136,18 @@ class SheddingPolicyTest {
         assertThat(addSamples(GOOD, INTERVAL_MILLIS)).isEqualTo(GOOD);
     }
 
+    /** Reports follow requests, so the last one before an idle period shows the earlier load. */
+    @Test
+    void pauseShedsNothingAfterTheLoadHasEnded() {
+        addSamples(GOOD, 100);
+        peerLoad = ClientLoad.NOT_SERVING;
+        addSamples(GOOD, 5000);
+
+        policy.addSample(new HealthSample(5_000_000, 5_000_000, GOOD, false, true, false, 2, 0, load, peerLoad));
+
+        assertThat(policy.getHealth()).isEqualTo(GOOD);
+    }
+
     @Test
     void nodeRefusesItsBacklogAfterALongPauseEvenInAnIdleCluster() {
         peerLoad = ClientLoad.NOT_SERVING;

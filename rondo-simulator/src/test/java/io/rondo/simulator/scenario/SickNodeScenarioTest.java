@@ -24,6 +24,7 @@ import io.rondo.simulator.workload.Operation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,62 @@ class SickNodeScenarioTest {
         assertThat(runLoad(1000)).containsExactly(GOOD, GOOD, SLOW_DISK);
         scenario.getMachine(3).setExtraSyncMicros(0);
         assertThat(runLoad(2000)).containsOnly(GOOD);
+        scenario.finish();
+    }
+
+    @Test
+    void slowDiskOfAnIdleClusterIsReportedUntilItRecovers() {
+        runLoad(100);
+        scenario.getMachine(3).setExtraSyncMicros(300 * MILLISECOND);
+        runLoad(1000);
+        assertThat(runIdle(30_000)).containsExactly(GOOD, GOOD, SLOW_DISK);
+        scenario.getMachine(3).setExtraSyncMicros(0);
+        assertThat(runIdle(500)).containsOnly(GOOD);
+
+        runIdle(10_000);
+        AtomicInteger packetCount = new AtomicInteger();
+        scenario.block(_ -> packetCount.incrementAndGet() < 0);
+        runIdle(10_000);
+        assertThat(packetCount).as("the measurements end").hasValue(0);
+        scenario.finish();
+    }
+
+    @Test
+    void slowDiskOfAnIdleClusterIsNotReportedOnceTheOthersAreAsSlow() {
+        runLoad(100);
+        scenario.getMachine(3).setExtraSyncMicros(300 * MILLISECOND);
+        runLoad(1000);
+        runIdle(30_000);
+        scenario.getMachine(1).setExtraSyncMicros(60 * MILLISECOND);
+        scenario.getMachine(2).setExtraSyncMicros(60 * MILLISECOND);
+        assertThat(runIdle(500)).containsOnly(GOOD);
+        scenario.finish();
+    }
+
+    @Test
+    void syncsThatWaitForLateThreadsAreNoSlowDisk() {
+        runLoad(100);
+        scenario.getMachine(3).setExtraSyncMicros(100 * MILLISECOND);
+        assertThat(runLoad(1000)).containsExactly(GOOD, GOOD, SLOW_DISK);
+        loads.set(2, new ClientLoad(125, 1000, 100 * MILLISECOND, true));
+        assertThat(runLoad(100)).containsOnly(GOOD);
+        scenario.finish();
+    }
+
+    @Test
+    void slowNetworkAndIsolationEndInAnIdleCluster() {
+        runLoad(300);
+        delayPackets(sentBy(3), 100 * MILLISECOND);
+        runLoad(1500);
+        assertThat(runIdle(30_000)).containsExactly(GOOD, GOOD, SLOW);
+        scenario.healNetwork();
+        assertThat(runIdle(1000)).containsOnly(GOOD);
+
+        scenario.block(involving(3));
+        runLoad(100);
+        assertThat(runIdle(30_000)).containsExactly(GOOD, GOOD, ISOLATED);
+        scenario.healNetwork();
+        assertThat(runIdle(1000)).containsOnly(GOOD);
         scenario.finish();
     }
 
@@ -209,12 +266,28 @@ class SickNodeScenarioTest {
         for (int index = 0; index < durationMillis / 2; index++) {
             scenario.append(1 + index % 4, TOKEN_A);
             scenario.runFor(2 * MILLISECOND);
-            results = IntStream.of(1, 2, 3)
-                    .mapToObj(nodeId -> scenario.getEngine(nodeId)
-                            .assessHealth(loads.get(nodeId - 1))
-                            .health())
-                    .toList();
+            results = assessReplicas();
         }
         return results;
+    }
+
+    /** Like {@link #runLoad} without requests. */
+    private List<Health> runIdle(int durationMillis) {
+        List<Health> results = List.of();
+        for (int index = 0; index < durationMillis / 50; index++) {
+            scenario.runFor(50 * MILLISECOND);
+            results = assessReplicas();
+            // A host polls its engine after each call.
+            IntStream.of(1, 2, 3).forEach(nodeId -> scenario.getLoop(nodeId).execute(_ -> {}));
+        }
+        return results;
+    }
+
+    private List<Health> assessReplicas() {
+        return IntStream.of(1, 2, 3)
+                .mapToObj(nodeId -> scenario.getEngine(nodeId)
+                        .assessHealth(loads.get(nodeId - 1))
+                        .health())
+                .toList();
     }
 }
