@@ -9,4 +9,14 @@
 **Test.** `SpuriousTimeoutScenarioTest`. The bug was shown in the simulator only.
 
 **Still open: packet loss.** With 15% of the messages lost, seven simulated nodes failed 8 of 40,000 requests of a mixed load, and three nodes none. With slow links, contended trades fail often:
-`SlowClusterScenarioTest.tradesSucceedDespitePacketLoss` is expected to fail. No fix was tried.
+`SlowClusterScenarioTest.tradesSucceedDespitePacketLoss` is expected to fail.
+Two changes to `Retransmitter` were tried in that scenario, one run each. The table has the failed trades of 600.
+
+| Delay of each message | Unchanged | Resend without a pong that proves the loss | Timer at 0.6 timeouts, no backoff | Both |
+|---|---|---|---|---|
+| 1 ms | 0 | 1 | 0 | 0 |
+| 5 ms | 0 | 4 | 0 | 0 |
+| 20 ms | 66 | 4 | 0 | 0 |
+| 60 ms | 395 | 337 | 61 | 19 |
+
+Neither was kept. They are insufficient, and each removes a protection against [retransmissions that sustain an overload](../overload.md). A shorter timer only after a proven loss is untried.

@@ -12,6 +12,7 @@ class ClientSlowStartTest {
     private static final int INTERVAL_MICROS = 50_000;
     private static final int PEER_LATENCY_MICROS = 2000;
     private static final int COLD_LATENCY_MICROS = 20_000;
+    private static final int OVERLOAD_LATENCY_MICROS = 200_000;
 
     private final ClientSlowStart slowStart = new ClientSlowStart();
     private int offeredPerSecond = 32_000;
@@ -23,47 +24,66 @@ class ClientSlowStartTest {
     }
 
     @Test
-    void fastNodeHasItsWholeShareWithinSeconds() {
-        assertThat(runLoad(PEER_LATENCY_MICROS, 1)).isLessThan(offeredPerSecond / 2);
-        assertThat(runLoad(PEER_LATENCY_MICROS, 2)).isEqualTo(offeredPerSecond);
-        runLoad(PEER_LATENCY_MICROS, 1);
+    void fastNodeHasItsWholeShareAtOnce() {
+        assertThat(runLoad(PEER_LATENCY_MICROS, 1)).isEqualTo(offeredPerSecond);
+        assertThat(slowStart.isActive()).isFalse();
+    }
+
+    @Test
+    void limitEndsWithinSecondsOfTheOverload() {
+        assertThat(runLoad(OVERLOAD_LATENCY_MICROS, 3)).isLessThan(offeredPerSecond / 2);
+        assertThat(runLoad(COLD_LATENCY_MICROS, 3)).isEqualTo(offeredPerSecond);
         assertThat(slowStart.isActive()).isFalse();
     }
 
     @Test
     void slowNodeGetsASmallShareThatGrowsToTheWhole() {
-        assertThat(runLoad(COLD_LATENCY_MICROS, 10)).isBetween(800L, 1200L);
-        assertThat(runLoad(COLD_LATENCY_MICROS, 20)).isBetween(6500L, 9000L);
-        runLoad(COLD_LATENCY_MICROS, 30);
+        assertThat(runLoad(OVERLOAD_LATENCY_MICROS, 10)).isBetween(800L, 1200L);
+        assertThat(runLoad(OVERLOAD_LATENCY_MICROS, 20)).isBetween(6500L, 9000L);
+        runLoad(OVERLOAD_LATENCY_MICROS, 30);
         assertThat(slowStart.getLimit()).isInfinite();
     }
 
     @Test
     void limitAlsoHoldsForManyConnectionsWithFewRequests() {
         connectionCount = 10_000;
-        assertThat(runLoad(COLD_LATENCY_MICROS, 3)).isLessThan(offeredPerSecond / 3);
+        assertThat(runLoad(OVERLOAD_LATENCY_MICROS, 3)).isLessThan(offeredPerSecond / 3);
     }
 
     @Test
     void nothingIsRefusedWhileTheOtherReplicasHaveFewRequests() {
         offeredPerSecond = 4000;
-        runLoad(COLD_LATENCY_MICROS, 1);
+        runLoad(OVERLOAD_LATENCY_MICROS, 1);
         assertThat(slowStart.getLimit()).isInfinite();
 
         offeredPerSecond = 32_000;
-        assertThat(runLoad(COLD_LATENCY_MICROS, 1))
+        assertThat(runLoad(OVERLOAD_LATENCY_MICROS, 1))
                 .as("a later load, as on a new cluster")
                 .isEqualTo(offeredPerSecond);
     }
 
-    /** A client that names its coordinator cannot send a refused request elsewhere. This one has four requests in flight. */
+    /** A client that names its coordinator cannot send a refused request elsewhere. */
     @Test
-    void lightClientOfOneCoordinatorIsNotRefused() {
-        ClientLoad load = new ClientLoad(2000, PEER_LATENCY_MICROS, 0, true);
+    void coldNodeThatCarriesItsLoadRefusesNothing() {
+        ClientLoad load = new ClientLoad(2000, COLD_LATENCY_MICROS, 0, true);
         ClientLoad peerLoad = new ClientLoad(offeredPerSecond, PEER_LATENCY_MICROS, 0, true);
+        do {
+            slowStart.addSample(createSample(load, peerLoad), false);
+            assertThat(slowStart.getLimit()).isInfinite();
+        } while (slowStart.isActive());
+    }
 
-        slowStart.addSample(createSample(load, peerLoad), false);
+    /** The light client has four requests in flight. */
+    @Test
+    void overloadByBusyConnectionsRefusesNoLightClient() {
+        runLoad(OVERLOAD_LATENCY_MICROS, 5);
+        assertThat(slowStart.getLimit()).isFinite().isGreaterThanOrEqualTo(4);
+    }
 
+    @Test
+    void overloadByManyConnectionsRefusesNoLightClient() {
+        connectionCount = 10_000;
+        runLoad(OVERLOAD_LATENCY_MICROS, 5);
         KnownBug.expectFailure("K22", () -> assertThat(slowStart.getLimit()).isGreaterThanOrEqualTo(4));
     }
 
