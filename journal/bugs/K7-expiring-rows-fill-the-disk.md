@@ -21,7 +21,12 @@ One run each, on four shared and overloaded CPUs. In the second and third, a pat
 Each removal of damage first aborted all compactions, which delayed reads by a second; `DamagedRowsIT` timed out once. It now aborts them only if the lock stays taken.
 Before the limit on its commands' latency, one run of the sweep beside other heavy work had client timeouts; the cause was not isolated.
 
-**Open.** The same tester found that deletions never freed the disk of a replica that was full alone. It now keeps storing until its margin is used up. After that, they still do not reach it (`DiskSpaceScenarioTest.deletionReachesTheOnlyFullReplica`). It would first have to store the writes before them.
+**A disk that is full alone.** The same tester found that deletions never freed it. Such a replica keeps storing until its margin is used up. After that it cannot apply a deletion, because it would first have to store the writes before it.
+It now runs the comparing snapshot, and stores only its deletions (`DeletionSchedule`). The first one marks the range incomplete, like an interrupted snapshot, so the later catch-up compares all rows.
+Erasing whole ranges would have given up a third copy even where nothing was deleted. On real nodes, with 1.4 GB of rows and one disk of 1.5 GB, the pressure ended 40 s after `DROP TABLE`, and the node caught up.
+The passes run for up to a fifth of the time, at the repair rate, and receive the missing rows only to discard them.
+
+**Open.** Under critical pressure, as when other files have filled the disk, there is no space for a deletion or a compaction (`DiskSpaceScenarioTest.deletionReachesTheOnlyCriticalReplica`). Updates that only shrink rows do not reach a suspended replica either.
 
 **Tests.** `FullDiskTest`, `DiskSpaceScenarioTest`, `SweepRateTest` and `DiskSpaceCommandTest`. The simulator injects disk pressure.
 

@@ -13,6 +13,7 @@ import io.rondo.protocol.replica.Learner;
 import io.rondo.protocol.replica.Watermarks;
 import io.rondo.protocol.ring.Placement;
 import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.DiskSpaceGuard;
 import io.rondo.protocol.runtime.FailureDetector;
 import io.rondo.protocol.runtime.Identity;
@@ -26,6 +27,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -33,6 +35,7 @@ import java.util.random.RandomGenerator;
 /** Starts and ends the sessions that copy the ranges which are not current, a few at a time. */
 public final class CatchUp {
     private static final int MAX_SESSIONS = 8;
+    private static final int DELETION_PAUSE_IN_REQUEST_TIMEOUTS = 2;
 
     private record RateKey(int sourceNodeId, CopyPriority priority) {}
 
@@ -57,6 +60,7 @@ public final class CatchUp {
     private final Long2ObjectMap<CopySession> sessions = new Long2ObjectOpenHashMap<>();
     private final Int2ObjectMap<RangeCopy> copiesByRange = new Int2ObjectOpenHashMap<>();
     private final SlowStart slowStart;
+    private final DeletionSchedule deletionSchedule;
 
     /** The end of the wait after the last chunks of finished sessions. Their successors must not request rows earlier. */
     private final Map<RateKey, Long> rowsDueMicrosByKey = new HashMap<>();
@@ -95,6 +99,8 @@ public final class CatchUp {
         this.learner = learner;
         this.watermarks = watermarks;
         this.loadMonitor = new LoadMonitor(settings, scheduler, state);
+        this.deletionSchedule =
+                new DeletionSchedule(DELETION_PAUSE_IN_REQUEST_TIMEOUTS * settings.requestTimeoutMicros());
         this.slowStart = new SlowStart(settings.barrierIntervalMicros(), settings.snapshotBytesPerSecond());
     }
 
@@ -104,15 +110,15 @@ public final class CatchUp {
         long nowMicros = scheduler.getNowMicros();
         int heldCount =
                 (int) state.getRanges().stream().filter(RangeState::hasRows).count();
+        BitSet deletionRanges = deletionSchedule.selectDueRanges(findSuspendedRanges(), nowMicros);
         for (RangeState range : state.getRanges()) {
             if (sessions.size() >= MAX_SESSIONS) {
                 return true;
             }
-            if (!range.isCurrent() && !isLeaving(range) && hasDiskSpace(range)) {
+            boolean isDeletionOnly = deletionRanges.get(range.getIndex());
+            if (isDeletionOnly || (needsCopy(range) && hasDiskSpace(range, false))) {
                 isNeeded = true;
-                RangeCopy copy = copiesByRange.computeIfAbsent(
-                        range.getIndex(),
-                        _ -> new RangeCopy(self, settings, ring, outbox, observer, rowStore, random, state, range));
+                RangeCopy copy = getOrCreateCopy(range, isDeletionOnly);
                 if (nowMicros >= copy.nextAttemptMicros && (copy.attemptCount > 0 || admit(range, heldCount))) {
                     startSession(copy);
                 }
@@ -123,7 +129,7 @@ public final class CatchUp {
 
     public void onChunk(CatchUpChunk chunk) {
         CopySession session = sessions.get(chunk.sessionId());
-        if (session != null && hasDiskSpace(session.copy.range)) {
+        if (session != null && hasDiskSpace(session.copy.range, session.copy.isDeletionOnly)) {
             session.onChunk(chunk);
         } else if (session != null) {
             session.onRefusal();
@@ -168,9 +174,13 @@ public final class CatchUp {
         sessions.remove(session.getId());
         rowsDueMicrosByKey.merge(getRateKey(session), session.getRowsDueMicros(), Math::max);
         copiesByRange.remove(range.getIndex());
-        observer.countEvent(range.hasRows() ? Event.CATCH_UP_FROM_JOURNAL : Event.CATCH_UP_FROM_SNAPSHOT);
-        learner.markComplete(range, lastChunk.complete(), lastChunk.drainedEpoch());
-        watermarks.reportToAll(range);
+        if (session.copy.isDeletionOnly) {
+            deletionSchedule.markFinished(range.getIndex());
+        } else {
+            observer.countEvent(range.hasRows() ? Event.CATCH_UP_FROM_JOURNAL : Event.CATCH_UP_FROM_SNAPSHOT);
+            learner.markComplete(range, lastChunk.complete(), lastChunk.drainedEpoch());
+            watermarks.reportToAll(range);
+        }
         outbox.runAfterSync(this::startSessions);
     }
 
@@ -187,8 +197,38 @@ public final class CatchUp {
         return isAdmitted;
     }
 
-    private boolean hasDiskSpace(RangeState range) {
-        return diskSpaceGuard.mayStoreRows(ring.getShards(range.getIndex()));
+    /** A copy of the other kind is replaced once its session has ended, because neither can continue at the other's cursor. */
+    private RangeCopy getOrCreateCopy(RangeState range, boolean isDeletionOnly) {
+        RangeCopy copy = copiesByRange.get(range.getIndex());
+        if (copy != null
+                && copy.isDeletionOnly != isDeletionOnly
+                && scheduler.getNowMicros() >= copy.nextAttemptMicros) {
+            copy.discardProgress();
+            copiesByRange.remove(range.getIndex());
+        }
+        return copiesByRange.computeIfAbsent(
+                range.getIndex(),
+                _ -> new RangeCopy(
+                        self, settings, ring, outbox, observer, rowStore, random, state, range, isDeletionOnly));
+    }
+
+    private BitSet findSuspendedRanges() {
+        BitSet indexes = new BitSet();
+        for (RangeState range : state.getRanges()) {
+            if (needsCopy(range) && hasDiskSpace(range, true)) {
+                indexes.set(range.getIndex());
+            }
+        }
+        return indexes;
+    }
+
+    private boolean needsCopy(RangeState range) {
+        return !range.isCurrent() && !isLeaving(range);
+    }
+
+    private boolean hasDiskSpace(RangeState range, boolean isDeletionOnly) {
+        Shards shards = ring.getShards(range.getIndex());
+        return isDeletionOnly ? diskSpaceGuard.mayStoreOnlyDeletions(shards) : diskSpaceGuard.mayStoreRows(shards);
     }
 
     private boolean isLeaving(RangeState range) {

@@ -133,7 +133,7 @@ final class CopySession {
         }
         reserveRate(chunk, changes);
         keepSourceAlive();
-        copy.writer.store(chunk, changes, () -> {
+        copy.storeChunk(chunk, changes, () -> {
             if (chunk.isLast()) {
                 owner.finishSession(this, chunk);
             } else {

@@ -23,11 +23,14 @@ import org.jspecify.annotations.Nullable;
 /** The progress of one range's copy. It outlasts a {@link CopySession}, so that any source can continue at the same key. */
 final class RangeCopy {
     final RangeState range;
-    final ChunkWriter writer;
+    /** Whether this copy only deletes the rows that the source lacks. That frees space, and never makes the range current. */
+    final boolean isDeletionOnly;
+
     int attemptCount;
     int timeoutCount;
     long nextAttemptMicros;
 
+    private final ChunkWriter writer;
     private final Identity self;
     private final Settings settings;
     private final Ring ring;
@@ -52,7 +55,9 @@ final class RangeCopy {
             RowStore rowStore,
             RandomGenerator random,
             ReplicaState state,
-            RangeState range) {
+            RangeState range,
+            boolean isDeletionOnly) {
+        this.isDeletionOnly = isDeletionOnly;
         this.self = self;
         this.settings = settings;
         this.ring = ring;
@@ -81,7 +86,8 @@ final class RangeCopy {
         if (!canSourceResume || range.getWatermark().hasExceptions()) {
             discardProgress();
         }
-        long completeMicros = range.hasRows() ? range.getComplete().getLowestMicros() : CatchUpRequest.NO_ROWS;
+        long completeMicros =
+                range.hasRows() && !isDeletionOnly ? range.getComplete().getLowestMicros() : CatchUpRequest.NO_ROWS;
         long appliedMicros = Math.max(range.getComplete().micros(), range.getAppliedBoundMicros());
         return new CatchUpRequest(
                 range.getIndex(),
@@ -97,7 +103,7 @@ final class RangeCopy {
                 null);
     }
 
-    /** Records {@code chunk}, the answer to {@code digests}, and returns the rows that {@link #writer} must store with it. */
+    /** Records {@code chunk}, the answer to {@code digests}, and returns the rows that {@link #storeChunk} must store with it. */
     RowCursor.Changes advance(CatchUpChunk chunk, @Nullable RowDigests digests) {
         CatchUpChunk.Status status = chunk.status();
         if (chunk.chunkIndex() == 0) {
@@ -112,6 +118,16 @@ final class RangeCopy {
             }
         }
         return new RowCursor.Changes(chunk.rows(), List.of(), 0);
+    }
+
+    /** Calls {@code onStored}, perhaps at once, when the next chunk may follow. */
+    void storeChunk(CatchUpChunk chunk, RowCursor.Changes changes, Runnable onStored) {
+        if (isDeletionOnly) {
+            state.getCopyWriter().copyRows(changes.deletions());
+            onStored.run();
+        } else {
+            writer.store(chunk, changes, onStored);
+        }
     }
 
     void discardProgress() {
@@ -129,7 +145,11 @@ final class RangeCopy {
         }
         discardProgress();
         boolean canCompare = firstChunk.status() != null;
-        state.getCopyWriter().startSnapshot(range, canCompare);
+        if (isDeletionOnly) {
+            state.getCopyWriter().startCopy(range);
+        } else {
+            state.getCopyWriter().startSnapshot(range, canCompare);
+        }
         cursor = canCompare ? new RowCursor(settings, ring, rowStore, random, state, range) : null;
         resumeMicros = firstChunk.watermark().getLowestMicros();
     }

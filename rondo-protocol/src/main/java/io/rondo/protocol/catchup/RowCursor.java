@@ -30,6 +30,7 @@ final class RowCursor {
     private final RowStore rowStore;
     private final RandomGenerator random;
     private final ReplicaState state;
+    private final RangeState range;
     private final byte[] endKey;
     private byte[] nextKey;
     /** The rows from {@code nextKey} to {@code loadedEndKey}. */
@@ -48,6 +49,7 @@ final class RowCursor {
         this.rowStore = rowStore;
         this.random = random;
         this.state = state;
+        this.range = range;
         this.endKey = ring.getRanges().getEndKey(range.getIndex());
         this.nextKey = ring.getRanges().getStartKey(range.getIndex());
         this.loadedEndKey = nextKey;
@@ -63,7 +65,10 @@ final class RowCursor {
 
     /** Deletes damaged rows, so that they are copied. If the read finds further damage, the caller has to load again. */
     void loadRows(Runnable onFinished) {
-        state.getCopyWriter().deleteDamagedRows(nextKey, endKey);
+        if (state.getDamage().intersects(nextKey, endKey)) {
+            markRowsIncomplete();
+            state.getCopyWriter().deleteDamagedRows(nextKey, endKey);
+        }
         Span span = new Span(nextKey, endKey, false, Span.UNLIMITED, settings.chunkBytes());
         rowStore.read(List.of(span), pages -> {
             if (pages != null) {
@@ -101,6 +106,16 @@ final class RowCursor {
             }
         }
         changes.puts().addAll(sourceRows.subList(sourceIndex, sourceRows.size()));
+        if (!changes.deletions().isEmpty()) {
+            markRowsIncomplete();
+        }
         return changes;
+    }
+
+    /** A {@linkplain RangeCopy#isDeletionOnly deletion-only} copy leaves the rows complete until its first deletion. */
+    private void markRowsIncomplete() {
+        if (range.hasRows()) {
+            state.getCopyWriter().startSnapshot(range, true);
+        }
     }
 }

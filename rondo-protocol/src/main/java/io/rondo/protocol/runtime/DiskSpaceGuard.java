@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * Keeps writes from filling the disk of a replica. If a majority has ample space, writes continue, and a replica that has used up its margin
- * is <i>suspended</i> for that range: it stores nothing of it, and catches up later. Otherwise coordinators admit only the commands that add no data.
+ * is <i>suspended</i> for that range: it only copies deletions, and catches up later. Otherwise coordinators admit only the commands that add no data.
  */
 public final class DiskSpaceGuard {
     /** {@link #refreshState} runs at least once in each barrier interval. */
@@ -83,6 +83,11 @@ public final class DiskSpaceGuard {
     /** Under high pressure, this holds only for the shards in which this engine votes and is not suspended. */
     public boolean mayStoreRows(Shards shards) {
         return !rowStore.getDiskPressure().isAtLeast(DiskPressure.HIGH) || (isVoter(shards) && !isSuspended(shards));
+    }
+
+    /** Whether this engine is suspended for {@code shards}, but has the space to delete rows. */
+    public boolean mayStoreOnlyDeletions(Shards shards) {
+        return rowStore.getDiskPressure() == DiskPressure.HIGH && isSuspended(shards);
     }
 
     public boolean hasSpaceFor(Command command, Shards shards) {

@@ -104,13 +104,45 @@ class DiskSpaceScenarioTest {
     void onlyFullReplicaServesWithinItsMargin() {
         scenario.getMachine(1).setDiskMargin(true);
 
-        assertThat(deleteRowAndReadFullReplica().rows()).isEmpty();
+        assertThat(deleteRowAndReadFullReplica(HIGH).rows()).isEmpty();
         scenario.awaitSuccess(scenario.submit(1, DELETION));
     }
 
     @Test
     void deletionReachesTheOnlyFullReplica() {
-        Page stored = deleteRowAndReadFullReplica();
+        assertThat(deleteRowAndReadFullReplica(HIGH).rows()).isEmpty();
+
+        setPressures(NONE);
+        scenario.finish();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void fullReplicaCopiesLaterDeletionsAndNoOtherWritesUntilItHasSpace(boolean restarts) {
+        scenario.awaitSuccess(scenario.append(1, TOKEN_A));
+        setPressures(HIGH, NONE, NONE);
+        scenario.awaitSuccess(scenario.submit(2, new Statement(Statement.Kind.PUT, TOKEN_A, 2, 300)));
+        scenario.runFor(20 * SECOND);
+        assertThat(readFullReplica(1).rows()).hasSize(1);
+
+        scenario.awaitSuccess(scenario.submit(2, DELETION));
+        scenario.runFor(20 * SECOND);
+        assertThat(readFullReplica(1).rows()).isEmpty();
+        assertThat(readFullReplica(2).rows()).isEmpty();
+        assertThat(countCatchUps()).isZero();
+
+        if (restarts) {
+            scenario.restart(1);
+        }
+        setPressures(NONE);
+        assertThat(scenario.getEventCount(Event.CATCH_UP_FROM_SNAPSHOT)).isPositive();
+        assertThat(readFullReplica(2).rows()).hasSize(1);
+        scenario.finish();
+    }
+
+    @Test
+    void deletionReachesTheOnlyCriticalReplica() {
+        Page stored = deleteRowAndReadFullReplica(CRITICAL);
 
         KnownBug.expectFailure("K7", () -> assertThat(stored.rows()).isEmpty());
     }
@@ -136,14 +168,18 @@ class DiskSpaceScenarioTest {
         scenario.runFor(4 * SECOND);
     }
 
-    private Page deleteRowAndReadFullReplica() {
+    private Page deleteRowAndReadFullReplica(DiskPressure pressure) {
         scenario.awaitSuccess(scenario.append(1, TOKEN_A));
-        setPressures(HIGH, NONE, NONE);
+        setPressures(pressure, NONE, NONE);
         scenario.awaitSuccess(scenario.submit(2, DELETION));
         scenario.runFor(10 * SECOND);
+        return readFullReplica(1);
+    }
+
+    private Page readFullReplica(int rowIndex) {
         return scenario.getMachine(1)
                 .getDataDirectory()
-                .readRows(new Ranges(2), Span.ofKey(TestRows.getKey(TOKEN_A, 1)));
+                .readRows(new Ranges(2), Span.ofKey(TestRows.getKey(TOKEN_A, rowIndex)));
     }
 
     private long countCatchUps() {
