@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.message.Message;
+import io.rondo.protocol.message.MessageCodec;
 import io.rondo.protocol.message.RepairReply;
 import io.rondo.protocol.message.RepairRequest;
 import io.rondo.protocol.ring.NodeSet;
@@ -52,6 +54,24 @@ class DamageScenarioTest {
         assertThat(scenario.getEventCount(Event.ROWS_REPAIRED)).isEqualTo(2);
         assertThat(scenario.getEventCount(Event.SNAPSHOT_BYTES)).isZero();
         scenario.finish();
+    }
+
+    @Test
+    void damagedRowsAreRepairedFromRelease04() {
+        scenario.getMachine(2).setMessageVersion(4);
+        scenario.getMachine(3).setMessageVersion(4);
+        Interception unsupported = scenario.block(
+                packet -> packet.payload() instanceof Message message && !MessageCodec.isSupported(message, 4));
+        damageToken(1, TOKEN_A);
+        scenario.runFor(30 * SECOND);
+
+        long repairCount = scenario.getEventCount(Event.ROWS_REPAIRED) + scenario.getEventCount(Event.SNAPSHOT_BYTES);
+        KnownBug.expectFailure("U38", () -> assertThat(repairCount).isPositive());
+
+        scenario.getMachine(2).setMessageVersion(MessageCodec.VERSION);
+        unsupported.remove();
+        awaitRepair(1);
+        assertThat(scenario.getEventCount(Event.ROWS_REPAIRED)).isPositive();
     }
 
     @Test
