@@ -11,7 +11,8 @@ the write, which can lose an update. (2) A request ID from before the upgrade ca
 The third could prevent that only by withholding its completeness, which stops all eviction while one is down. With three, no code of this release runs. (2) Impossible. Release 0.4.0 deleted outcomes by wrong clocks and recorded no deletion, so the disks are equal whether
 such a request ran or not.
 
-**Tests.** (1) `EvictionScenarioTest.watermarkPassesNoWriteThatALaggingReplicaOfRelease04WouldForget`. (2) An assertion of
+**Tests.** (1) `EvictionScenarioTest.watermarkPassesNoWriteThatALaggingReplicaOfRelease04WouldForget`. Expected to fail: `watermarkOfASecondReplicaOfRelease04PassesNoSuchWrite`. It runs current engines, one
+with the watermark rule of 0.4.0, and so shows the watermark that makes that release evict, not the lost update. (2) An assertion of
 `RequestRetentionTest.idFromBeforeTheUpgradeIsRefusedByItsAge` is expected to fail.
 
 **Cost.** While a replica of 0.4.0 lags, its peers keep such writes and all later ones in memory until a barrier has passed their commit.

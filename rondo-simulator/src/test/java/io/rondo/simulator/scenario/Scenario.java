@@ -201,6 +201,12 @@ final class Scenario {
         completeUpgrade();
     }
 
+    /** The other nodes keep their view of the upgrade until they restart. */
+    void completeUpgradeAt(int nodeId) {
+        ring.completeUpgrade();
+        restart(nodeId);
+    }
+
     void completeUpgrade() {
         ring.completeUpgrade();
         IntStream.rangeClosed(1, cluster.getMachines().size()).forEach(this::restart);
