@@ -4,7 +4,9 @@
 - **Symptom.** The node reached no peer, and its log said only that it had no proof for its disk.
 - **Cause.** The JDK checks certificates by the wall clock, and they started two years before their creation.
 - **Fix.** `admin certificates` makes them valid from 1970.
-- **What remains.** Authorities and certificates of earlier releases keep their start until they are replaced. A clock beyond a certificate's expiry still refuses
-  it, as it must. The log then names the certificate's date and the clock.
-- **Test.** `CertificateAuthorityTest`, `CertificateFailuresTest`.
-- **Cost.** None.
+- **Second fix.** A certificate that the wall clock refuses is checked again, with all other checks, by calendar time. A starting node has none yet, and uses its saved cluster time
+  if that is later than the wall clock. This covers any jump under a running node, and a start with a slow clock and certificates of earlier releases.
+- **Still open.** A node that starts with a clock beyond the expiry refuses its peers, and logs both dates. After a reboot, that is impossible to fix: the node sees the same as one that was off for years
+  and is offered an expired certificate. Without a reboot, the monotonic clock could tell them apart; that was not tried.
+- **Tests.** `CertificateAuthorityTest`, `CertificateFailuresTest`, `CalendarTimeTest.certificateDateIgnoresAWrongWallClock`, whose reboot with a fast clock is expected to fail.
+- **Cost.** A refused certificate is validated twice. After a suspension that its kernel does not report, a node accepts certificates that expired during it, until it reaches another zone.

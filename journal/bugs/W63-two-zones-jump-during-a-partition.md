@@ -5,4 +5,10 @@
 - **Cause.** The two zones took their jump for one of all zones. The third, once restarted, followed any majority that a peer followed.
 - **Fix.** Until every zone has answered, a jump is provisional. The node does not pass it on, and undoes it if any zone shows the earlier time.
 - **Test.** `CalendarTimeTest.zoneThatWasCutOffOutweighsTwoZonesThatJumpedMeanwhile`.
-- **What remains.** `now()` is wrong in the two zones while the partition lasts, and afterwards if their nodes restart during it.
+- **Restarts during the partition** lost that state. It is now in `membership/calendar`. A node that starts with a wrong clock has seen no jump, so its choice among some of the zones
+  is provisional too: its pongs say so, and it yields to a peer's verified time. Tests: `jumpDuringAPartitionIsUndoneAfterRestarts`, `zonesThatStartedWithWrongClocksFollowTheZoneThatWasCutOff`.
+- **Tried and undone.** Letting a starting node choose despite a peer's provisional time made it keep its own wrong clock (`zoneThatStartsLastFollowsTheProvisionalCalendar`).
+- **Impossible during the partition.** Either the two zones have become a day fast, or all three were a day slow and these two have been corrected. They see the same in both
+  cases, and P4 requires opposite answers. `twoZonesIgnoreTheirJumpWhileTheThirdIsCutOff` is expected to fail. Likewise, if the clocks jump while their nodes are stopped and the third zone
+  restarts too, no node has seen a jump, and the majority wins.
+- **Cost.** One byte in that file, and up to two in a provisional pong.

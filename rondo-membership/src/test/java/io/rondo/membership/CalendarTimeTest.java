@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.rondo.membership.fake.FakeCluster;
 import io.rondo.membership.fake.FakeNode;
+import io.rondo.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -134,6 +135,118 @@ class CalendarTimeTest {
         cluster.events.runFor(20 * SECOND);
 
         assertCalendarIsTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, false", "2, true", "3, true"})
+    void jumpDuringAPartitionIsUndoneAfterRestarts(int restartCount, boolean isSimultaneous) {
+        startWithIsolatedThirdZone();
+        cluster.nodes.subList(0, 2).forEach(node -> node.skewMicros = 24 * HOUR);
+        cluster.events.runFor(15 * SECOND);
+
+        restartNodes(restartCount, isSimultaneous);
+
+        healPartition();
+        assertCalendarIsTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void zonesThatStartedWithWrongClocksFollowTheZoneThatWasCutOff(boolean isSimultaneous) {
+        startWithIsolatedThirdZone();
+
+        restartNodes(2, isSimultaneous);
+
+        healPartition();
+        assertCalendarIsTrue();
+    }
+
+    @Test
+    void zoneThatStartsLastFollowsTheProvisionalCalendar() {
+        startWithLag(HOUR);
+        cluster.nodes.forEach(FakeNode::kill);
+        cluster.nodes.subList(0, 2).forEach(FakeNode::start);
+        cluster.events.runFor(15 * SECOND);
+        cluster.nodes.subList(1, 3).forEach(node -> node.skewMicros = -HOUR / 2);
+        cluster.events.runFor(5 * SECOND);
+
+        cluster.getNode(3).start();
+        cluster.events.runFor(15 * SECOND);
+
+        assertCalendarIsTrue();
+    }
+
+    @Test
+    void twoZonesIgnoreTheirJumpWhileTheThirdIsCutOff() {
+        startWithIsolatedThirdZone();
+
+        cluster.nodes.subList(0, 2).forEach(node -> node.skewMicros = 24 * HOUR);
+        cluster.events.runFor(15 * SECOND);
+
+        KnownBug.expectFailure("W63", this::assertCalendarIsTrue);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "-1, false", "1, true", "-1, true"})
+    void certificateDateIgnoresAWrongWallClock(int sign, boolean isRebooted) {
+        startWithLag(0);
+        FakeNode node = cluster.getNode(3);
+
+        cluster.isolatedNodes.add(node);
+        node.skewMicros = sign * 10 * 365 * 24 * HOUR;
+        if (isRebooted) {
+            node.losePower();
+            node.start();
+        }
+        cluster.events.runFor(30 * SECOND);
+
+        Runnable assertion = () -> assertThat(node.membership.getClock().getCertificateMicros())
+                .isCloseTo(cluster.getTrueMicros(), within(10 * SECOND));
+        if (isRebooted && sign > 0) {
+            KnownBug.expectFailure("U18", assertion::run);
+        } else {
+            assertion.run();
+        }
+    }
+
+    @Test
+    void certificateDateCountsAnOutage() {
+        startWithLag(0);
+        cluster.nodes.forEach(FakeNode::losePower);
+        cluster.events.runFor(HOUR);
+
+        cluster.getNode(1).start();
+        cluster.events.runFor(30 * SECOND);
+
+        assertThat(cluster.getNode(1).membership.getClock().getCertificateMicros())
+                .isCloseTo(cluster.getTrueMicros(), within(SECOND));
+    }
+
+    /** The third zone has taken its calendar time from its peers. */
+    private void startWithIsolatedThirdZone() {
+        startWithLag(HOUR);
+        cluster.getNode(3).start();
+        cluster.events.runFor(15 * SECOND);
+        cluster.isolatedNodes.add(cluster.getNode(3));
+        cluster.events.runFor(8 * SECOND);
+        assertCalendarIsTrue();
+    }
+
+    /** The nodes of the first two zones start with clocks that are a day fast. */
+    private void restartNodes(int nodeCount, boolean isSimultaneous) {
+        for (int number = 1; number <= nodeCount; number++) {
+            cluster.getNode(number).kill();
+            cluster.getNode(number).skewMicros = number <= 2 ? 24 * HOUR : 0;
+            cluster.getNode(number).start();
+            if (!isSimultaneous || number == nodeCount) {
+                cluster.events.runFor(15 * SECOND);
+            }
+        }
+    }
+
+    private void healPartition() {
+        cluster.isolatedNodes.clear();
+        cluster.events.runFor(20 * SECOND);
     }
 
     private void skewAllClocks(long skewMicros) {

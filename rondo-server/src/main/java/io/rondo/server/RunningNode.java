@@ -22,6 +22,8 @@ import io.rondo.membership.state.Node;
 import io.rondo.membership.state.NodeDescriptor;
 import io.rondo.membership.state.NodeState;
 import io.rondo.protocol.Engine;
+import io.rondo.protocol.api.Callback;
+import io.rondo.protocol.api.Failure;
 import io.rondo.protocol.api.Register;
 import io.rondo.protocol.api.WriteOrigin;
 import io.rondo.protocol.api.WriteOrigin.ResponseStatus;
@@ -64,6 +66,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -89,6 +92,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
     /** A node that lacks a majority for some range must still serve the others. */
     private static final long HANDSHAKE_WAIT_MICROS = 1_000_000;
 
+    private static final long ROLE_RETRY_MILLIS = 1000;
     private static final long HANDSHAKE_POLL_MILLIS = 10;
 
     private final NodeConfig config;
@@ -136,7 +140,9 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         this.storage = storage;
         this.termination = termination;
         controlLoop = loops.getControlLoop();
-        tls = config.tlsDirectory() == null ? null : TlsContexts.load(config.tlsDirectory());
+        tls = config.tlsDirectory() == null
+                ? null
+                : TlsContexts.load(config.tlsDirectory(), this::getCertificateInstant);
         faults = new FaultInjector(
                 config.faultFile(), config.getDescriptor().address().host());
         storage.getDiskDelay().setSource(faults::getDiskDelayMicros);
@@ -200,6 +206,7 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         StatementWarmUp.runStatements();
         if (awaitUnlessTerminated(startedEngines)) {
             awaitRestartHandshake(startedEngines.join());
+            awaitCurrentRoles();
             startClients();
         }
     }
@@ -366,6 +373,34 @@ final class RunningNode implements MembershipListener, AdministeredNode {
         }
     }
 
+    /** A node that has lost its roles has none, or those of a stale peer, until it has read them from the metadata range. */
+    private void awaitCurrentRoles() throws InterruptedException {
+        while (directory.mayHaveLostRoles() && !termination.isDone()) {
+            if (tls == null || refreshRoles()) {
+                directory.markRolesCurrent();
+            } else {
+                Thread.sleep(ROLE_RETRY_MILLIS);
+            }
+        }
+    }
+
+    private boolean refreshRoles() {
+        CompletableFuture<Boolean> isRefreshed = new CompletableFuture<>();
+        membership.getRegister(RegisterName.ROLES).refresh(new Callback<>() {
+            @Override
+            public void onSuccess(Register.Value value) {
+                isRefreshed.complete(true);
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                LOGGER.warn("This node has no roles file, and cannot read the metadata range yet: {}", failure);
+                isRefreshed.complete(false);
+            }
+        });
+        return awaitUnlessTerminated(isRefreshed) && isRefreshed.join();
+    }
+
     private void startClients() throws IOException {
         int loopCount = loops.getEngineLoops().size();
         ClientService service = new ClientService(
@@ -403,6 +438,10 @@ final class RunningNode implements MembershipListener, AdministeredNode {
 
     private void listenOnControlLoop(int port, ChannelHandler handler) throws IOException {
         Sockets.listen(controlLoop, List.of(controlLoop), config.getSocketAddress(port), handler);
+    }
+
+    private Instant getCertificateInstant() {
+        return Instant.ofEpochMilli(membership.getClock().getCertificateMicros() / 1000);
     }
 
     private void receiveControlMessage(byte[] message) {

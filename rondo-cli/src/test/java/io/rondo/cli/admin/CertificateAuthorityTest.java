@@ -1,7 +1,10 @@
 package io.rondo.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.rondo.server.security.TlsContexts;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -13,9 +16,60 @@ import java.time.Instant;
 import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CertificateAuthorityTest {
+    @ParameterizedTest
+    @CsvSource({
+        "2, 2, 127.0.0.1, authority, true",
+        "0, 2, 127.0.0.1, authority, false",
+        "2, 0, 127.0.0.1, authority, false",
+        "2, 2, 127.0.0.2, authority, false",
+        "2, 2, 127.0.0.1, foreign, false"
+    })
+    void fallbackClockOverridesOnlyTheDate(
+            int clientLagDays,
+            int serverLagDays,
+            String host,
+            String clientAuthority,
+            boolean isAccepted,
+            @TempDir Path directory)
+            throws Exception {
+        EmbeddedChannel server = new EmbeddedChannel();
+        EmbeddedChannel client = new EmbeddedChannel();
+        SslHandler serverHandler = loadExpiredContexts(directory.resolve("authority"), "server", serverLagDays)
+                .peerServer()
+                .newHandler(server.alloc());
+        server.pipeline().addLast(serverHandler);
+        client.pipeline()
+                .addLast(loadExpiredContexts(directory.resolve(clientAuthority), "client", clientLagDays)
+                        .peerClient()
+                        .newHandler(client.alloc(), host, 7000));
+
+        Throwable failure = catchThrowable(() -> {
+            while (!client.outboundMessages().isEmpty()) {
+                transferMessages(client, server);
+                transferMessages(server, client);
+            }
+        });
+
+        assertThat(failure == null).as("failure: %s", failure).isEqualTo(isAccepted);
+        assertThat(serverHandler.handshakeFuture().isSuccess()).isEqualTo(isAccepted);
+    }
+
+    private static TlsContexts loadExpiredContexts(Path authority, String name, int lagDays) throws Exception {
+        Path directory = authority.resolveSibling(name);
+        CertificateAuthority.open(authority).issue(directory, name, Set.of("127.0.0.1"), Duration.ofDays(-1));
+        return TlsContexts.load(directory, () -> Instant.now().minus(Duration.ofDays(lagDays)));
+    }
+
+    private static void transferMessages(EmbeddedChannel source, EmbeddedChannel target) {
+        while (!source.outboundMessages().isEmpty()) {
+            target.writeInbound(source.outboundMessages().remove());
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {TlsContexts.AUTHORITY_FILE, TlsContexts.CERTIFICATE_FILE})
     void certificateIsValidForAClockThatWasReset(String fileName, @TempDir Path directory) throws Exception {

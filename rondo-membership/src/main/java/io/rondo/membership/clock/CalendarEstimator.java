@@ -25,8 +25,8 @@ final class CalendarEstimator {
 
     private boolean isWallClockWrong;
 
-    /** The calendar origin before a jump of all zones that answered, until every zone has answered. */
-    private OptionalLong unrefutedOriginMicros = OptionalLong.empty();
+    /** Whether calendar time rests on more than a starting node's choice among some of the zones. */
+    private boolean isVerified;
 
     CalendarEstimator(Context context, Samples samples) {
         this.context = context;
@@ -42,10 +42,10 @@ final class CalendarEstimator {
             List<Long> voters = selectVoters(zones);
             if (voters.isEmpty() && isEstablished) {
                 formerCalendars.addOrigin(clock.getCalendarOriginMicros());
-                unrefutedOriginMicros = OptionalLong.of(unrefutedOriginMicros.orElse(clock.getCalendarOriginMicros()));
             }
-            if (samples.coversZones(Integer.MAX_VALUE)) {
-                unrefutedOriginMicros = OptionalLong.empty();
+            boolean coversAllZones = samples.coversZones(Integer.MAX_VALUE);
+            if (coversAllZones) {
+                formerCalendars.clearUnrefutedOrigin();
             }
             clock.setCalendarOrigin(Samples.selectMedian(voters.isEmpty() ? zones : voters, clock.getOriginMicros()));
             boolean mayChoose = isEstablished
@@ -56,6 +56,12 @@ final class CalendarEstimator {
                             && selectAgreeing(zones, clock.getCalendarOriginMicros())
                                             .size()
                                     > 1);
+            isVerified = isEstablished
+                    && (isVerified
+                            || (coversAllZones && !mayPeerUndoJump())
+                            || !isFromPeers
+                            || isCalendarOfPeer(clock.getCalendarOriginMicros(), false));
+            clock.setCalendarEstablished(isEstablished);
             formerCalendars.saveIfChanged();
             checkWallClock();
         }
@@ -63,9 +69,23 @@ final class CalendarEstimator {
 
     /** The value of {@link Pong#wallOffsetMillis}. */
     OptionalLong findWallOffsetMillis() {
-        return isEstablished && unrefutedOriginMicros.isEmpty()
+        return isEstablished && formerCalendars.findUnrefutedOrigin().isEmpty()
                 ? OptionalLong.of(clock.getOffsetMicros() / 1000)
                 : OptionalLong.empty();
+    }
+
+    /** The value of {@link Pong#isCalendarProvisional}. */
+    boolean isProvisional() {
+        return isEstablished
+                && (!isVerified || formerCalendars.findUnrefutedOrigin().isPresent());
+    }
+
+    /** Whether a peer withholds a jump, which it may undo once it has this node's answer. */
+    private boolean mayPeerUndoJump() {
+        return samples.stream()
+                .map(Sample::pong)
+                .anyMatch(pong ->
+                        pong.isCalendarProvisional() && pong.wallOffsetMillis().isEmpty());
     }
 
     /** The zones that agree with the best reference that any zone agrees with. Empty if all zones have jumped. */
@@ -88,23 +108,35 @@ final class CalendarEstimator {
                 return voters;
             }
         }
+        OptionalLong unrefutedOriginMicros = formerCalendars.findUnrefutedOrigin();
         voters = unrefutedOriginMicros.isPresent()
                 ? selectAgreeing(zones, unrefutedOriginMicros.getAsLong())
                 : List.of();
         if (!voters.isEmpty()) {
+            isFromPeers = false;
             return voters;
         }
-        List<Long> peerCalendars = zones.stream().filter(this::isCalendarOfPeer).toList();
+        return selectByPeers(zones);
+    }
+
+    /** A peer's verified calendar time outweighs every provisional one, including this node's. */
+    private List<Long> selectByPeers(List<Long> zones) {
+        boolean hasVerifiedPeer = zones.stream().anyMatch(origin -> isCalendarOfPeer(origin, false));
+        boolean keepsOwnCalendar = isEstablished && (isVerified || !hasVerifiedPeer);
+        List<Long> peerCalendars = zones.stream()
+                .filter(origin -> isCalendarOfPeer(origin, !isVerified && !hasVerifiedPeer))
+                .toList();
         return peerCalendars.stream()
                 .map(origin -> selectMajority(zones, origin, Samples.AGREEMENT_MICROS))
                 .filter(majority -> isFromPeers && !majority.isEmpty())
                 .findFirst()
-                .orElseGet(
-                        () -> isEstablished ? selectAgreeing(zones, clock.getCalendarOriginMicros()) : peerCalendars);
+                .orElseGet(() ->
+                        keepsOwnCalendar ? selectAgreeing(zones, clock.getCalendarOriginMicros()) : peerCalendars);
     }
 
-    private boolean isCalendarOfPeer(long originMicros) {
+    private boolean isCalendarOfPeer(long originMicros, boolean includesProvisional) {
         return samples.stream()
+                .filter(sample -> includesProvisional || !sample.pong().isCalendarProvisional())
                 .anyMatch(sample -> sample.pong().wallOffsetMillis().stream()
                         .anyMatch(offsetMillis ->
                                 Samples.isAgreement(originMicros, sample.wallOriginMicros() - 1000 * offsetMillis)));

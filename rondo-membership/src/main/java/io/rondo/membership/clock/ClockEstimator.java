@@ -102,7 +102,8 @@ public final class ClockEstimator {
                 clusterMicros,
                 versions,
                 state,
-                calendar.findWallOffsetMillis());
+                calendar.findWallOffsetMillis(),
+                calendar.isProvisional());
     }
 
     public void addSample(Node peer, Pong pong) {

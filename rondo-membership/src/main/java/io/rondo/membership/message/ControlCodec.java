@@ -72,9 +72,7 @@ public final class ControlCodec {
                         writeVersions(buffer, pong.versions());
                         if (pong.clockState() != null) {
                             pong.clockState().writeTo(buffer);
-                            pong.wallOffsetMillis()
-                                    .ifPresent(offset -> Wire.writeBytes(
-                                            buffer, BigInteger.valueOf(offset).toByteArray()));
+                            writeCalendar(buffer, pong);
                         }
                     },
                     buffer -> new Pong(
@@ -83,9 +81,8 @@ public final class ControlCodec {
                             buffer.readLong(),
                             readVersions(buffer),
                             buffer.isReadable() ? ClockState.readFrom(buffer) : null,
-                            buffer.isReadable()
-                                    ? OptionalLong.of(new BigInteger(Wire.readBytes(buffer)).longValueExact())
-                                    : OptionalLong.empty())),
+                            readWallOffset(buffer),
+                            buffer.isReadable() && buffer.readBoolean())),
             new Format<>(
                     Announcement.class,
                     (buffer, announcement) -> {
@@ -240,6 +237,26 @@ public final class ControlCodec {
                         Wire.readIntVarint(buffer),
                         Encoding.readAddress(buffer),
                         FORMATS.get(buffer.readByte()).reader().apply(buffer)));
+    }
+
+    /** Trailing defaults are omitted. An absent offset before the flag has the length 0. */
+    private static void writeCalendar(ByteBuf buffer, Pong pong) {
+        OptionalLong offsetMillis = pong.wallOffsetMillis();
+        if (offsetMillis.isPresent() || pong.isCalendarProvisional()) {
+            Wire.writeBytes(
+                    buffer,
+                    offsetMillis.isPresent()
+                            ? BigInteger.valueOf(offsetMillis.getAsLong()).toByteArray()
+                            : new byte[0]);
+        }
+        if (pong.isCalendarProvisional()) {
+            buffer.writeBoolean(true);
+        }
+    }
+
+    private static OptionalLong readWallOffset(ByteBuf buffer) {
+        byte[] bytes = buffer.isReadable() ? Wire.readBytes(buffer) : new byte[0];
+        return bytes.length == 0 ? OptionalLong.empty() : OptionalLong.of(new BigInteger(bytes).longValueExact());
     }
 
     private static JoinRequest readJoinRequest(ByteBuf buffer) {

@@ -29,6 +29,7 @@ public sealed interface ControlMessage {
      * @param clusterMicros 0 while the sender has no cluster time
      * @param clockState null from release 0.4.0, whose message ends before that field
      * @param wallOffsetMillis how far {@code wallMicros} is ahead of the sender's calendar time, if it has established one
+     * @param isCalendarProvisional whether a zone that the sender has not reached may refute that calendar time
      */
     record Pong(
             long pingSentMicros,
@@ -36,10 +37,12 @@ public sealed interface ControlMessage {
             long clusterMicros,
             List<Long> versions,
             @Nullable ClockState clockState,
-            OptionalLong wallOffsetMillis)
+            OptionalLong wallOffsetMillis,
+            boolean isCalendarProvisional)
             implements ControlMessage {
         public Pong withPingSentMicros(long micros) {
-            return new Pong(micros, wallMicros, clusterMicros, versions, clockState, wallOffsetMillis);
+            return new Pong(
+                    micros, wallMicros, clusterMicros, versions, clockState, wallOffsetMillis, isCalendarProvisional);
         }
     }
 

@@ -27,6 +27,7 @@ public final class ClusterClock implements Clock {
     private volatile @Nullable LagBound lagBound;
     private volatile boolean isSettled;
     private volatile boolean isTrusted;
+    private volatile boolean isCalendarEstablished;
     private volatile boolean isUpgradeComplete;
     private volatile boolean supportsRelease06;
     private volatile boolean mayHaveLegacyTimestamps;
@@ -138,6 +139,20 @@ public final class ClusterClock implements Clock {
     /** How far this node's wall clock is ahead of calendar time. */
     public long getOffsetMicros() {
         return getWallOriginMicros() - calendarOriginMicros;
+    }
+
+    /**
+     * The date for a certificate that the wall clock refuses. It precedes the wall clock only if the zones have established calendar time,
+     * and this node has kept count since. Cluster time alone may lag, and would then admit an expired certificate.
+     */
+    public long getCertificateMicros() {
+        return isCalendarEstablished && isSettled
+                ? getCalendarMicros()
+                : Math.max(system.getWallMicros(), getOwnMicros());
+    }
+
+    public void setCalendarEstablished(boolean isEstablished) {
+        isCalendarEstablished = isEstablished;
     }
 
     /** How far cluster time is behind calendar time. */

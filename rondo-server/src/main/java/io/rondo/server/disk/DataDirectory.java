@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ public final class DataDirectory implements FileStore, Closeable {
     private static final String MEMBERSHIP = "membership";
     private static final String OBSERVATIONS = "observations";
     private static final String REMOVED = "removed";
+    private static final String ROLE_CHECK = "rolecheck";
 
     /** The identity is first: a quarantine that a crash interrupts leaves an invalid directory, and is repeated. */
     private static final List<String> ENTRIES = List.of(IDENTITY, MEMBERSHIP, OBSERVATIONS, REMOVED, "journal", "rows");
@@ -105,13 +107,30 @@ public final class DataDirectory implements FileStore, Closeable {
                 DurableFiles.write(file, getManifest().appendTrailer(stored));
             }
         }
-        if (!names.contains("schema") && requireNonNull(savedIdentity).hostId() != null) {
-            deleteMarker();
+        if (requireNonNull(savedIdentity).hostId() != null) {
+            if (!names.containsAll(List.of("schema", "clock"))) {
+                deleteMarker();
+            }
+            if (!names.contains("roles")) {
+                DurableFiles.write(
+                        path.resolve(MEMBERSHIP).resolve(ROLE_CHECK),
+                        getManifest().appendTrailer(new byte[] {1}));
+                names = Stream.concat(names.stream(), Stream.of(ROLE_CHECK)).toList();
+            }
         }
         addToManifest(names);
     }
 
-    /** Older formats cannot tell a lost schema from none. Without its marker, the node votes only once it has its peers' schema. */
+    /** Whether the directory had no roles in an older format, which cannot tell lost ones from none, until {@link #markRolesCurrent}. */
+    public boolean mayHaveLostRoles() {
+        return Arrays.equals(read(ROLE_CHECK), new byte[] {1});
+    }
+
+    public void markRolesCurrent() {
+        write(ROLE_CHECK, new byte[] {0});
+    }
+
+    /** Older formats cannot tell a lost file from none. Without its marker, the node votes only once all other replicas have answered. */
     private void deleteMarker() {
         try {
             DiskMarker.delete(path);

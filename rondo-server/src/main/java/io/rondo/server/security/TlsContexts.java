@@ -8,6 +8,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.InstantSource;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -24,27 +26,29 @@ public record TlsContexts(SslContext peerServer, SslContext peerClient, SslConte
 
     /** The context of an operator's client, from a directory with the same file names. */
     public static SSLContext loadClientContext(Path directory) throws IOException {
-        return ((JdkSslContext) load(directory).peerClient()).context();
+        return ((JdkSslContext) load(directory, InstantSource.system()).peerClient()).context();
     }
 
-    public static TlsContexts load(Path directory) throws IOException {
+    /** @param fallbackClock the date for a certificate that is invalid by the wall clock */
+    public static TlsContexts load(Path directory, InstantSource fallbackClock) throws IOException {
         // Netty would report a missing or unreadable file as one with invalid contents.
         byte[] authority = Files.readAllBytes(directory.resolve(AUTHORITY_FILE));
         byte[] certificate = Files.readAllBytes(directory.resolve(CERTIFICATE_FILE));
         byte[] key = Files.readAllBytes(directory.resolve(KEY_FILE));
         try {
+            FallbackTrustManager trustManager = new FallbackTrustManager(authority, fallbackClock);
             SslContextBuilder server = SslContextBuilder.forServer(
                             new ByteArrayInputStream(certificate), new ByteArrayInputStream(key))
-                    .trustManager(new ByteArrayInputStream(authority));
+                    .trustManager(trustManager);
             return new TlsContexts(
                     server.clientAuth(ClientAuth.REQUIRE).build(),
                     SslContextBuilder.forClient()
                             .keyManager(new ByteArrayInputStream(certificate), new ByteArrayInputStream(key))
-                            .trustManager(new ByteArrayInputStream(authority))
+                            .trustManager(trustManager)
                             .build(),
                     server.clientAuth(ClientAuth.OPTIONAL).build(),
                     server.clientAuth(ClientAuth.NONE).build());
-        } catch (IllegalArgumentException e) {
+        } catch (IllegalArgumentException | GeneralSecurityException e) {
             throw new IOException("cannot load tls_directory " + directory + ": " + e.getMessage(), e);
         }
     }

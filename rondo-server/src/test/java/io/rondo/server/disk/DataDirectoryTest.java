@@ -207,11 +207,32 @@ class DataDirectoryTest {
         RecordFile.write(path.resolve("identity"), 3, new Identity(1, HOST_ID, List.of()));
         Path membership = Files.createDirectory(path.resolve("membership"));
         Files.write(membership.resolve(hasSchema ? "schema" : "cluster"), new byte[] {1});
+        Files.write(membership.resolve("clock"), new byte[] {1});
         DiskMarker.create(path, HOST_ID, new Progress(1, 2, 3));
 
         directory.loadIdentity(1);
 
         assertThat(DiskMarker.readProgress(path, HOST_ID).isPresent()).isEqualTo(hasSchema);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"clock", "roles"})
+    void detectsMissingFileOfAnOlderDirectory(String missingName) throws IOException {
+        RecordFile.write(path.resolve("identity"), 3, new Identity(1, HOST_ID, List.of()));
+        Path membership = Files.createDirectory(path.resolve("membership"));
+        for (String name : List.of("schema", "clock", "roles")) {
+            Files.write(membership.resolve(name), new byte[] {1});
+        }
+        Files.delete(membership.resolve(missingName));
+        DiskMarker.create(path, HOST_ID, new Progress(1, 2, 3));
+
+        directory.loadIdentity(1);
+        directory.loadIdentity(1);
+
+        assertThat(DiskMarker.readProgress(path, HOST_ID).isEmpty()).isEqualTo(missingName.equals("clock"));
+        assertThat(directory.mayHaveLostRoles()).isEqualTo(missingName.equals("roles"));
+        directory.markRolesCurrent();
+        assertThat(directory.mayHaveLostRoles()).isFalse();
     }
 
     @Test
