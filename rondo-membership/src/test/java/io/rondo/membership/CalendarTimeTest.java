@@ -193,7 +193,7 @@ class CalendarTimeTest {
         FakeNode node = cluster.getNode(3);
 
         cluster.isolatedNodes.add(node);
-        node.skewMicros = sign * 10 * 365 * 24 * HOUR;
+        node.skewMicros = sign * 10L * 365 * 24 * HOUR;
         if (isRebooted) {
             node.losePower();
             node.start();

@@ -29,7 +29,7 @@ public record TlsContexts(SslContext peerServer, SslContext peerClient, SslConte
         return ((JdkSslContext) load(directory, InstantSource.system()).peerClient()).context();
     }
 
-    /** @param fallbackClock the date for a certificate that is invalid by the wall clock */
+    /** Loads the files. {@code fallbackClock} gives the date for a certificate that is invalid by the wall clock */
     public static TlsContexts load(Path directory, InstantSource fallbackClock) throws IOException {
         // Netty would report a missing or unreadable file as one with invalid contents.
         byte[] authority = Files.readAllBytes(directory.resolve(AUTHORITY_FILE));
