@@ -94,7 +94,7 @@ public final class EngineGroup implements EngineTransport.Receiver {
         }
     }
 
-    /** Replays all journals in parallel, and starts the scrub, which compares one chunk per loop and interval. */
+    /** Replays all journals in parallel, and starts the scrub, which compares up to one chunk per loop and interval. */
     public CompletableFuture<?> start(long scrubIntervalMicros) {
         List<EventLoop> distinctLoops = loops.stream().distinct().toList();
         // No engine may send to another before that one's loop is inside this task.
@@ -113,9 +113,14 @@ public final class EngineGroup implements EngineTransport.Receiver {
     private static void startEngine(Engine engine, EventLoop loop, long scrubIntervalMicros) {
         engine.start();
         loop.addPoller(engine::poll);
+        ScrubPacer pacer = new ScrubPacer(loop::getStallNanos, System.nanoTime());
         var _ = loop.getIo()
                 .scheduleWithFixedDelay(
-                        () -> loop.execute(engine::scrubNextChunk),
+                        () -> {
+                            if (pacer.tryStartChunk(System.nanoTime())) {
+                                loop.execute(engine::scrubNextChunk);
+                            }
+                        },
                         scrubIntervalMicros,
                         scrubIntervalMicros,
                         TimeUnit.MICROSECONDS);
