@@ -7,6 +7,7 @@ import io.rondo.protocol.api.Callback;
 import io.rondo.protocol.api.Command;
 import io.rondo.protocol.host.Observer;
 import io.rondo.protocol.ring.Ring;
+import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.RoundTrips;
 import io.rondo.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -83,9 +84,8 @@ public final class Batcher {
     }
 
     /** On a busy cluster, every wait takes one of its long round trips, and that shows no contention. */
-    long getLongWaitMicros(long token) {
-        return Math.max(
-                settings.limits().longWaitMicros(), roundTrips.getTimeoutMicros(ring.getShards(ring.getRange(token))));
+    long getLongWaitMicros(Shards shards) {
+        return Math.max(settings.limits().longWaitMicros(), roundTrips.getTimeoutMicros(shards));
     }
 
     void onAnswered() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.Limits;
 import io.rondo.protocol.host.Event;
+import io.rondo.protocol.ring.Shards;
 import io.rondo.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -32,17 +33,23 @@ final class ConflictScheduler {
 
     private static final int SMOOTHED_SAMPLE_COUNT = 8;
 
+    /** @param timer batches the command if it is still blocked */
+    private record BlockedCommand(Shards shards, Scheduler.Timer timer) {}
+
     private final Batcher batcher;
     private final Limits limits;
     private final Scheduler scheduler;
     private final BatchQueues batchQueues;
     private final CommandWindow window;
 
-    /** The commands that have not been examined, because {@code maxBlockedCommands} others are blocked or {@link #window} is full. Oldest first. */
-    private final ArrayDeque<Request> backlog = new ArrayDeque<>();
+    /**
+     * The commands that have not been examined, because {@code maxBlockedCommands} others are blocked or {@link #window} is full, by their
+     * slowest replica set. Oldest first.
+     */
+    private final Map<Shards, ArrayDeque<Request>> backlogs = new LinkedHashMap<>();
 
-    /** The commands that wait for a claim to end, each with the timer that batches it instead. */
-    private final Map<Request, Scheduler.Timer> blocked = new LinkedHashMap<>();
+    /** The commands that wait for a claim to end. */
+    private final Map<Request, BlockedCommand> blocked = new LinkedHashMap<>();
 
     /** The tokens of the commands that run alone. */
     private final LongSet singleClaims = new LongOpenHashSet();
@@ -53,6 +60,7 @@ final class ConflictScheduler {
     /** How many tokens of a sample were repetitions of an earlier one. */
     private double meanRepeatCount;
 
+    private int backlogCommandCount;
     private int extendedClaimCount;
     private boolean isAdvanceScheduled;
 
@@ -61,11 +69,11 @@ final class ConflictScheduler {
         this.limits = batcher.settings.limits();
         this.scheduler = batcher.scheduler;
         this.batchQueues = new BatchQueues(batcher);
-        this.window = new CommandWindow(batcher, this::examineBacklog);
+        this.window = new CommandWindow(batcher, this::examineBacklogs);
     }
 
     int getWaitingCount() {
-        return backlog.size() + batchQueues.getWaitingCount();
+        return backlogCommandCount + batchQueues.getWaitingCount();
     }
 
     /** Whether a command on {@code tokens} would join a chain of batches. */
@@ -78,8 +86,13 @@ final class ConflictScheduler {
         if (shouldBatch(request.command.getTokens())) {
             batchRequest(request);
         } else {
+            Shards shards = findSlowestShards(request.command.getTokens());
+            ArrayDeque<Request> backlog = backlogs.computeIfAbsent(shards, _ -> new ArrayDeque<>(1));
             backlog.add(request);
-            examineBacklog();
+            backlogCommandCount++;
+            if (drainBacklog(shards, backlog)) {
+                backlogs.remove(shards);
+            }
         }
     }
 
@@ -93,7 +106,7 @@ final class ConflictScheduler {
                 singleClaims.remove(token);
             }
         }
-        if (!(blocked.isEmpty() && backlog.isEmpty()) && !isAdvanceScheduled) {
+        if (!(blocked.isEmpty() && backlogs.isEmpty()) && !isAdvanceScheduled) {
             isAdvanceScheduled = true;
             scheduler.defer(this::startUnblockedRequests);
         }
@@ -103,7 +116,7 @@ final class ConflictScheduler {
     void onExecuted(long[] tokens, long waitMicros) {
         if (waitMicros >= limits.longWaitMicros()
                 && (batchQueues.getClaimedTokenCount() < DENSE_TOKEN_COUNT
-                        || waitMicros >= batcher.getLongWaitMicros(tokens[0]))) {
+                        || waitMicros >= batcher.getLongWaitMicros(getShards(tokens[0])))) {
             extendClaims(tokens, batcher.settings.requestTimeoutMicros());
         } else if (isDense()) {
             extendClaims(tokens, 2 * batcher.settings.minRetryMicros());
@@ -119,45 +132,82 @@ final class ConflictScheduler {
         });
     }
 
-    private void examineBacklog() {
+    private Shards getShards(long token) {
+        return batcher.ring.getShards(batcher.ring.getRange(token));
+    }
+
+    private Shards findSlowestShards(long[] tokens) {
+        Shards slowestShards = getShards(tokens[0]);
+        long maxTimeoutMicros = 0;
+        for (long token : tokens) {
+            Shards shards = getShards(token);
+            long timeoutMicros = batcher.roundTrips.getTimeoutMicros(shards);
+            if (timeoutMicros > maxTimeoutMicros) {
+                slowestShards = shards;
+                maxTimeoutMicros = timeoutMicros;
+            }
+        }
+        return slowestShards;
+    }
+
+    private void examineBacklogs() {
+        backlogs.entrySet().removeIf(entry -> drainBacklog(entry.getKey(), entry.getValue()));
+    }
+
+    /** Returns whether {@code backlog} has become empty. */
+    private boolean drainBacklog(Shards shards, ArrayDeque<Request> backlog) {
         while (!backlog.isEmpty()) {
             Request request = backlog.element();
             long[] tokens = request.command.getTokens();
             // The queue refuses a request whose deadline has passed.
             if (scheduler.getNowMicros() >= batcher.admission.getDeadlineMicros(request) || shouldBatch(tokens)) {
                 batchRequest(request);
-            } else if (blocked.size() >= limits.maxBlockedCommands() || !window.tryMakeRoom()) {
-                return;
+            } else if (isBlockedLimitReached(shards) || !window.tryMakeRoom(shards)) {
+                return false;
             } else if (isClaimed(tokens)) {
-                batcher.observer.countEvent(Event.COMMAND_BLOCKED);
-                blocked.put(request, scheduler.schedule(batcher.getLongWaitMicros(tokens[0]), () -> {
-                    blocked.remove(request);
-                    batchRequest(request);
-                    examineBacklog();
-                }));
+                blockRequest(request, shards);
             } else {
-                startAlone(request);
+                startAlone(request, shards);
             }
             backlog.remove();
+            backlogCommandCount--;
         }
+        return true;
+    }
+
+    /** The limit stops only the replica sets that have a blocked command. */
+    private boolean isBlockedLimitReached(Shards shards) {
+        return blocked.size() >= limits.maxBlockedCommands()
+                && blocked.values().stream().anyMatch(command -> command.shards().equals(shards));
+    }
+
+    private void blockRequest(Request request, Shards shards) {
+        batcher.observer.countEvent(Event.COMMAND_BLOCKED);
+        Scheduler.Timer timer = scheduler.schedule(batcher.getLongWaitMicros(shards), () -> {
+            blocked.remove(request);
+            batchRequest(request);
+            examineBacklogs();
+        });
+        blocked.put(request, new BlockedCommand(shards, timer));
     }
 
     private void startUnblockedRequests() {
         isAdvanceScheduled = false;
         for (Request request : List.copyOf(blocked.keySet())) {
             if (!isClaimed(request.command.getTokens())) {
-                requireNonNull(blocked.remove(request)).cancel();
-                startAlone(request);
+                BlockedCommand command = requireNonNull(blocked.remove(request));
+                command.timer().cancel();
+                startAlone(request, command.shards());
             }
         }
-        examineBacklog();
+        examineBacklogs();
     }
 
-    private void startAlone(Request request) {
+    private void startAlone(Request request, Shards shards) {
         for (long token : request.command.getTokens()) {
             singleClaims.add(token);
         }
-        window.addRequest(request);
+        window.addRequest(request, shards);
         new CommandQueue(batcher, 0, true).addRequest(request);
     }
 

@@ -68,14 +68,38 @@ public final class RoundTrips {
 
     /** The lowest recent round trip to any other voter of {@code shards}, or 0 if none is measured. */
     public long getMinRoundTripMicros(Shards shards) {
-        long roundTripMicros = Long.MAX_VALUE;
+        int nodeId = findLowestRoundTripPeer(shards, 0);
+        return nodeId == 0 ? 0 : peers.getPeer(nodeId).roundTrip.getMinimumMicros();
+    }
+
+    /** The lowest recent round trip to a majority of {@code shards}. Without a measured majority, it is a lower bound. */
+    public long getMinMajorityRoundTripMicros(Shards shards) {
+        int mask = shards.getBit(self.getNodeId());
+        long roundTripMicros = 0;
+        while (!shards.hasMajority(mask)) {
+            int nodeId = findLowestRoundTripPeer(shards, mask);
+            if (nodeId == 0) {
+                break;
+            }
+            mask |= shards.getBit(nodeId);
+            roundTripMicros = peers.getPeer(nodeId).roundTrip.getMinimumMicros();
+        }
+        return roundTripMicros;
+    }
+
+    /** The measured voter outside {@code excludedMask} with the lowest recent round trip, or 0 if there is none. */
+    private int findLowestRoundTripPeer(Shards shards, int excludedMask) {
+        int nodeId = 0;
+        long lowestMicros = Long.MAX_VALUE;
         for (int index = 0; index < shards.voters().size(); index++) {
             Peer peer = peers.findPeer(shards.voters().get(index));
-            if (peer != null && peer.roundTrip.getMinimumMicros() > 0) {
-                roundTripMicros = Math.min(roundTripMicros, peer.roundTrip.getMinimumMicros());
+            long roundTripMicros = peer == null ? 0 : peer.roundTrip.getMinimumMicros();
+            if ((excludedMask & 1 << index) == 0 && roundTripMicros > 0 && roundTripMicros < lowestMicros) {
+                nodeId = shards.voters().get(index);
+                lowestMicros = roundTripMicros;
             }
         }
-        return roundTripMicros == Long.MAX_VALUE ? 0 : roundTripMicros;
+        return nodeId;
     }
 
     /**

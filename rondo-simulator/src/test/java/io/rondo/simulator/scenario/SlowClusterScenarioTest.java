@@ -73,10 +73,7 @@ class SlowClusterScenarioTest {
 
     @Test
     void slowReplicaSetDelaysNoTransactionOfAnother() {
-        ContentionScenarioTest.delayPackets(scenario, sentTo(2).or(sentTo(3)), 180 * MILLISECOND);
-        for (int index = 0; index < 20; index++) {
-            scenario.awaitSuccess(scenario.append(7, TOKEN_A));
-        }
+        delayMajorityOfRangeA();
         for (int index = 0; index < 400; index++) {
             scenario.append(7, TOKEN_A + 2L * index, TOKEN_A + 2L * index + 1);
         }
@@ -84,7 +81,34 @@ class SlowClusterScenarioTest {
         Operation write = scenario.append(7, TOKEN_B, TOKEN_B + 1);
         scenario.runFor(100 * MILLISECOND);
 
-        KnownBug.expectFailure("U33", () -> assertThat(write.isSuccessful()).isTrue());
+        assertThat(write.isSuccessful()).isTrue();
+    }
+
+    @Test
+    void conflictsOnASlowReplicaSetDelayNoTransactionOfAnother() {
+        delayMajorityOfRangeA();
+        for (int index = 0; index < 40; index++) {
+            scenario.append(7, TOKEN_A + index / 2, TOKEN_B + 1000 + index);
+        }
+        Operation write = scenario.append(7, TOKEN_B, TOKEN_B + 1);
+        scenario.runFor(100 * MILLISECOND);
+
+        assertThat(write.isSuccessful()).isTrue();
+    }
+
+    @Test
+    void windowGrowsWithTheDistanceOfTheMajority() {
+        delayMajorityOfRangeA();
+        for (int index = 0; index < 80; index++) {
+            scenario.awaitSuccess(scenario.append(7, TOKEN_A));
+        }
+        Interception proposals = scenario.observe(ofType(PreAccept.class).and(sentTo(1)));
+        for (int index = 0; index < 400; index++) {
+            scenario.append(7, TOKEN_A + index, TOKEN_B + index);
+        }
+        scenario.runFor(MILLISECOND);
+
+        assertThat(proposals.getPayloads().size()).isEqualTo(400);
     }
 
     @Test
@@ -162,6 +186,14 @@ class SlowClusterScenarioTest {
         assertThat(scenario.awaitAnswer(older)).isEqualTo(new Operation.Answer.Failed(Failure.TIMEOUT));
         scenario.runFor(200 * MILLISECOND);
         assertThat(younger.isAnswered()).isFalse();
+    }
+
+    /** Returns once the timeouts of node 7 have adapted. */
+    private void delayMajorityOfRangeA() {
+        ContentionScenarioTest.delayPackets(scenario, sentTo(2).or(sentTo(3)), 180 * MILLISECOND);
+        for (int index = 0; index < 20; index++) {
+            scenario.awaitSuccess(scenario.append(7, TOKEN_A));
+        }
     }
 
     /** Sends 50 trades a second among six tokens through all nodes, and returns them with their answers. */
