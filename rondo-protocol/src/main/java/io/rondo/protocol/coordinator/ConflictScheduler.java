@@ -178,7 +178,8 @@ final class ConflictScheduler {
     /** The limit stops only the replica sets that have a blocked command. */
     private boolean isBlockedLimitReached(Shards shards) {
         return blocked.size() >= limits.maxBlockedCommands()
-                && blocked.values().stream().anyMatch(command -> command.shards().equals(shards));
+                && blocked.values().stream()
+                        .anyMatch(command -> command.shards().equals(shards));
     }
 
     private void blockRequest(Request request, Shards shards) {
