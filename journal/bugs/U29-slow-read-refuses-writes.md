@@ -4,5 +4,5 @@
 - **Cause.** A flushed write buffer was freed only after every earlier read had ended. Meanwhile the other buffer filled.
 - **Fix.** Once the active buffer is full, the flushed one is freed. The reads whose spans it affects start again.
 - **What remains.** A read that has restarted three times keeps the buffer, or it might never end.
-- **Test.** `SlowReadTest`.
+- **Test.** `SlowReadTest`, whose `readBlocksNoWriteAfterThreeRestarts` is expected to fail.
 - **Cost.** Such a read can take four times as long.

@@ -28,16 +28,23 @@ public sealed interface Result {
             return new Rows(columns, rows.copy(), pagingState);
         }
 
-        /** These rows with {@code newColumns}. An added column is null. Throws if one may have replaced another. */
-        public Rows projectColumns(List<ColumnSpec> newColumns) {
+        /**
+         * These rows with {@code newColumns}. An added column is null. Throws if one may have replaced another.
+         *
+         * @param primaryKeyNames of the table that these rows were read from. No other column can have been renamed.
+         */
+        public Rows projectColumns(List<ColumnSpec> newColumns, Set<String> primaryKeyNames) {
             List<String> labels = columns.stream().map(Rows::formatLabel).toList();
             List<String> newLabels = newColumns.stream().map(Rows::formatLabel).toList();
             if (labels.equals(newLabels)) {
                 return this;
             }
             int[] indexes = newLabels.stream().mapToInt(labels::indexOf).toArray();
-            if (Arrays.stream(indexes).anyMatch(index -> index < 0)
-                    && !Set.copyOf(newLabels).containsAll(labels)) {
+            List<String> newNames = newColumns.stream().map(ColumnSpec::name).toList();
+            boolean mayBeRenamedOrRetyped = columns.stream()
+                    .filter(column -> !newLabels.contains(formatLabel(column)))
+                    .anyMatch(column -> primaryKeyNames.contains(column.name()) || newNames.contains(column.name()));
+            if (mayBeRenamedOrRetyped && Arrays.stream(indexes).anyMatch(index -> index < 0)) {
                 throw CqlException.invalid(
                         "The request has run, but its rows have other columns than the prepared statement; query its status");
             }

@@ -11,6 +11,7 @@ import io.rondo.cql.command.WriteProgram;
 import io.rondo.cql.plan.Execution;
 import io.rondo.cql.plan.Plan;
 import io.rondo.cql.plan.Result;
+import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Schema;
 import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.term.VolatileValues;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A write, batch or transaction: a plan that commits one command, whose result a resend gets again. */
@@ -139,8 +141,16 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                 .apply(result);
         List<ColumnSpec> preparedColumns = execution.getPreparedColumns();
         return answer instanceof Result.Rows rows && !preparedColumns.isEmpty()
-                ? rows.projectColumns(preparedColumns)
+                ? rows.projectColumns(preparedColumns, plan.findPrimaryKeyNames())
                 : answer;
+    }
+
+    private Set<String> findPrimaryKeyNames() {
+        return getSource().tables().stream()
+                .flatMap(table -> table.columns().stream())
+                .filter(Column::isPrimaryKey)
+                .map(Column::name)
+                .collect(Collectors.toSet());
     }
 
     private byte[] getEncodedDefinitions() {

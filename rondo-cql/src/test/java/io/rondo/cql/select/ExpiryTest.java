@@ -6,6 +6,7 @@ import io.rondo.cql.plan.Plan;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
+import io.rondo.testing.KnownBug;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,16 +70,27 @@ final class ExpiryTest {
     /** Each of those transactions reads its rows again, which makes the query four times slower than its reads. */
     @Test
     void limitDoesNotWaitForADeletionOfEachFetchOfExpiredRows() {
+        assertThat(countDeletionsBeforeLastRead("name = 'a'")).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void limitOverSeveralSpansDoesNotWaitForADeletionOfEachFetchOfExpiredRows() {
+        int deletionCount = countDeletionsBeforeLastRead("name IN ('a', 'b')");
+
+        KnownBug.expectFailure("K23", () -> assertThat(deletionCount).isLessThanOrEqualTo(1));
+    }
+
+    private int countDeletionsBeforeLastRead(String restriction) {
         insertLiveRowAmongExpiredOnes();
         database.getCommands().clear();
         AtomicInteger commandCountAtLastRead = new AtomicInteger();
         database.setReadListener(
                 _ -> commandCountAtLastRead.set(database.getCommands().size()));
 
-        assertThat(session.run("SELECT slot FROM leases WHERE name = 'a' LIMIT 1"))
+        assertThat(session.run("SELECT slot FROM leases WHERE " + restriction + " LIMIT 1"))
                 .containsExactly("30000");
 
-        assertThat(commandCountAtLastRead).hasValueLessThanOrEqualTo(1);
+        return commandCountAtLastRead.get();
     }
 
     @Test

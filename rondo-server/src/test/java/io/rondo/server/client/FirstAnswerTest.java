@@ -236,6 +236,41 @@ class FirstAnswerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"int", "text", "int STATIC"})
+    void gocqlGetsTheFirstRowsAfterOneColumnIsAddedAndAnotherDropped(String addedType) throws IOException {
+        Message response = resendAsGocqlAfter("ALTER TABLE ks.w ADD added " + addedType + "; ALTER TABLE ks.w DROP item");
+
+        assertThat(response).isInstanceOf(Rows.class);
+        ByteBuffer key = ByteBuffer.wrap(Values.ofInt(1));
+        assertThat(((Rows) response).getData())
+                .containsExactly(Arrays.asList(key, key, null, ByteBuffer.wrap(Values.ofInt(5))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE ks.w RENAME c TO number", "ALTER TABLE ks.w DROP v; ALTER TABLE ks.w ADD v varint"})
+    void gocqlGetsTheFirstRowsAfterAColumnIsReplaced(String changes) throws IOException {
+        Message response = resendAsGocqlAfter(changes);
+
+        if (response instanceof Rows rows) {
+            assertThat(rows.getData().element()).doesNotContainNull();
+        }
+        KnownBug.expectFailure("W18", () -> assertThat(response).isInstanceOf(Rows.class));
+    }
+
+    /** Runs a {@code SELECT *} transaction before {@code changes}, and prepares and resends it after them. */
+    private Message resendAsGocqlAfter(String changes) throws IOException {
+        Prepare transaction = new Prepare("BEGIN TRANSACTION USING REQUEST_ID " + Uuids.timeBased()
+                + " SELECT * FROM ks.w WHERE k = 1; DELETE FROM ks.w WHERE k = 1; COMMIT TRANSACTION");
+        try (RawClient gocql = new RawClient(cluster.nodes.getFirst().address)) {
+            gocql.call(new Startup(Map.of("DRIVER_NAME", "gocql")));
+            assertThat(gocql.call(createExecute(((Prepared) gocql.call(transaction)).preparedQueryId)))
+                    .isInstanceOf(Rows.class);
+            runStatements(changes);
+            return gocql.call(createExecute(((Prepared) gocql.call(transaction)).preparedQueryId));
+        }
+    }
+
     private void runStatements(String script) throws IOException {
         for (String statement : script.split(";", -1)) {
             assertThat(client.query(statement)).isInstanceOf(Result.class);

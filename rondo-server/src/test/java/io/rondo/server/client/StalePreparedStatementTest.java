@@ -451,6 +451,22 @@ class StalePreparedStatementTest {
     }
 
     @Test
+    void nodeJsWriteFromBeforeAWideningDuringAnUpgradeIsRefused() throws IOException {
+        cluster.supportsRelease06 = false;
+        client.query("CREATE TABLE ks.w (k text PRIMARY KEY, c ascii)");
+        try (RawClient driver = new RawClient(cluster.nodes.getFirst().address)) {
+            driver.call(new Startup(Map.of("DRIVER_NAME", "Apache Cassandra Node.js Driver")));
+            Prepared update = (Prepared) driver.call(new Prepare("UPDATE ks.w SET c = ? WHERE k = 'A'"));
+            client.query("ALTER TABLE ks.w DROP c");
+            assertThat(client.query("ALTER TABLE ks.w ADD c text")).isInstanceOf(Result.class);
+
+            var response = driver.call(createExecute(update.preparedQueryId, "0x41"));
+
+            KnownBug.expectFailure("W52", () -> assertThat(response).isNotInstanceOf(Result.class));
+        }
+    }
+
+    @Test
     void gocqlIsUnpreparedEvenAfterItsConnectionHasPreparedAgain() throws IOException {
         try (RawClient gocql = new RawClient(cluster.nodes.getFirst().address)) {
             gocql.call(Options.INSTANCE);

@@ -8,6 +8,7 @@ import io.rondo.protocol.row.Keys;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import io.rondo.protocol.row.Write;
+import io.rondo.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,6 +66,28 @@ class SlowReadTest {
         }
 
         assertThat(rows).map(row -> row.value()[0]).containsExactly(version);
+    }
+
+    @Test
+    void readBlocksNoWriteAfterThreeRestarts() {
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            Runnable delivery = loadRowsWithoutDelivery();
+            fillBuffer(0);
+            fillBuffer(0);
+            assertThat(fixture.getLoop().isBacklogged()).isFalse();
+            delivery.run();
+        }
+        Runnable delivery = loadRowsWithoutDelivery();
+
+        for (int index = 0; index < 8; index++) {
+            fillBuffer(2L * index);
+        }
+        boolean wasBacklogged = fixture.getLoop().isBacklogged();
+        delivery.run();
+        fixture.runTasks();
+
+        assertThat(rows).hasSize(1);
+        KnownBug.expectFailure("U29", () -> assertThat(wasBacklogged).isFalse());
     }
 
     private Runnable loadRowsWithoutDelivery() {
