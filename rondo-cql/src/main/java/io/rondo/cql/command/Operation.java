@@ -33,7 +33,9 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
         SUBTRACT('-'),
         MULTIPLY('*'),
         DIVIDE('/'),
-        REMAINDER('%');
+        REMAINDER('%'),
+        /** Removes values from a list, except at the indexes that its mutation has set. Requires release 0.6.0 on every node. */
+        SUBTRACT_UNASSIGNED(' ');
 
         private final char operator;
 
@@ -68,7 +70,9 @@ public record Operation(Kind kind, int columnId, DataType type, byte @Nullable [
 
     /** Whether this operation can only remove cells or elements. */
     boolean isDeletion() {
-        return operand.equals(Operand.NULL) || (kind == Kind.SUBTRACT && type.isMultiCell());
+        return operand.equals(Operand.NULL)
+                || (kind == Kind.SUBTRACT && type.isMultiCell())
+                || kind == Kind.SUBTRACT_UNASSIGNED;
     }
 
     void write(ByteWriter writer) {

@@ -134,6 +134,7 @@ final class WriteStatementCompiler {
 
     private WhereClause compileUpdate(DataStatement.Update update) {
         Map<Column, Boolean> isReplacedByColumn = new HashMap<>();
+        List<List<ColumnUpdate>> assignments = new ArrayList<>();
         for (DataStatement.Assignment assignment : update.assignments()) {
             List<ColumnUpdate> steps = ColumnUpdate.compile(compiler, lets, assignment);
             Column column = steps.getFirst().target().column();
@@ -142,8 +143,9 @@ final class WriteStatementCompiler {
             if (wasReplaced != null && (wasReplaced || isReplaced)) {
                 throw CqlException.syntax("Multiple incompatible setting of column " + column.name());
             }
-            updates.addAll(steps);
+            assignments.add(steps);
         }
+        updates.addAll(ListOperations.orderRemovals(assignments));
         return WhereClause.compile(compiler, update.where());
     }
 
