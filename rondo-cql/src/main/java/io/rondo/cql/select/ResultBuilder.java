@@ -161,7 +161,8 @@ final class ResultBuilder {
         return bound.getPreviousRowCount() + rows.getRowCount();
     }
 
-    private boolean hasStaticOnlyRow() {
+    /** Whether the current partition yields a row of static cells alone unless a live row follows. */
+    boolean hasStaticOnlyRow() {
         return !partitionHasRows && view.isStaticRowLive() && query.returnsStaticOnlyRows();
     }
 

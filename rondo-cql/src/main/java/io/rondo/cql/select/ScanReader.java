@@ -120,7 +120,7 @@ final class ScanReader implements Callback<List<ReadResult>> {
                         List.of(source.getFetchedSpan(index)),
                         new ReadResult(
                                 List.of(result.pages().getLast()), result.committedMicros(), result.observedMicros()),
-                        ReclaimCommand.MIN_INTERVAL_ROWS));
+                        source.hasRestartedPartition() ? 1 : ReclaimCommand.MIN_INTERVAL_ROWS));
             }
             ExpiredRows.submitInTurn(execution.getDatabase(), commands.iterator(), isDone -> isReclaiming = !isDone);
         }

@@ -18,6 +18,7 @@ import io.rondo.protocol.row.Page;
 import io.rondo.protocol.row.Row;
 import io.rondo.protocol.row.Span;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,9 @@ final class ScanSource {
 
     /** The partition in which {@link #position} lies, if the rest of its rows must be read together with its static row. */
     private @Nullable Partition resumedPartition;
+
+    /** How often the scan has returned to the first row of {@link #resumedPartition}. */
+    private int restartCount;
 
     private int readCount = 1;
     private int maxReadCount = MAX_PARALLEL_READS;
@@ -90,6 +94,11 @@ final class ScanSource {
         readCount = Math.clamp(maxCount, 1, readCount);
     }
 
+    /** Whether the scan goes on only once a single read covers its partition, or finds a live row there. */
+    boolean hasRestartedPartition() {
+        return restartCount > 0;
+    }
+
     boolean isExhausted() {
         return Keys.ORDER.compare(position, end) >= 0;
     }
@@ -101,6 +110,10 @@ final class ScanSource {
         int rowLimit = Math.clamp(rowDemand, minRowLimit, MAX_SPAN_ROWS);
         int byteLimit = Math.min(maxSpanBytes, FETCH_BYTES / readCount);
         if (resumedPartition != null) {
+            if (hasRestartedPartition() && isAtFirstRow(resumedPartition)) {
+                rowLimit = Span.UNLIMITED;
+                byteLimit = restartCount == 1 ? maxSpanBytes : Limits.MAX_REQUEST_BYTES;
+            }
             fetched.add(new Span(position, Slice.getPrefixEnd(resumedPartition.prefix()), false, rowLimit, byteLimit));
             ConsistentReads.readPartition(
                     database,
@@ -115,6 +128,7 @@ final class ScanSource {
             start = getStartAfter(spanLastToken);
         }
         List<Span> spans = List.copyOf(fetched);
+        int maxReadAheadBytes = boundsReadAhead ? byteLimit + MAX_READ_AHEAD_EXCESS_BYTES : Span.UNLIMITED;
         ParallelReads.run(
                 spans.size(),
                 FETCH_BYTES,
@@ -122,7 +136,7 @@ final class ScanSource {
                 (index, next) -> ConsistentReads.scan(
                         database,
                         spans.get(index),
-                        index > 0 && boundsReadAhead ? byteLimit + MAX_READ_AHEAD_EXCESS_BYTES : Span.UNLIMITED,
+                        index > 0 ? maxReadAheadBytes : Span.UNLIMITED,
                         tableId,
                         readsStaticRows,
                         next),
@@ -185,16 +199,34 @@ final class ScanSource {
                         StoredRow.decode(null, 0).encode())
                 : staticRows.getFirst();
         Page page = result.pages().getLast();
+        if (hasRestartedPartition()) {
+            rowBytes.raiseTo(page.byteCount());
+        }
         if (!builder.add(staticRow, result) || !page.rows().stream().allMatch(row -> builder.add(row, result))) {
             return false;
         }
         if (page.isTruncated()) {
             resumeAfter(page.rows().getLast().key(), builder);
+        } else if (builder.hasStaticOnlyRow() && !isAtFirstRow(partition)) {
+            // A live row may have been written behind the scan, so only a read of all rows shows that there is none.
+            position = getFirstRowKey(partition);
+            restartCount++;
         } else {
             position = Slice.getPrefixEnd(partition.prefix());
             resumedPartition = null;
         }
+        if (resumedPartition == null) {
+            restartCount = 0;
+        }
         return true;
+    }
+
+    private boolean isAtFirstRow(Partition partition) {
+        return Arrays.equals(position, getFirstRowKey(partition));
+    }
+
+    private static byte[] getFirstRowKey(Partition partition) {
+        return Keys.getSuccessor(partition.getKey(Slice.STATIC_ROW.start()));
     }
 
     private void resumeAfter(byte[] lastKey, ResultBuilder builder) {

@@ -63,6 +63,54 @@ class ScanTest {
         assertThat(session.run("SELECT s, v, b FROM t")).containsExactly("2, 2, null");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void staticOnlyRowIsFromOneInstant(int readIndex) {
+        insertExpiredRows(new byte[0], 300);
+        session.run("UPDATE t SET s = 0 WHERE k = 1");
+        runBeforeRead(readIndex, "UPDATE t SET s = 1, v = 1 WHERE k = 1 AND c = -1");
+
+        assertThat(session.runPaged("SELECT c, s FROM t WHERE token(k) >= token(1)", 100))
+                .singleElement()
+                .isIn("null, 0", "-1, 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void rowThatMovesBehindAScanYieldsNoStaticOnlyRow(int readIndex) {
+        insertExpiredRows(new byte[0], 300);
+        session.run("UPDATE t SET s = 1, v = 1 WHERE k = 1 AND c = 300");
+        runBeforeRead(readIndex, """
+                BEGIN BATCH
+                DELETE FROM t WHERE k = 1 AND c = 300;
+                UPDATE t SET v = 1 WHERE k = 1 AND c = -1;
+                APPLY BATCH""");
+
+        assertThat(session.runPaged("SELECT k, c FROM t WHERE token(k) >= token(1)", 100))
+                .singleElement()
+                .isIn("1, -1", "1, 300");
+    }
+
+    @Test
+    void staticOnlyRowIsReturnedAfterMoreExpiredBytesThanOneReadHolds() {
+        insertExpiredRows(new byte[900_000], 40);
+        session.run("UPDATE t SET s = 0 WHERE k = 1");
+        database.setReadListener(readCount -> assertThat(readCount).isLessThan(1000));
+
+        assertThat(session.runPaged("SELECT c, s FROM t", 100)).containsExactly("null, 0");
+    }
+
+    @Test
+    void staticOnlyRowIsReturnedAfterRowsOfADroppedColumn() {
+        IntStream.range(0, 10)
+                .forEach(index ->
+                        session.run("UPDATE t SET s = 0, b = ? WHERE k = 1 AND c = " + index, new byte[900_000]));
+        session.define("ALTER TABLE t DROP b");
+        database.setReadListener(readCount -> assertThat(readCount).isLessThan(1000));
+
+        assertThat(session.runPaged("SELECT c, s FROM t", 100)).containsExactly("null, 0");
+    }
+
     @Test
     void fetchKeepsOnlyTheFirstLargeRowsOfItsRanges() {
         ReadResult result =
@@ -94,6 +142,23 @@ class ScanTest {
         assertThat(callbacks).hasSize(ParallelReads.MAX_PENDING_COUNT + 3);
         callbacks.stream().skip(ParallelReads.MAX_PENDING_COUNT).forEach(callback -> callback.onSuccess(result));
         assertThat(kept).extracting(ReadResult::committedMicros).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    private void insertExpiredRows(byte[] value, int rowCount) {
+        IntStream.range(0, rowCount)
+                .forEach(index -> session.run(
+                        "INSERT INTO t (k, c, b) VALUES (1, ?, ?) USING TTL 1", Values.ofInt(index), value));
+        database.advanceSeconds(2);
+    }
+
+    /** Runs {@code statement} once {@code readIndex} further reads have been answered. */
+    private void runBeforeRead(int readIndex, String statement) {
+        int expectedReadCount = database.getReadCount() + readIndex + 1;
+        database.setReadListener(readCount -> {
+            if (readCount == expectedReadCount) {
+                session.run(statement);
+            }
+        });
     }
 
     private void writeNextVersion(int clusteringValue) {

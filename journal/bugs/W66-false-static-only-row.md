@@ -1,0 +1,8 @@
+# W66: A scan returns a static-only row that never existed
+
+- **Found by:** A tester, which is a model, after the fix of W16.
+- **Symptom:** Batches alternated between an item with a count of 1 and no item with a count of 0. Behind the item lay 200 expired rows. Some scans returned a count of 1 without an item.
+- **Cause:** The first fetch ended among the expired rows. The next read the newer static row, but only the rows after that position.
+- **Fix:** If several fetches of a partition show no live row, `ScanSource` reads it again in one piece. Comparing the static rows would miss a row that moves behind the scan. Expired rows that do not fit one read are deleted first.
+- **Tests:** `ScanTest.staticOnlyRowIsFromOneInstant` and `rowThatMovesBehindAScanYieldsNoStaticOnlyRow` fail without the fix.
+- **Cost:** One more read of such a partition. If it holds over 16 MiB of cells of dropped columns, or of expired rows while nodes of 0.4.0 remain, the scan times out until those are deleted.
