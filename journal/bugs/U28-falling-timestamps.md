@@ -4,5 +4,6 @@
 - **Symptom.** A client of Java driver 4 alternates between two writes, and sets timestamps that fall by 1 µs or 1 ms each. Two repetitions were refused, and 9 of 9 after a pause of 300 ms.
   Nothing wrong is applied or answered. Timestamps that are constant, or fall by 1 s, get at most one refusal.
 - **Cause.** Since a fix of [W2](W2-late-copy-of-a-write.md), a timestamp counts as the application's only if it is 250 ms below the connection's last refused one. Each refusal lowers that reference.
-- **Open; not tried.** Such frames look like late copies that the client's threads have reordered, and applying one of those undoes an acknowledged write. A request ID avoids the refusal.
+- **Impossible without W2.** Threads that take their timestamps in one order, and send their frames in the reverse one, produce the same frames. If that connection stalls, they are late copies,
+  and applying one undoes an acknowledged write. Cassandra would silently discard such a write. A request ID avoids the refusal.
 - **Test.** `ResentWriteTest.slowlyFallingTimestampsAreRefusedAtMostOnce`, which is expected to fail.

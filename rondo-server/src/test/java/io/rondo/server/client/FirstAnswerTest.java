@@ -239,7 +239,8 @@ class FirstAnswerTest {
     @ParameterizedTest
     @ValueSource(strings = {"int", "text", "int STATIC"})
     void gocqlGetsTheFirstRowsAfterOneColumnIsAddedAndAnotherDropped(String addedType) throws IOException {
-        Message response = resendAsGocqlAfter("ALTER TABLE ks.w ADD added " + addedType + "; ALTER TABLE ks.w DROP item");
+        Message response =
+                resendAsGocqlAfter("ALTER TABLE ks.w ADD added " + addedType + "; ALTER TABLE ks.w DROP item");
 
         assertThat(response).isInstanceOf(Rows.class);
         ByteBuffer key = ByteBuffer.wrap(Values.ofInt(1));
@@ -248,7 +249,8 @@ class FirstAnswerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"ALTER TABLE ks.w RENAME c TO number", "ALTER TABLE ks.w DROP v; ALTER TABLE ks.w ADD v varint"})
+    @ValueSource(
+            strings = {"ALTER TABLE ks.w RENAME c TO number", "ALTER TABLE ks.w DROP v; ALTER TABLE ks.w ADD v varint"})
     void gocqlGetsTheFirstRowsAfterAColumnIsReplaced(String changes) throws IOException {
         Message response = resendAsGocqlAfter(changes);
 
