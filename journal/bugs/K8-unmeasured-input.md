@@ -9,8 +9,11 @@
 - **Tests.** `LargeInputScenarioTest` and `LargeInputIT`.
 - **Cost.** `ReadCommandRows` and `CommandRows` have new forms. Concurrent requests with very large inputs run in turn, and block their own partitions for longer.
   A refused write stores no outcome, so its status is `ABORTED`, as after the measurement.
-- **What remains.** A write that was committed before the upgrade was complete has no limit, because an earlier release may have applied it.
-  Its rows must fit the heap, as stored.
+- **During an upgrade** a committed write has no limit, because an earlier release may have applied it. So a coordinator of 0.6.0 measures every write that names more than 12 rows,
+  which is the most that always fit. It asks for 12 at a time, because older replicas answer with the rows. With two replicas of 0.5.0, an UPDATE of 64 rows of 12 MB
+  got `Invalid` after 0.5 s, and `WriteTimeout` before. Test: `InputSizeCheckTest.fewLargeRowsAreMeasuredWhileEarlierReleasesRun`. Such writes take up to six more round trips.
+- **What remains.** Until the upgrade is complete, rows can grow after their measurement, and older coordinators do not measure. No new node can limit what an old one executes.
+  Afterwards, a write of 13 to 64 very large rows blocks its partitions until it is refused. Measuring those too would add a round trip to every such batch for good.
 
 **Regression, fixed.** The window was always four tokens, so a request on 1,000 partitions took 250 round trips and timed out. A tester (a model) found it.
 It now takes 16: `LargeInputScenarioTest.commandWithManyTokensGathersThemInFewRoundTrips`.

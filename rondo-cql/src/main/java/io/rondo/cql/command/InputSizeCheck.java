@@ -30,6 +30,9 @@ public final class InputSizeCheck implements Callback<ReadResult> {
     /** So many rows of one token fit a message between nodes, which has 256 MiB, whatever their size. */
     private static final int MAX_ROWS_PER_MESSAGE = 15;
 
+    /** So many rows are within the limit, whatever their size. */
+    private static final int MAX_ROWS_WITHIN_LIMIT = Limits.MAX_INPUT_BYTES / Limits.MAX_REQUEST_BYTES;
+
     /** Each round reads this many times the spans of the last, because a replica of release 0.5.0 sends the rows. */
     private static final int GROWTH_FACTOR = 4;
 
@@ -57,7 +60,7 @@ public final class InputSizeCheck implements Callback<ReadResult> {
 
     /** Submits {@code command} if its rows are within the limit, and fails {@code execution} if not. */
     public static void submit(Execution execution, Command command, Callback<byte[]> callback) {
-        if (isNeeded(command.getReads())) {
+        if (isNeeded(command.getReads()) || (!execution.supportsRelease06() && mayExceedLimit(command.getReads()))) {
             run(execution, command.getReads(), () -> execution.getDatabase().submit(command, callback));
         } else {
             execution.getDatabase().submit(command, callback);
@@ -77,10 +80,18 @@ public final class InputSizeCheck implements Callback<ReadResult> {
                         + Limits.MAX_INPUT_BYTES);
     }
 
+    private static boolean mayExceedLimit(List<Span> spans) {
+        return spans.stream().mapToInt(InputSizeCheck::countMaxRows).sum() > MAX_ROWS_WITHIN_LIMIT;
+    }
+
     /** A slice ends within one row after its limit, which is at most the size of a row, so it counts as two. */
+    private static int countMaxRows(Span span) {
+        return span.end() == null ? 1 : 2;
+    }
+
     private static int countLargeTokens(List<Span> spans) {
         Long2IntOpenHashMap rowCounts = new Long2IntOpenHashMap();
-        spans.forEach(span -> rowCounts.addTo(span.getFirstToken(), span.end() == null ? 1 : 2));
+        spans.forEach(span -> rowCounts.addTo(span.getFirstToken(), countMaxRows(span)));
         return (int) rowCounts
                 .values()
                 .intStream()
@@ -102,7 +113,11 @@ public final class InputSizeCheck implements Callback<ReadResult> {
     }
 
     private void startRound() {
-        int endIndex = Math.min(spans.size(), Math.max(MAX_UNMEASURED_SPANS, GROWTH_FACTOR * nextIndex));
+        int endIndex = Math.min(
+                spans.size(),
+                nextIndex < MAX_UNMEASURED_SPANS && !execution.supportsRelease06()
+                        ? nextIndex + MAX_ROWS_WITHIN_LIMIT
+                        : Math.max(MAX_UNMEASURED_SPANS, GROWTH_FACTOR * nextIndex));
         Map<Long, List<Span>> spansByToken = new HashMap<>();
         for (; nextIndex < endIndex && spansByToken.size() < MAX_TOKENS_PER_ROUND; nextIndex++) {
             Span span = spans.get(nextIndex);

@@ -59,6 +59,16 @@ final class InputSizeCheckTest {
     }
 
     @Test
+    void fewLargeRowsAreMeasuredWhileEarlierReleasesRun() {
+        writeRowsAboveTheInputLimit();
+        session.setSupportsRelease06(false);
+        session.getDatabase().getCommands().clear();
+        session.assertInvalid("UPDATE documents SET flag = 1 WHERE id IN " + formatKeys(LARGE_ROW_COUNT), "that the request names");
+        assertThat(session.getDatabase().getCommands()).isEmpty();
+        assertThat(session.getDatabase().getReadCount()).isLessThan(LARGE_ROW_COUNT);
+    }
+
+    @Test
     void unmeasuredWriteHasAnInputLimit() {
         assertThat(getInputLimitOfAWrite()).isEqualTo(Limits.MAX_INPUT_BYTES);
 
