@@ -3,9 +3,9 @@
 - **Found by** the project's own measurements; see [reclamation](../reclamation.md).
 - **Symptom.** `LIMIT 1` behind 500,000 expired rows took 4.4 s.
 - **Cause.** The query waited for a deletion of each fetch, which read the rows again.
-- **Fix.** A query of one span skips expired rows by higher limits, and deletes them after its answer, 256 KiB at a time. It waits for deletions only
-  after a failed fetch, or from a quarter of the snapshot limit. The same query took 0.7 s. Of 32 at once, 6 got `Overloaded`, and 16 before. Each is one run on shared CPUs.
-- **Test.** `ExpiryTest`, whose query of several spans is expected to fail.
+- **Fix.** A query skips expired rows by higher limits, and deletes them after its answer, 256 KiB at a time. It waits for deletions only
+  after a failed fetch, or from a quarter of the snapshot limit (2 MiB for several spans). The same query took 0.7 s. Of 32 at once, 6 got `Overloaded`, and 16 before. Each is one run on shared CPUs.
+- **Test.** `ExpiryTest`.
 - **Cost.** Such a query reserves more memory.
-- **Open.** Longer runs of expired rows, and queries of several spans, still wait. Large reads queue for up to 5 s, while the Java driver waits for 2 s (`ReadBudgetTest`, expected to fail):
+- **Open.** Longer runs of expired rows still wait. Large reads queue for up to 5 s, while the Java driver waits for 2 s (`ReadBudgetTest`, expected to fail):
   a shorter timeout would refuse reads that other clients get, and serving the newest first would end the documented arrival order. The share of scans beside load is unchanged.

@@ -207,9 +207,12 @@ final class SnapshotReader implements Callback<ReadResult> {
 
     /** A deletion reads its rows again, so it is faster to skip them, and to delete them after the answer. */
     private boolean canDeferDeletions(ReadResult result) {
+        long byteCount = result.pages().stream().mapToLong(Page::byteCount).sum();
+        // In the next fetch, each of several spans may also fill its share. Together they must stay below the limit of the snapshot.
         return !hasFailedFetch
-                && spans.size() == 1
-                && GROWTH_FACTOR * result.pages().getFirst().byteCount() < MAX_PARTITION_BYTES;
+                && (spans.size() == 1
+                        ? GROWTH_FACTOR * byteCount < MAX_PARTITION_BYTES
+                        : GROWTH_FACTOR * byteCount + LARGE_FETCH_BYTES < Limits.MAX_REQUEST_BYTES);
     }
 
     @Override

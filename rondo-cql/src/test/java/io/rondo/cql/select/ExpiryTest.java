@@ -6,7 +6,6 @@ import io.rondo.cql.plan.Plan;
 import io.rondo.cql.testing.CheckedDatabase;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.cql.type.Values;
-import io.rondo.testing.KnownBug;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,9 +74,7 @@ final class ExpiryTest {
 
     @Test
     void limitOverSeveralSpansDoesNotWaitForADeletionOfEachFetchOfExpiredRows() {
-        int deletionCount = countDeletionsBeforeLastRead("name IN ('a', 'b')");
-
-        KnownBug.expectFailure("K23", () -> assertThat(deletionCount).isLessThanOrEqualTo(1));
+        assertThat(countDeletionsBeforeLastRead("name IN ('a', 'b')")).isLessThanOrEqualTo(1);
     }
 
     private int countDeletionsBeforeLastRead(String restriction) {
