@@ -13,8 +13,8 @@
   If a column has another type and the node lacks the prepared statement, the Java and Python drivers stop at "ID mismatch".
 - **Found later** by a tester (a model). gocql got the rows in the columns of a reconstructed table, not of its preparation, and the reconstruction never removed a new key column. Both are fixed.
   After one column was added and another dropped, gocql's resend of `SELECT *` got `WriteTimeout`, because that was taken for a possible rename. Only a primary key column can be renamed, so the added column is now null.
-- **Open.** That resend still gets `WriteTimeout` after a key column is renamed, or a column is added again with another type. gocql decodes by its new preparation, in which the old value has no column, and null would be a wrong answer.
-  Matching a renamed key by its index was not tried.
-- **Tests.** `FirstAnswerTest`, whose cases of another partition key and of a replaced column are expected to fail; `AccessControlTest.resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt`.
+  A renamed key column is matched by its index, and a column that was added again by its name, since its type reads the old values.
+- **Open.** That resend still gets `WriteTimeout` if the table was recreated with an incompatible type or other key columns. gocql decodes by its new preparation, in which the old value has no column, and null would be a wrong answer.
+- **Tests.** `FirstAnswerTest`, whose case of another partition key is expected to fail; `AccessControlTest.resendAfterADroppedColumnNeedsTheGrantsOfItsFirstAttempt`.
 - **Cost.** With an ID, a conditional write on one table and a transaction with `SELECT` carry their table definitions: about 40 bytes, and 9 plus the name for each column. An outcome stores them only if it has rows.
   An invalid write with an ID takes a commit, and gets `Unavailable` if its first partition has no majority.

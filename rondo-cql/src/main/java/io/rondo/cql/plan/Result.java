@@ -1,5 +1,7 @@
 package io.rondo.cql.plan;
 
+import java.util.stream.Collectors;
+import io.rondo.cql.schema.FormerColumn;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.protocol.bytes.ByteView;
@@ -29,21 +31,37 @@ public sealed interface Result {
         }
 
         /**
-         * These rows with {@code newColumns}. An added column is null. Throws if one may have replaced another.
+         * These rows with {@code newColumns}. An added column is null. Throws if one may have replaced another that it cannot show.
          *
-         * @param primaryKeyNames of the table that these rows were read from. No other column can have been renamed.
+         * @param keyNames the primary key columns of the table that these rows were read from. No other column can have been renamed.
+         * @param newKeyNames those of the table that has {@code newColumns}
          */
-        public Rows projectColumns(List<ColumnSpec> newColumns, Set<String> primaryKeyNames) {
+        public Rows projectColumns(List<ColumnSpec> newColumns, Set<String> keyNames, Set<String> newKeyNames) {
             List<String> labels = columns.stream().map(Rows::formatLabel).toList();
             List<String> newLabels = newColumns.stream().map(Rows::formatLabel).toList();
             if (labels.equals(newLabels)) {
                 return this;
             }
-            int[] indexes = newLabels.stream().mapToInt(labels::indexOf).toArray();
+            List<String> names = columns.stream().map(ColumnSpec::name).toList();
             List<String> newNames = newColumns.stream().map(ColumnSpec::name).toList();
-            boolean mayBeRenamedOrRetyped = columns.stream()
-                    .filter(column -> !newLabels.contains(formatLabel(column)))
-                    .anyMatch(column -> primaryKeyNames.contains(column.name()) || newNames.contains(column.name()));
+            int[] indexes = newLabels.stream().mapToInt(labels::indexOf).toArray();
+            for (int newIndex = 0; newIndex < indexes.length; newIndex++) {
+                boolean isRenamedKey = newIndex < names.size()
+                        && keyNames.contains(names.get(newIndex))
+                        && newKeyNames.contains(newNames.get(newIndex))
+                        && !newNames.contains(names.get(newIndex))
+                        && !names.contains(newNames.get(newIndex));
+                int index = isRenamedKey ? newIndex : names.indexOf(newNames.get(newIndex));
+                if (indexes[newIndex] < 0
+                        && index >= 0
+                        && FormerColumn.isCompatible(columns.get(index).type(), newColumns.get(newIndex).type())) {
+                    indexes[newIndex] = index;
+                }
+            }
+            Set<String> shownNames = Arrays.stream(indexes).filter(index -> index >= 0).mapToObj(names::get).collect(Collectors.toSet());
+            boolean mayBeRenamedOrRetyped = names.stream()
+                    .filter(name -> !shownNames.contains(name))
+                    .anyMatch(name -> keyNames.contains(name) || newNames.contains(name));
             if (mayBeRenamedOrRetyped && Arrays.stream(indexes).anyMatch(index -> index < 0)) {
                 throw CqlException.invalid(
                         "The request has run, but its rows have other columns than the prepared statement; query its status");

@@ -104,7 +104,8 @@ public record FormerColumn(String keyspace, String table, Column column, boolean
         return List.of(keyspace, table, column.name());
     }
 
-    private static boolean isCompatible(DataType former, DataType current) {
+    /** Whether {@code current} reads each serialized value of {@code former} correctly. */
+    public static boolean isCompatible(DataType former, DataType current) {
         if (current instanceof NativeType scalar) {
             return former == scalar
                     || switch (scalar) {

@@ -141,7 +141,7 @@ public abstract sealed class CommandPlan implements Plan permits WritePlan, Tran
                 .apply(result);
         List<ColumnSpec> preparedColumns = execution.getPreparedColumns();
         return answer instanceof Result.Rows rows && !preparedColumns.isEmpty()
-                ? rows.projectColumns(preparedColumns, plan.findPrimaryKeyNames())
+                ? rows.projectColumns(preparedColumns, plan.findPrimaryKeyNames(), findPrimaryKeyNames())
                 : answer;
     }
 

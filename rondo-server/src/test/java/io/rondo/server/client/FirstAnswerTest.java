@@ -254,10 +254,19 @@ class FirstAnswerTest {
     void gocqlGetsTheFirstRowsAfterAColumnIsReplaced(String changes) throws IOException {
         Message response = resendAsGocqlAfter(changes);
 
-        if (response instanceof Rows rows) {
-            assertThat(rows.getData().element()).doesNotContainNull();
-        }
-        KnownBug.expectFailure("W18", () -> assertThat(response).isInstanceOf(Rows.class));
+        assertThat(response).isInstanceOf(Rows.class);
+        ByteBuffer key = ByteBuffer.wrap(Values.ofInt(1));
+        assertThat(((Rows) response).getData().element())
+                .doesNotContainNull()
+                .startsWith(key, key)
+                .endsWith(ByteBuffer.wrap(Values.ofInt(5)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k int, c int, v float, PRIMARY KEY (k, c)", "k int PRIMARY KEY, a int, v int"})
+    void gocqlGetsNoValueInAColumnThatCannotShowIt(String definition) throws IOException {
+        assertThat(resendAsGocqlAfter("DROP TABLE ks.w; CREATE TABLE ks.w (" + definition + ")"))
+                .isNotInstanceOf(Rows.class);
     }
 
     /** Runs a {@code SELECT *} transaction before {@code changes}, and prepares and resends it after them. */
