@@ -1,5 +1,6 @@
 package io.rondo.cql.command;
 
+import io.rondo.cql.type.NanValues;
 import static io.rondo.cql.CqlException.invalid;
 import static java.util.Objects.requireNonNull;
 
@@ -133,11 +134,11 @@ final class ColumnEditor {
         if (kind == Kind.SUBTRACT || kind == Kind.SUBTRACT_UNASSIGNED) {
             Set<ByteView> values =
                     new TreeSet<>((first, second) -> ElementCells.compareValues(type.element(), first, second, steps));
-            elements.forEach(element -> values.add(element.getValue()));
+            elements.forEach(element -> values.add(canonicalizeNan(type.element(), element.getValue())));
             steps.addSteps(cells.size());
             Set<Cell> retainedCells = kind == Kind.SUBTRACT ? Set.of() : new HashSet<>(assignedCells);
             steps.addSteps(retainedCells.size());
-            cells.removeIf(cell -> values.contains(cell.getValue()) && !retainedCells.contains(cell));
+            cells.removeIf(cell -> values.contains(canonicalizeNan(type.element(), cell.getValue())) && !retainedCells.contains(cell));
             return;
         }
         checkElementCount(cells.size() + elements.size());
@@ -145,6 +146,14 @@ final class ColumnEditor {
         elements.forEach(element -> addedCells.add(createCell(null, element.getValue())));
         int index = kind == Kind.PREPEND ? 0 : cells.size();
         replaceCells(index, index, addedCells);
+    }
+
+    private ByteView canonicalizeNan(DataType type, ByteView value) {
+        if (!rows.isNanGreatest() || !NanValues.mayContainNan(type)) {
+            return value;
+        }
+        steps.addComparison(type, value, value);
+        return ByteView.of(NanValues.canonicalizeNan(type, value.toArray()));
     }
 
     /** Puts or removes {@code elements} in one pass. Their keys ascend, as in every set, map and user-defined type. */

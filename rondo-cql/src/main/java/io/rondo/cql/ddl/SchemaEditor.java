@@ -32,11 +32,17 @@ public final class SchemaEditor {
     private final SchemaScope scope;
     private final Replication replication;
     private final List<String> warnings = new ArrayList<>();
+    private boolean supportsRelease06;
 
     public SchemaEditor(Schema schema, @Nullable String sessionKeyspace, Replication replication) {
         this.schema = schema;
         this.scope = new SchemaScope(schema, sessionKeyspace);
         this.replication = replication;
+    }
+
+    /** Allows definitions that only release 0.6.0 can read. */
+    public void setSupportsRelease06(boolean isSupported) {
+        supportsRelease06 = isSupported;
     }
 
     /** Returns the new schema, or throws a {@link CqlException}. */
@@ -99,7 +105,7 @@ public final class SchemaEditor {
         String name = statement.table().name();
         checkName("Table", name);
         if (!keyspace.tables().containsKey(name)) {
-            return keyspace.withTable(TableEditor.create(statement, keyspace, schema.nextTableId(), warnings));
+            return keyspace.withTable(TableEditor.create(statement, keyspace, schema.nextTableId(), supportsRelease06, warnings));
         }
         if (!statement.isConditional()) {
             throw new AlreadyExistsException(keyspace.name(), name);

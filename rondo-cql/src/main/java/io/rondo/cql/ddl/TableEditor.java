@@ -1,5 +1,6 @@
 package io.rondo.cql.ddl;
 
+import io.rondo.cql.type.NanValues;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Keyspace;
@@ -25,11 +26,11 @@ final class TableEditor {
 
     private TableEditor() {}
 
-    static Table create(CreateTable statement, Keyspace keyspace, int id, Collection<String> warnings) {
+    static Table create(CreateTable statement, Keyspace keyspace, int id, boolean supportsRelease06, Collection<String> warnings) {
         checkKey(statement);
         List<Column> columns = new ArrayList<>();
         for (Definition definition : statement.columns()) {
-            columns.add(createColumn(definition, columns.size(), keyspace, statement));
+            columns.add(createColumn(definition, columns.size(), keyspace, statement, supportsRelease06));
         }
         Table table = new Table(keyspace.name(), statement.table().name(), id, columns, columns.size(), 0, "");
         return validate(Options.applyTableOptions(table, statement.options(), warnings));
@@ -67,7 +68,7 @@ final class TableEditor {
         }
     }
 
-    private static Column createColumn(Definition definition, int id, Keyspace keyspace, CreateTable statement) {
+    private static Column createColumn(Definition definition, int id, Keyspace keyspace, CreateTable statement, boolean supportsRelease06) {
         String name = definition.name();
         int partitionIndex = statement.partitionKey().indexOf(name);
         int clusteringIndex = statement.clusteringKey().indexOf(name);
@@ -86,7 +87,7 @@ final class TableEditor {
                         type,
                         Column.Kind.CLUSTERING,
                         clusteringIndex,
-                        statement.clusteringOrder().contains(new Ordering(name, true)));
+                        statement.clusteringOrder().contains(new Ordering(name, true)), supportsRelease06 && NanValues.mayContainNan(type));
     }
 
     private static Column createValueColumn(Definition definition, int id, Keyspace keyspace) {
@@ -135,7 +136,7 @@ final class TableEditor {
                                 column.type(),
                                 column.kind(),
                                 column.position(),
-                                column.isDescending()));
+                                column.isDescending(), column.hasCanonicalNan()));
             }
         });
         return table.withColumns(columns);

@@ -141,7 +141,7 @@ final class TypeEditor {
                         substitute(column.type(), altered),
                         column.kind(),
                         column.position(),
-                        column.isDescending()))
+                        column.isDescending(), column.hasCanonicalNan()))
                 .toList()));
     }
 

@@ -46,6 +46,7 @@ final class SchemaCommands {
         List<String> warnings = new ArrayList<>();
         var update = updateSchema(request.createMetadataGuard(), current -> {
             SchemaEditor editor = createEditor(request, current, keyspace);
+            editor.setSupportsRelease06(environment.cluster().supportsRelease06());
             Schema changed = editor.apply(statement);
             warnings.clear();
             warnings.addAll(editor.getWarnings());

@@ -32,6 +32,11 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
     private static final int TUPLE = 4;
     private static final int USER = 5;
 
+    private static final int IS_DESCENDING = 1;
+
+    /** Set only once every node runs release 0.6.0. */
+    private static final int HAS_CANONICAL_NAN = 2;
+
     /** Reads {@link Schema#fenceVersion}, which follows the format version, without decoding the rest of {@code value}. */
     public static long readFenceVersion(Register.Value value) {
         if (value.version() == 0) {
@@ -167,17 +172,17 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         writeType(column.type(), writer);
         writer.writeByte(column.kind().ordinal())
                 .writeVarint(column.position() + 1L)
-                .writeBoolean(column.isDescending());
+                .writeByte((column.isDescending() ? IS_DESCENDING : 0) | (column.hasCanonicalNan() ? HAS_CANONICAL_NAN : 0));
     }
 
     private static Column readColumn(ByteReader reader, String keyspace) {
-        return new Column(
-                reader.readString(),
-                reader.readVarint(),
-                readType(reader, keyspace),
-                Column.Kind.values()[reader.readByte()],
-                reader.readVarint() - 1,
-                reader.readBoolean());
+        String name = reader.readString();
+        int id = reader.readVarint();
+        DataType type = readType(reader, keyspace);
+        Column.Kind kind = Column.Kind.values()[reader.readByte()];
+        int position = reader.readVarint() - 1;
+        int flags = reader.readByte();
+        return new Column(name, id, type, kind, position, (flags & IS_DESCENDING) != 0, (flags & HAS_CANONICAL_NAN) != 0);
     }
 
     private static void writeType(DataType type, ByteWriter writer) {

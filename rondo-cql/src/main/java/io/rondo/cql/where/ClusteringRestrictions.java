@@ -1,5 +1,7 @@
 package io.rondo.cql.where;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.bytes.Writers;
@@ -74,7 +76,10 @@ public record ClusteringRestrictions(
             slices = bindBounds(slices, bindings);
         }
         if (slices.size() > 1) {
-            slices.sort(Slice.ORDER);
+            // Several NaN operands of IN can name one key.
+            SortedSet<Slice> distinctSlices = new TreeSet<>(Slice.ORDER);
+            distinctSlices.addAll(slices);
+            return new ArrayList<>(distinctSlices);
         }
         return slices;
     }

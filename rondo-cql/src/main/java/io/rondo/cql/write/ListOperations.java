@@ -1,5 +1,6 @@
 package io.rondo.cql.write;
 
+import io.rondo.cql.type.NanValues;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.command.Operand;
@@ -101,7 +102,7 @@ final class ListOperations {
 
         AssignedValues(ListType type) {
             this.type = type;
-            constants = new TreeSet<>(type.element()::compare);
+            constants = new TreeSet<>(Comparator.comparing(value -> NanValues.canonicalizeNan(type.element(), value), type.element()::compare));
         }
 
         void addValue(Operand value) {

@@ -1,5 +1,6 @@
 package io.rondo.cql.differential;
 
+import io.rondo.cql.schema.SchemaCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
@@ -85,12 +86,53 @@ class EdgeCaseAnswersTest {
 
     @Test
     void nanWithSignBitIsTheGreatestClusteringKey() {
+        session.define("CREATE TYPE item (weight double)");
+        session.define("CREATE TABLE scores (k int, points double, item frozen<item>, PRIMARY KEY (k, points, item))");
+        session.define("ALTER TABLE scores RENAME points TO score");
+        session.define("ALTER TYPE item ADD count int");
+        SchemaCodec codec = new SchemaCodec();
+        assertThat(codec.decode(codec.encode(session.getSchema()))).isEqualTo(session.getSchema());
+
+        String insert = "INSERT INTO scores (k, score, item) VALUES (1, %1$s, {weight: %1$s}) IF NOT EXISTS";
+        session.run(insert.formatted(NEGATIVE_NAN));
+        session.run(insert.formatted("1"));
+
+        assertThat(session.run(insert.formatted("NaN")).getFirst()).startsWith("false");
+        assertThat(session.run("SELECT k FROM scores WHERE k = 1 AND score < 0")).isEmpty();
+        assertThat(session.run("SELECT CAST(score AS text) FROM scores WHERE k = 1 AND score > 0"))
+                .containsExactly("'1.0'", "'NaN'");
+        assertThat(session.run("SELECT k FROM scores WHERE k = 1 AND score IN (NaN, " + NEGATIVE_NAN + ")"))
+                .hasSize(1);
+    }
+
+    @Test
+    void nanWithSignBitIsTheGreatestKeyOfATableFromAnEarlierRelease() {
+        session.setSupportsRelease06(false);
         session.define("CREATE TABLE scores (k int, score double, PRIMARY KEY (k, score))");
         session.run("INSERT INTO scores (k, score) VALUES (1, " + NEGATIVE_NAN + ")");
+        session.setSupportsRelease06(true);
 
+        assertThat(session.run("SELECT k FROM scores WHERE k = 1 AND score = " + NEGATIVE_NAN)).hasSize(1);
         List<String> rows = session.run("SELECT k FROM scores WHERE k = 1 AND score < 0");
-
         KnownBug.expectFailure("W26", () -> assertThat(rows).isEmpty());
+    }
+
+    @Test
+    void setHasOneNan() {
+        session.define("ALTER TABLE t ADD scores set<double>");
+        session.run("INSERT INTO t (k, c, scores) VALUES (1, 1, {NaN, " + NEGATIVE_NAN + "})");
+
+        List<String> counts = session.run("SELECT collection_count(scores) FROM t");
+        KnownBug.expectFailure("W26", () -> assertThat(counts).containsExactly("1"));
+    }
+
+    @Test
+    void removalFromAListMatchesEveryNan() {
+        session.define("ALTER TABLE t ADD l list<double>");
+        session.run("INSERT INTO t (k, c, l) VALUES (1, 1, [NaN, 1, " + NEGATIVE_NAN + "])");
+        session.run("UPDATE t SET l = l - [NaN] WHERE k = 1 AND c = 1");
+
+        assertThat(session.run("SELECT l FROM t")).containsExactly("[1.0]");
     }
 
     @Test

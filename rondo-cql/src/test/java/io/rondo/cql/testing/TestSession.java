@@ -76,7 +76,9 @@ public final class TestSession {
 
     public void define(String cql) {
         SchemaStatement statement = (SchemaStatement) StatementParser.parse(cql).statement();
-        schema = new SchemaEditor(schema, "ks", new Replication("dc1", 3)).apply(statement);
+        SchemaEditor editor = new SchemaEditor(schema, "ks", new Replication("dc1", 3));
+        editor.setSupportsRelease06(isUpgradeComplete && supportsRelease06);
+        schema = editor.apply(statement);
     }
 
     public Plan prepare(String cql) {
