@@ -1,6 +1,5 @@
 package io.rondo.cql.command;
 
-import io.rondo.cql.type.NanValues;
 import static io.rondo.cql.CqlException.invalid;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import io.rondo.cql.row.StoredRow;
 import io.rondo.cql.type.DataType;
 import io.rondo.cql.type.Elements;
 import io.rondo.cql.type.ListType;
+import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.NativeType;
 import io.rondo.cql.type.Numbers;
 import io.rondo.cql.type.SetType;
@@ -138,7 +138,8 @@ final class ColumnEditor {
             steps.addSteps(cells.size());
             Set<Cell> retainedCells = kind == Kind.SUBTRACT ? Set.of() : new HashSet<>(assignedCells);
             steps.addSteps(retainedCells.size());
-            cells.removeIf(cell -> values.contains(canonicalizeNan(type.element(), cell.getValue())) && !retainedCells.contains(cell));
+            cells.removeIf(cell ->
+                    values.contains(canonicalizeNan(type.element(), cell.getValue())) && !retainedCells.contains(cell));
             return;
         }
         checkElementCount(cells.size() + elements.size());

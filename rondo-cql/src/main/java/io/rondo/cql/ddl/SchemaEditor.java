@@ -105,7 +105,8 @@ public final class SchemaEditor {
         String name = statement.table().name();
         checkName("Table", name);
         if (!keyspace.tables().containsKey(name)) {
-            return keyspace.withTable(TableEditor.create(statement, keyspace, schema.nextTableId(), supportsRelease06, warnings));
+            return keyspace.withTable(
+                    TableEditor.create(statement, keyspace, schema.nextTableId(), supportsRelease06, warnings));
         }
         if (!statement.isConditional()) {
             throw new AlreadyExistsException(keyspace.name(), name);

@@ -1,6 +1,5 @@
 package io.rondo.cql.ddl;
 
-import io.rondo.cql.type.NanValues;
 import io.rondo.cql.CqlException;
 import io.rondo.cql.schema.Column;
 import io.rondo.cql.schema.Keyspace;
@@ -11,6 +10,7 @@ import io.rondo.cql.syntax.SchemaStatement.Alteration;
 import io.rondo.cql.syntax.SchemaStatement.CreateTable;
 import io.rondo.cql.syntax.SchemaStatement.Definition;
 import io.rondo.cql.type.DataType;
+import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.NativeType;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,7 +26,8 @@ final class TableEditor {
 
     private TableEditor() {}
 
-    static Table create(CreateTable statement, Keyspace keyspace, int id, boolean supportsRelease06, Collection<String> warnings) {
+    static Table create(
+            CreateTable statement, Keyspace keyspace, int id, boolean supportsRelease06, Collection<String> warnings) {
         checkKey(statement);
         List<Column> columns = new ArrayList<>();
         for (Definition definition : statement.columns()) {
@@ -68,7 +69,8 @@ final class TableEditor {
         }
     }
 
-    private static Column createColumn(Definition definition, int id, Keyspace keyspace, CreateTable statement, boolean supportsRelease06) {
+    private static Column createColumn(
+            Definition definition, int id, Keyspace keyspace, CreateTable statement, boolean supportsRelease06) {
         String name = definition.name();
         int partitionIndex = statement.partitionKey().indexOf(name);
         int clusteringIndex = statement.clusteringKey().indexOf(name);
@@ -87,7 +89,8 @@ final class TableEditor {
                         type,
                         Column.Kind.CLUSTERING,
                         clusteringIndex,
-                        statement.clusteringOrder().contains(new Ordering(name, true)), supportsRelease06 && NanValues.mayContainNan(type));
+                        statement.clusteringOrder().contains(new Ordering(name, true)),
+                        supportsRelease06 && NanValues.mayContainNan(type));
     }
 
     private static Column createValueColumn(Definition definition, int id, Keyspace keyspace) {
@@ -136,7 +139,8 @@ final class TableEditor {
                                 column.type(),
                                 column.kind(),
                                 column.position(),
-                                column.isDescending(), column.hasCanonicalNan()));
+                                column.isDescending(),
+                                column.hasCanonicalNan()));
             }
         });
         return table.withColumns(columns);

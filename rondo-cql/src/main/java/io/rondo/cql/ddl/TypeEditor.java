@@ -141,7 +141,8 @@ final class TypeEditor {
                         substitute(column.type(), altered),
                         column.kind(),
                         column.position(),
-                        column.isDescending(), column.hasCanonicalNan()))
+                        column.isDescending(),
+                        column.hasCanonicalNan()))
                 .toList()));
     }
 

@@ -1,13 +1,13 @@
 package io.rondo.cql.plan;
 
-import java.util.stream.Collectors;
-import io.rondo.cql.schema.FormerColumn;
 import io.rondo.cql.CqlException;
+import io.rondo.cql.schema.FormerColumn;
 import io.rondo.cql.type.ColumnSpec;
 import io.rondo.protocol.bytes.ByteView;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,11 +54,16 @@ public sealed interface Result {
                 int index = isRenamedKey ? newIndex : names.indexOf(newNames.get(newIndex));
                 if (indexes[newIndex] < 0
                         && index >= 0
-                        && FormerColumn.isCompatible(columns.get(index).type(), newColumns.get(newIndex).type())) {
+                        && FormerColumn.isCompatible(
+                                columns.get(index).type(),
+                                newColumns.get(newIndex).type())) {
                     indexes[newIndex] = index;
                 }
             }
-            Set<String> shownNames = Arrays.stream(indexes).filter(index -> index >= 0).mapToObj(names::get).collect(Collectors.toSet());
+            Set<String> shownNames = Arrays.stream(indexes)
+                    .filter(index -> index >= 0)
+                    .mapToObj(names::get)
+                    .collect(Collectors.toSet());
             boolean mayBeRenamedOrRetyped = names.stream()
                     .filter(name -> !shownNames.contains(name))
                     .anyMatch(name -> keyNames.contains(name) || newNames.contains(name));

@@ -1,8 +1,8 @@
 package io.rondo.cql.row;
 
-import io.rondo.cql.type.NanValues;
 import io.rondo.cql.bytes.Writers;
 import io.rondo.cql.schema.Column;
+import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.OrderedEncoding;
 import io.rondo.protocol.bytes.ByteReader;
 import io.rondo.protocol.bytes.ByteWriter;
@@ -48,7 +48,11 @@ public record Slice(byte[] start, byte @Nullable [] end) {
 
     public static void writeClusteringValue(Column column, byte[] value, ByteWriter writer) {
         Limits.check("length of a clustering value", value.length, Limits.MAX_KEY_BYTES);
-        OrderedEncoding.write(column.type(), column.hasCanonicalNan() ? NanValues.canonicalizeNan(column.type(), value) : value, column.isDescending(), writer);
+        OrderedEncoding.write(
+                column.type(),
+                column.hasCanonicalNan() ? NanValues.canonicalizeNan(column.type(), value) : value,
+                column.isDescending(),
+                writer);
     }
 
     public static boolean isStaticRow(byte[] key, int suffixOffset) {

@@ -11,7 +11,8 @@ import io.rondo.cql.type.DataType;
  * @param hasCanonicalNan whether the keys of this clustering column store every NaN as the one that sorts last. It never changes,
  *     because stored keys would become unreachable.
  */
-public record Column(String name, int id, DataType type, Kind kind, int position, boolean isDescending, boolean hasCanonicalNan) {
+public record Column(
+        String name, int id, DataType type, Kind kind, int position, boolean isDescending, boolean hasCanonicalNan) {
     public Column(String name, int id, DataType type, Kind kind, int position, boolean isDescending) {
         this(name, id, type, kind, position, isDescending, false);
     }

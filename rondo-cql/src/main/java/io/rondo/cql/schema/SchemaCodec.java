@@ -172,7 +172,8 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         writeType(column.type(), writer);
         writer.writeByte(column.kind().ordinal())
                 .writeVarint(column.position() + 1L)
-                .writeByte((column.isDescending() ? IS_DESCENDING : 0) | (column.hasCanonicalNan() ? HAS_CANONICAL_NAN : 0));
+                .writeByte((column.isDescending() ? IS_DESCENDING : 0)
+                        | (column.hasCanonicalNan() ? HAS_CANONICAL_NAN : 0));
     }
 
     private static Column readColumn(ByteReader reader, String keyspace) {
@@ -182,7 +183,8 @@ public final class SchemaCodec implements StoredValue.Codec<Schema> {
         Column.Kind kind = Column.Kind.values()[reader.readByte()];
         int position = reader.readVarint() - 1;
         int flags = reader.readByte();
-        return new Column(name, id, type, kind, position, (flags & IS_DESCENDING) != 0, (flags & HAS_CANONICAL_NAN) != 0);
+        return new Column(
+                name, id, type, kind, position, (flags & IS_DESCENDING) != 0, (flags & HAS_CANONICAL_NAN) != 0);
     }
 
     private static void writeType(DataType type, ByteWriter writer) {

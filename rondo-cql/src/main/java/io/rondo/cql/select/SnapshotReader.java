@@ -208,7 +208,8 @@ final class SnapshotReader implements Callback<ReadResult> {
     /** A deletion reads its rows again, so it is faster to skip them, and to delete them after the answer. */
     private boolean canDeferDeletions(ReadResult result) {
         long byteCount = result.pages().stream().mapToLong(Page::byteCount).sum();
-        // In the next fetch, each of several spans may also fill its share. Together they must stay below the limit of the snapshot.
+        // In the next fetch, each of several spans may also fill its share. Together they must stay below the limit of
+        // the snapshot.
         return !hasFailedFetch
                 && (spans.size() == 1
                         ? GROWTH_FACTOR * byteCount < MAX_PARTITION_BYTES

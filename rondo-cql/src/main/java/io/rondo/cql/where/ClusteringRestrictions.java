@@ -1,7 +1,5 @@
 package io.rondo.cql.where;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.bytes.Writers;
@@ -19,7 +17,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /**

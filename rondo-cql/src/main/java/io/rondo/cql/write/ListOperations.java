@@ -1,12 +1,12 @@
 package io.rondo.cql.write;
 
-import io.rondo.cql.type.NanValues;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cql.command.Operand;
 import io.rondo.cql.command.Operation;
 import io.rondo.cql.command.Operation.Kind;
 import io.rondo.cql.type.ListType;
+import io.rondo.cql.type.NanValues;
 import io.rondo.cql.type.Values;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -102,7 +102,8 @@ final class ListOperations {
 
         AssignedValues(ListType type) {
             this.type = type;
-            constants = new TreeSet<>(Comparator.comparing(value -> NanValues.canonicalizeNan(type.element(), value), type.element()::compare));
+            constants = new TreeSet<>(Comparator.comparing(
+                    value -> NanValues.canonicalizeNan(type.element(), value), type.element()::compare));
         }
 
         void addValue(Operand value) {

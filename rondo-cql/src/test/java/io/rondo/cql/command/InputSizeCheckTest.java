@@ -63,7 +63,8 @@ final class InputSizeCheckTest {
         writeRowsAboveTheInputLimit();
         session.setSupportsRelease06(false);
         session.getDatabase().getCommands().clear();
-        session.assertInvalid("UPDATE documents SET flag = 1 WHERE id IN " + formatKeys(LARGE_ROW_COUNT), "that the request names");
+        session.assertInvalid(
+                "UPDATE documents SET flag = 1 WHERE id IN " + formatKeys(LARGE_ROW_COUNT), "that the request names");
         assertThat(session.getDatabase().getCommands()).isEmpty();
         assertThat(session.getDatabase().getReadCount()).isLessThan(LARGE_ROW_COUNT);
     }

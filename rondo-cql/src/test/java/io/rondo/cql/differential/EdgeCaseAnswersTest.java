@@ -1,9 +1,9 @@
 package io.rondo.cql.differential;
 
-import io.rondo.cql.schema.SchemaCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
+import io.rondo.cql.schema.SchemaCodec;
 import io.rondo.cql.testing.TestSession;
 import io.rondo.testing.KnownBug;
 import java.util.List;
@@ -98,7 +98,8 @@ class EdgeCaseAnswersTest {
         session.run(insert.formatted("1"));
 
         assertThat(session.run(insert.formatted("NaN")).getFirst()).startsWith("false");
-        assertThat(session.run("SELECT k FROM scores WHERE k = 1 AND score < 0")).isEmpty();
+        assertThat(session.run("SELECT k FROM scores WHERE k = 1 AND score < 0"))
+                .isEmpty();
         assertThat(session.run("SELECT CAST(score AS text) FROM scores WHERE k = 1 AND score > 0"))
                 .containsExactly("'1.0'", "'NaN'");
         assertThat(session.run("SELECT k FROM scores WHERE k = 1 AND score IN (NaN, " + NEGATIVE_NAN + ")"))
@@ -112,7 +113,8 @@ class EdgeCaseAnswersTest {
         session.run("INSERT INTO scores (k, score) VALUES (1, " + NEGATIVE_NAN + ")");
         session.setSupportsRelease06(true);
 
-        assertThat(session.run("SELECT k FROM scores WHERE k = 1 AND score = " + NEGATIVE_NAN)).hasSize(1);
+        assertThat(session.run("SELECT k FROM scores WHERE k = 1 AND score = " + NEGATIVE_NAN))
+                .hasSize(1);
         List<String> rows = session.run("SELECT k FROM scores WHERE k = 1 AND score < 0");
         KnownBug.expectFailure("W26", () -> assertThat(rows).isEmpty());
     }
