@@ -251,7 +251,8 @@ final class Components {
                 rowStore,
                 state,
                 watermarks,
-                waits);
+                waits,
+                reader);
         scrubber = new Scrubber(self, settings, ring, scheduler, outbox, observer, state, rowRepair);
         learner = new Learner(self, ring, outbox, observer, state, waits, effect -> {
             rowSource.onApplied(effect);

@@ -1,5 +1,10 @@
 package io.rondo.protocol.catchup;
 
+import io.rondo.protocol.txn.Bound;
+import io.rondo.protocol.read.Reader;
+import io.rondo.protocol.api.ReadResult;
+import io.rondo.protocol.api.Failure;
+import io.rondo.protocol.api.Callback;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.protocol.Settings;
@@ -50,6 +55,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>It stores the rows, updated with the writes that it has applied since step 1. Writes are blind, so it does not
  *       matter which of them the peer had.
  * </ol>
+ *
+ * <p>Release 0.4.0 serves no {@link RepairRequest}. There step 1 is a linearizable read, and step 2 waits for a barrier.
  */
 public final class RowRepair {
     private static final int MAX_CONCURRENT_CHUNKS = 4;
@@ -58,6 +65,11 @@ public final class RowRepair {
     private static final int MAX_TIMEOUTS_PER_CHUNK = 64;
 
     private static final int MAX_RECORDED_CHUNKS = 64;
+
+    /** A linearizable read waits for a barrier, so it fetches several chunk sizes. */
+    private static final int CHUNKS_PER_READ = 4;
+
+    private static final int POLLS_PER_BARRIER_INTERVAL = 4;
 
     private final Identity self;
     private final DiskSpaceGuard diskSpaceGuard;
@@ -73,6 +85,7 @@ public final class RowRepair {
     private final ReplicaState state;
     private final FrontierSync frontierSync;
     private final RowSalvage salvage;
+    private final Reader reader;
     /** The rest of this pass over the damage, each interval within one range. One that fails waits for the next pass. */
     private final ArrayDeque<Write.DeleteInterval> queue = new ArrayDeque<>();
 
@@ -94,7 +107,9 @@ public final class RowRepair {
             RowStore rowStore,
             ReplicaState state,
             Watermarks watermarks,
-            DependencyWaits waits) {
+            DependencyWaits waits,
+            Reader reader) {
+        this.reader = reader;
         this.self = self;
         this.diskSpaceGuard = diskSpaceGuard;
         this.rowDamage = rowDamage;
@@ -265,10 +280,15 @@ public final class RowRepair {
                 scheduler.defer(this::finish);
                 return;
             }
+            int requestMask = isForDamage ? mask & getRequestSupportMask() : mask;
             if (mask == 0) {
                 askedMask = 0;
+            } else if (requestMask != 0) {
+                sendRequest(roundTrips.selectNearest(shards, requestMask));
             } else {
-                sendRequest(roundTrips.selectNearest(shards, mask));
+                askedMask |= mask;
+                readLinearizably();
+                return;
             }
             timeout = scheduler.schedule(
                     mask == 0 ? settings.barrierIntervalMicros() : settings.requestTimeoutMicros(), () -> {
@@ -277,9 +297,54 @@ public final class RowRepair {
                     });
         }
 
+        private int getRequestSupportMask() {
+            return shards.voters().stream()
+                    .filter(nodeId -> outbox.getMessageVersion(nodeId) >= RepairRequest.FIRST_VERSION)
+                    .map(shards::getBit)
+                    .sum();
+        }
+
+        private void readLinearizably() {
+            int byteLimit = CHUNKS_PER_READ * span.byteLimit();
+            Span readSpan = new Span(interval.key(), interval.end(), false, Span.UNLIMITED, byteLimit);
+            reader.read(List.of(readSpan), new Callback<>() {
+                @Override
+                public void onSuccess(ReadResult result) {
+                    storeRowsOnceComplete(result);
+                }
+
+                @Override
+                public void onFailure(Failure failure) {
+                    askNextPeer();
+                }
+            });
+        }
+
+        /** No transaction that the rows of {@code result} include is above its {@code observedMicros}. */
+        private void storeRowsOnceComplete(ReadResult result) {
+            Bound complete = range.getComplete();
+            if (!isValid() || !mayWaitLonger()) {
+                scheduler.defer(this::finish);
+            } else if (complete.getLowestMicros(span.getFirstToken(), span.getLastToken()) > result.observedMicros()) {
+                storeRows(result.pages().getFirst());
+                outbox.runAfterSync(this::finish);
+            } else {
+                // A peer's fast clock must not move the fence, and thus later timestamps, into the future.
+                long reachedMicros = Math.max(complete.micros(), state.getCurrentMicros(range));
+                state.requireBarrier(range, Math.min(result.observedMicros(), reachedMicros));
+                scheduler.schedule(settings.barrierIntervalMicros() / POLLS_PER_BARRIER_INTERVAL, () -> {
+                    timeoutCount++;
+                    storeRowsOnceComplete(result);
+                });
+            }
+        }
+
         private boolean shouldAwaitLateReply() {
-            return unansweredMask != 0
-                    && timeoutCount < MAX_TIMEOUTS_PER_CHUNK
+            return unansweredMask != 0 && mayWaitLonger();
+        }
+
+        private boolean mayWaitLonger() {
+            return timeoutCount < MAX_TIMEOUTS_PER_CHUNK
                     && shards.equals(ring.getShards(range.getIndex()))
                     && Write.countBytes(laterWrites) < (long) MAX_RECORDED_CHUNKS * settings.chunkBytes();
         }

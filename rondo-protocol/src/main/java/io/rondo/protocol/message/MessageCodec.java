@@ -77,9 +77,12 @@ public final class MessageCodec {
 
     private MessageCodec() {}
 
-    /** Whether a peer that speaks {@code version} can decode {@code message}. The protocol works without the others. */
+    /**
+     * Whether a peer that speaks {@code version} can decode {@code message}. The protocol works without the others. An unknown
+     * version counts as the lowest.
+     */
     public static boolean isSupported(Message message, int version) {
-        return switch (version) {
+        return switch (Math.max(version, LOWEST_VERSION)) {
             case 4 ->
                 TYPE_INDEXES.get(message.getClass()) <= TYPE_INDEXES.get(Backoff.class)
                         && !(message instanceof Refusal refusal && refusal.reason() instanceof Refusal.Full);

@@ -56,6 +56,14 @@ public record Bound(long micros, SortedMap<Long, Long> exceptions) {
         return hasExceptions() ? Math.min(micros, Collections.min(exceptions.values())) : micros;
     }
 
+    /** At most the lowest timestamp of the tokens from {@code firstToken} to {@code lastToken}. */
+    public long getLowestMicros(long firstToken, long lastToken) {
+        return exceptions.entrySet().stream()
+                .filter(entry -> firstToken <= entry.getKey() && entry.getKey() <= lastToken)
+                .mapToLong(Map.Entry::getValue)
+                .reduce(micros, Math::min);
+    }
+
     public long getHighestMicros() {
         return hasExceptions() ? Math.max(micros, Collections.max(exceptions.values())) : micros;
     }

@@ -87,10 +87,12 @@ public final class EngineTransport implements Network {
             return;
         }
         Peer peer = findPeer(nodeId);
-        ByteWriter frame = peer == null || !MessageCodec.isSupported(message, peer.messageVersion)
-                ? null
-                : peer.link.startMessage();
-        if (frame != null) {
+        if (peer == null) {
+            return;
+        }
+        // The link connects even for a message that is dropped, because only a handshake tells the peer's version.
+        ByteWriter frame = peer.link.startMessage();
+        if (frame != null && MessageCodec.isSupported(message, peer.messageVersion)) {
             MessageCodec.encode(message, frame.writeByte(destinationLoopIndex));
         }
     }

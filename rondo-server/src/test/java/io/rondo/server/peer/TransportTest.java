@@ -369,6 +369,20 @@ class TransportTest {
         assertThat(MessageCodec.isSupported(newMessage, MessageCodec.VERSION)).isTrue();
     }
 
+    @Test
+    void newMessageTypeIsSentOnlyAfterTheHandshake() {
+        joinBoth();
+        RepairReply earlyMessage = new RepairReply(1, null, new Frontiers(Bound.ZERO, List.of()));
+        RepairReply lateMessage = new RepairReply(2, null, new Frontiers(Bound.ZERO, List.of()));
+
+        first.send(0, 2, List.of(earlyMessage));
+        await().until(() -> first.getConnectionCount(0) == 1);
+        first.send(0, 2, List.of(lateMessage, PING));
+
+        await().until(() -> second.deliveries.stream().map(Delivery::message).anyMatch(PING::equals));
+        assertThat(second.deliveries).extracting(Delivery::message).containsExactly(lateMessage, PING);
+    }
+
     private void joinBoth() {
         first.join(state, 1, FIRST_RUN);
         second.join(state, 2, FIRST_RUN);

@@ -1,5 +1,7 @@
 package io.rondo.simulator.scenario;
 
+import io.rondo.protocol.message.ForwardedResult;
+import io.rondo.protocol.message.ForwardedRead;
 import static io.rondo.simulator.scenario.Packets.decisions;
 import static io.rondo.simulator.scenario.Packets.ofType;
 import static io.rondo.simulator.scenario.Packets.sentTo;
@@ -58,20 +60,55 @@ class DamageScenarioTest {
 
     @Test
     void damagedRowsAreRepairedFromRelease04() {
-        scenario.getMachine(2).setMessageVersion(4);
-        scenario.getMachine(3).setMessageVersion(4);
-        Interception unsupported = scenario.block(
-                packet -> packet.payload() instanceof Message message && !MessageCodec.isSupported(message, 4));
-        damageToken(1, TOKEN_A);
+        downgradePeers();
+        damageRows(1, Keys.getTokenStart(TOKEN_A2), Keys.getTokenEnd(TOKEN_A));
+
         scenario.runFor(30 * SECOND);
 
-        long repairCount = scenario.getEventCount(Event.ROWS_REPAIRED) + scenario.getEventCount(Event.SNAPSHOT_BYTES);
-        KnownBug.expectFailure("U38", () -> assertThat(repairCount).isPositive());
+        assertThat(getRowTable(1).getDamage().isEmpty()).isTrue();
+        assertThat(readStoredRows(1)).isEqualTo(readStoredRows(2));
+        scenario.finish();
+    }
 
-        scenario.getMachine(2).setMessageVersion(MessageCodec.VERSION);
-        unsupported.remove();
+    @Test
+    void repairFromRelease04KeepsWriteThatThePeersRowsLack() {
+        downgradePeers();
+        Interception rows = scenario.block(ofType(ForwardedResult.class));
+        damageToken(1, TOKEN_A);
+        scenario.runUntil(rows::hasPackets);
+        Operation write = scenario.awaitSuccess(scenario.append(2, TOKEN_A));
+        rows.release();
+
         awaitRepair(1);
-        assertThat(scenario.getEventCount(Event.ROWS_REPAIRED)).isPositive();
+
+        assertThat(scenario.readVersion(1, TOKEN_A)).isEqualTo(write.getId());
+        scenario.finish();
+    }
+
+    @Test
+    void repairFromRelease04WaitsForWriteThatThePeersRowsInclude() {
+        downgradePeers();
+        Interception requests = scenario.block(ofType(ForwardedRead.class));
+        damageToken(1, TOKEN_A);
+        scenario.runUntil(requests::hasPackets);
+        Interception decisions = scenario.block(decisions().and(sentTo(1)));
+        scenario.awaitSuccess(scenario.append(2, TOKEN_A));
+        requests.release();
+
+        scenario.runFor(20 * MILLISECOND);
+
+        assertThat(scenario.getEventCount(Event.READ_FORWARDED)).isPositive();
+        assertThat(scenario.getEventCount(Event.ROWS_REPAIRED)).isZero();
+        decisions.remove();
+        awaitRepair(1);
+        scenario.finish();
+    }
+
+    /** Makes the nodes 2 and 3 speak the messages of release 0.4.0. */
+    private void downgradePeers() {
+        scenario.getMachine(2).setMessageVersion(4);
+        scenario.getMachine(3).setMessageVersion(4);
+        scenario.block(packet -> packet.payload() instanceof Message message && !MessageCodec.isSupported(message, 4));
     }
 
     @Test
