@@ -97,6 +97,12 @@ class NodeCommandIT {
             TestCluster.runSuccessfully("admin", "decommission", "--host", cluster.getHost(4), "--node", "4", "--wait");
             await().atMost(TestCluster.TIMEOUT)
                     .until(() -> cluster.run("status").contains("down"));
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> cluster.getStatus(1).nodes().size() == 3);
+            for (String operation : List.of("decommission", "remove")) {
+                assertThat(TestCluster.runSuccessfully("admin", operation, "--host", cluster.getHost(1), "--node", "4"))
+                        .contains("node 4 has already left");
+            }
             cluster.run("stop");
 
             assertThat(cluster.run("start")).contains("Node 4 has left the cluster", "3 nodes serve");

@@ -1,5 +1,6 @@
 package io.rondo.cli.backup;
 
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import io.rondo.cli.api.AdminClient;
@@ -87,7 +88,9 @@ public final class Backup {
     }
 
     public Manifest writeBackup() throws IOException, InterruptedException {
-        Ranges ranges = new Ranges(surveyCluster().metadata().dataRangeCount());
+        Survey survey = surveyCluster();
+        checkReleases(survey);
+        Ranges ranges = new Ranges(survey.metadata().dataRangeCount());
         createDirectory();
         try (ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor()) {
             var _ = renewer.scheduleAtFixedRate(
@@ -106,6 +109,37 @@ public final class Backup {
             }
         } finally {
             sendLeaseRequests("release");
+        }
+    }
+
+    /** Nodes of release 0.4.0 take no part in a {@link PointRound}, which would fail only after all rows have been copied. */
+    private void checkReleases(Survey survey) throws IOException {
+        Set<Integer> legacyIds = ConcurrentHashMap.newKeySet();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            survey.cluster().nodes().stream()
+                    .filter(ClusterStatus.Member::isUp)
+                    .forEach(member -> executor.execute(() -> {
+                        if (runsRelease04(member)) {
+                            legacyIds.add(member.id());
+                        }
+                    }));
+        }
+        Set<Integer> otherIds = survey.cluster().nodes().stream()
+                .map(ClusterStatus.Member::id)
+                .filter(nodeId -> !legacyIds.contains(nodeId))
+                .collect(Collectors.toSet());
+        if (!legacyIds.isEmpty() && !PointRound.isQuorum(survey.ring(), otherIds)) {
+            throw new IOException("the nodes " + new TreeSet<>(legacyIds) + " run release 0.4.0; back up with the"
+                    + " 'rondo' command of that release before the upgrade, or with this one after it");
+        }
+    }
+
+    /** False if {@code member} does not answer. */
+    private boolean runsRelease04(ClusterStatus.Member member) {
+        try {
+            return client.getClusterStatus(member.getAdminAddress()).clusterMicros() == 0;
+        } catch (IOException e) {
+            return false;
         }
     }
 

@@ -130,7 +130,7 @@ final class PointRound {
         return nodeIds;
     }
 
-    private static boolean isQuorum(RingStatus ring, Set<Integer> nodeIds) {
+    static boolean isQuorum(RingStatus ring, Set<Integer> nodeIds) {
         return ring.runs().stream().allMatch(run -> switch (run.phase()) {
             case STABLE, LEARNING -> intersectsMajorities(nodeIds, run.replicas());
             // Until the cleanup ends, transactions of the joint epoch need both sets, and later ones only the target.

@@ -53,6 +53,7 @@ class BackupTest {
     private volatile int firstRowBytes;
     private volatile boolean isRestoring;
     private volatile List<Integer> plannedReplicas = REPLICAS;
+    private volatile List<Integer> legacyNodeIds = List.of();
     private volatile long clusterMicros = 1;
     private volatile long outageEndMicros;
     private volatile long refusedHoldId;
@@ -121,6 +122,23 @@ class BackupTest {
     }
 
     @Test
+    void refusesMajorityOfRelease04BeforeItCopiesRows(@TempDir Path directory) {
+        legacyNodeIds = List.of(2, 3);
+
+        assertThatIOException()
+                .isThrownBy(() -> writeBackup(directory))
+                .withMessageContaining("the nodes [2, 3] run release 0.4.0");
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void acceptsMinorityOfRelease04(@TempDir Path directory) throws Exception {
+        legacyNodeIds = List.of(3);
+
+        assertThat(backUpRows(directory)).hasSize(RANGE_COUNT);
+    }
+
+    @Test
     void refusesClusterWithUnfinishedRestore(@TempDir Path directory) {
         isRestoring = true;
         assertThatIOException().isThrownBy(() -> backUpRows(directory)).withMessageContaining("restore is running");
@@ -153,7 +171,7 @@ class BackupTest {
         return switch (exchange.getRequestURI().getPath()) {
             case "/admin/status" ->
                 new ClusterStatus(
-                        new UUID(0, nodeId == foreignNodeId ? 1 : 0), 1, 3, true, 0, 0, 0, 0, 0, members, List.of());
+                        new UUID(0, nodeId == foreignNodeId ? 1 : 0), 1, 3, true, 0, 0, 0, legacyNodeIds.contains(nodeId) ? 0 : clusterMicros, 0, members, List.of());
             case "/admin/ring" -> createRing(REPLICAS);
             case "/admin/backup/planned-ring" -> createRing(plannedReplicas);
             case "/admin/backup/metadata" ->

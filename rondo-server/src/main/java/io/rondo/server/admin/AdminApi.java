@@ -167,8 +167,10 @@ public final class AdminApi {
         if (state == null) {
             return refuseAsNonMember();
         }
-        Node node = getNode(state, name);
-        return runOperation(callback -> operation.start(node.id(), callback));
+        // The operation tells the ID of a node that has left from an unknown one.
+        boolean isAssignedId = name.matches(NODE_ID_PATTERN) && Integer.parseInt(name) < state.nextNodeId();
+        int nodeId = isAssignedId ? Integer.parseInt(name) : getNode(state, name).id();
+        return runOperation(callback -> operation.start(nodeId, callback));
     }
 
     /** A refusal has status 200 too, because its body may list ranges. */
@@ -203,7 +205,7 @@ public final class AdminApi {
                 ? state.findNode(Integer.parseInt(name))
                 : state.findNode(Addresses.parse(name, Addresses.PEER_PORT));
         if (node == null) {
-            throw new IllegalArgumentException("the cluster has no node '" + name + "'");
+            throw new IllegalArgumentException("the cluster has no node '" + name + "'; it has left, or never was a member");
         }
         return node;
     }
