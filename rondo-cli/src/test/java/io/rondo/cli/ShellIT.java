@@ -109,6 +109,17 @@ class ShellIT {
     }
 
     @Test
+    void importKeepsTheLastRowOfAKeyWithSeveralSpellings() throws IOException {
+        String rows = IntStream.range(0, 500)
+                .mapToObj(id -> "%d,9.5,first\n%d,9.50,last\n".formatted(id, id))
+                .collect(Collectors.joining());
+        run("CREATE TABLE prices (id int, price decimal, label text, PRIMARY KEY (id, price));"
+                + "COPY prices FROM '" + write("id,price,label\n" + rows) + "'");
+
+        assertThat(run("SELECT label FROM prices")).contains("(500 rows)").doesNotContain("first");
+    }
+
+    @Test
     void importWithoutHeaderHasStaticColumnsAfterThePrimaryKey() throws IOException {
         run("CREATE TABLE inventory (player int, item int, coins int STATIC, amount int, PRIMARY KEY (player, item));"
                 + "COPY inventory FROM '" + write("1,7,5000,2") + "' WITH HEADER = false");
